@@ -108,16 +108,8 @@ final class StoreOperationReader implements ShardStore.OperationReader {
     if (header.isDelete()) {
       return SegmentView.isSuperseded(remainingViews, record, header.id()) ? null : header;
     }
-    ValueFileSet values = checkpoint.segments().getValues();
     return header.withSource(
-        stored
-            .decodeHead()
-            .restoreValues(
-                ValueSelector.ALL,
-                index ->
-                    stored.getValues().get(index).seqNo() > knownValuesSeqNo
-                        ? stored.readValue(values, index)
-                        : null));
+        stored.readValuesAfter(checkpoint.segments().getValues(), knownValuesSeqNo));
   }
 
   private int findFirstRecord(SegmentView view) throws IOException {

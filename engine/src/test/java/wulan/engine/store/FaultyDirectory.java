@@ -27,6 +27,7 @@ final class FaultyDirectory extends StoreDirectory {
   volatile long usableBytes = Long.MAX_VALUE;
 
   private final Map<String, Long> readBytesByPrefix = new ConcurrentHashMap<>();
+  private final Map<String, Long> readCountsByPrefix = new ConcurrentHashMap<>();
   private final Map<String, Long> writtenBytesByPrefix = new ConcurrentHashMap<>();
 
   /** For each file that this directory has created, the length at its last sync. */
@@ -52,6 +53,10 @@ final class FaultyDirectory extends StoreDirectory {
   /** Returns the bytes read from the files whose names start with {@code prefix} and a hyphen. */
   long getReadBytes(String prefix) {
     return readBytesByPrefix.getOrDefault(prefix, 0L);
+  }
+
+  long getReadCount(String prefix) {
+    return readCountsByPrefix.getOrDefault(prefix, 0L);
   }
 
   long getWrittenBytes(String prefix) {
@@ -103,6 +108,7 @@ final class FaultyDirectory extends StoreDirectory {
     if (isUnreadable.test(name, offset)) {
       throw new IOException("Input/output error");
     }
+    readCountsByPrefix.merge(name.split("-")[0], 1L, Long::sum);
     int count = super.readFile(name, channel, target, offset);
     readBytesByPrefix.merge(name.split("-")[0], (long) Math.max(0, count), Long::sum);
     return count;

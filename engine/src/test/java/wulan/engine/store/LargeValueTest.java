@@ -103,6 +103,14 @@ class LargeValueTest {
   }
 
   @Test
+  void valuesThatWereWrittenTogetherTakeOneRead() throws IOException {
+    assertThat(store.getDocument("id0", true).source())
+        .isEqualTo(history.getWholeOperation(0).source());
+
+    assertThat(directory.getReadCount(VALUES)).isOne();
+  }
+
+  @Test
   void garbageStaysBoundedWhileAnOldSnapshotKeepsItsValues() throws IOException {
     long initialBytes = sumFileBytes("");
     try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {

@@ -72,11 +72,21 @@ public final class AppendableFile implements ByteSource, Closeable {
     }
   }
 
-  /** Reads exactly one chunk. The caller does not modify the result. */
+  /** Reads whole chunks. */
   @Override
   public byte[] readBytes(long offset, int length) throws IOException {
-    byte[] chunk = unwrittenChunks.get(offset);
-    return chunk != null ? chunk : requireNonNull(input).readBytes(offset, length);
+    byte[] bytes = new byte[length];
+    // Chunks are written in order, so the unwritten ones are a suffix of the range.
+    int writtenLength = length;
+    for (Map.Entry<Long, byte[]> chunk :
+        unwrittenChunks.subMap(offset, true, offset + length, false).descendingMap().entrySet()) {
+      writtenLength = (int) (chunk.getKey() - offset);
+      System.arraycopy(chunk.getValue(), 0, bytes, writtenLength, chunk.getValue().length);
+    }
+    if (writtenLength > 0) {
+      requireNonNull(input).readPrefix(bytes, writtenLength, offset);
+    }
+    return bytes;
   }
 
   /** Ends the writes. The chunks can still be read. */

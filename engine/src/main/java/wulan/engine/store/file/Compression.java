@@ -111,12 +111,15 @@ public final class Compression {
     return Arrays.copyOf(result, prefixLength + storedLength);
   }
 
-  /** Returns the {@code length} bytes whose verified stored form starts at {@code offset}. */
+  /** Returns the {@code length} bytes whose verified stored form is a range of {@code stored}. */
   public static byte[] decompressBytes(
-      byte[] stored, int offset, int length, @Nullable ZstdDictDecompress dictionary) {
-    int storedLength = stored.length - offset;
+      byte[] stored,
+      int offset,
+      int storedLength,
+      int length,
+      @Nullable ZstdDictDecompress dictionary) {
     if (storedLength == length) {
-      return offset == 0 ? stored : Arrays.copyOfRange(stored, offset, stored.length);
+      return length == stored.length ? stored : Arrays.copyOfRange(stored, offset, offset + length);
     }
     ZstdDecompressCtx decompressor = CONTEXTS.get().getDecompressor(dictionary);
     byte[] bytes = new byte[length];

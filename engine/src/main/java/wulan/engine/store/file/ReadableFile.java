@@ -55,11 +55,16 @@ public final class ReadableFile implements ByteSource, Closeable {
   @Override
   public byte[] readBytes(long offset, int length) throws IOException {
     byte[] bytes = new byte[length];
+    readPrefix(bytes, length, offset);
+    return bytes;
+  }
+
+  /** Like {@link #readFully}, into the first {@code length} elements of {@code bytes}. */
+  void readPrefix(byte[] bytes, int length, long offset) throws IOException {
     for (int start = 0; start < length; start += Math.min(MAX_READ_BYTES, length - start)) {
       readFully(
           ByteBuffer.wrap(bytes, start, Math.min(MAX_READ_BYTES, length - start)), offset + start);
     }
-    return bytes;
   }
 
   /**

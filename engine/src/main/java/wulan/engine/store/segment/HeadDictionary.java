@@ -90,6 +90,6 @@ final class HeadDictionary {
   }
 
   byte[] decompressHead(byte[] storedBytes, int length) {
-    return Compression.decompressBytes(storedBytes, 0, length, decompressionTables);
+    return Compression.decompressBytes(storedBytes, 0, storedBytes.length, length, decompressionTables);
   }
 }

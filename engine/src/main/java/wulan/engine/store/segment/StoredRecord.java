@@ -1,5 +1,7 @@
 package wulan.engine.store.segment;
 
+import java.util.BitSet;
+import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -95,15 +97,40 @@ public final class StoredRecord {
 
   /** Like {@link #decodeHead}, with the values that {@code selector} selects. */
   public PartialSource readSource(ValueFileSet files, ValueSelector selector) throws IOException {
-    return values.isEmpty()
-        ? decodeHead()
-        : decodeHead().restoreValues(selector, index -> readValue(files, index));
+    PartialSource source = decodeHead();
+    return values.isEmpty() ? source : restoreValues(source, files, source.selectValues(selector));
+  }
+
+  /** Like {@link #decodeHead}, with the values that were written after {@code seqNo}. */
+  public PartialSource readValuesAfter(ValueFileSet files, long seqNo) throws IOException {
+    BitSet selected = new BitSet();
+    for (int index = 0; index < values.size(); index++) {
+      selected.set(index, values.get(index).seqNo() > seqNo);
+    }
+    return restoreValues(decodeHead(), files, selected);
   }
 
   /** Returns the bytes of {@code getValues().get(index)}. */
-  public byte[] readValue(ValueFileSet files, int index) throws IOException {
-    StoredValue value = values.get(index);
-    return files.readValue(value.reference(), value.omitted().digest().length(), header.id());
+  byte[] readValue(ValueFileSet files, int index) throws IOException {
+    return readValues(files, List.of(values.get(index)))[0];
+  }
+
+  private PartialSource restoreValues(PartialSource source, ValueFileSet files, BitSet selected)
+      throws IOException {
+    if (selected.isEmpty()) {
+      return source;
+    }
+    Iterator<byte[]> loaded =
+        List.of(readValues(files, selected.stream().mapToObj(values::get).toList())).iterator();
+    return source.restoreValues(
+        ValueSelector.ALL, index -> selected.get(index) ? loaded.next() : null);
+  }
+
+  private byte[][] readValues(ValueFileSet files, List<StoredValue> selected) throws IOException {
+    return files.readValues(
+        selected.stream().map(StoredValue::reference).toList(),
+        selected.stream().mapToInt(value -> value.omitted().digest().length()).toArray(),
+        header.id());
   }
 
   /** Returns whether {@code files} has every large value of the record. */

@@ -78,7 +78,7 @@ public final class ValueAppender implements Closeable {
             Compression.getValueCompressor(), bytes, offset, length, ValueFile.CHECKSUM_LENGTH);
     ValueReference reference =
         ValueReference.createReference(target.origin, target.content.getLength(), frame.length);
-    ByteBuffer.wrap(frame).putInt(ValueFile.computeChecksum(reference.id(), frame));
+    ByteBuffer.wrap(frame).putInt(ValueFile.computeChecksum(reference, frame, 0));
     appendFrame(target, frame);
     return reference;
   }
@@ -92,7 +92,7 @@ public final class ValueAppender implements Closeable {
     byte[] frame = new byte[ValueFile.CHECKSUM_LENGTH];
     ValueReference reference =
         ValueReference.createReference(target.origin, target.content.getLength(), frame.length);
-    ByteBuffer.wrap(frame).putInt(~ValueFile.computeChecksum(reference.id(), frame));
+    ByteBuffer.wrap(frame).putInt(~ValueFile.computeChecksum(reference, frame, 0));
     appendFrame(target, frame);
     target.file.markCorrupt(reference, documentId, "it was lost with a corrupt record");
     return reference;

@@ -84,9 +84,10 @@ public final class ValueFile {
   }
 
   /** The ID is part of the checksum, so that the intact frame of another value does not match. */
-  static int computeChecksum(long id, byte[] frame) {
-    return ReadableFile.computeChecksum(frame, CHECKSUM_LENGTH, frame.length - CHECKSUM_LENGTH)
-        ^ Long.hashCode(id * 0x9E3779B97F4A7C15L);
+  static int computeChecksum(ValueReference reference, byte[] bytes, int frameStart) {
+    return ReadableFile.computeChecksum(
+            bytes, frameStart + CHECKSUM_LENGTH, reference.frameLength() - CHECKSUM_LENGTH)
+        ^ Long.hashCode(reference.id() * 0x9E3779B97F4A7C15L);
   }
 
   /** Describes the file as far as a commit can include it. */
@@ -127,18 +128,38 @@ public final class ValueFile {
     return corruptIds.contains(reference.id());
   }
 
-  /** Returns the verified frame of a value of the document {@code documentId}. */
-  byte[] readFrame(ValueReference reference, String documentId) throws IOException {
+  /**
+   * Returns the verified frames of values of the document {@code documentId}, with one read. Each
+   * of {@code references} {@linkplain #isAdjacent follows} the previous one.
+   */
+  byte[] readFrames(List<ValueReference> references, String documentId) throws IOException {
+    ValueReference reference = references.getFirst();
     try {
       long offset = findOffset(reference);
-      byte[] frame = file.readBytes(offset, reference.frameLength());
-      if (ByteBuffer.wrap(frame).getInt() != computeChecksum(reference.id(), frame)) {
-        throw new CorruptDataException(
-            "the frame at offset %d fails its checksum in %s".formatted(offset, file));
+      byte[] frames =
+          file.readBytes(offset, references.stream().mapToInt(ValueReference::frameLength).sum());
+      for (int index = 0, start = 0; index < references.size(); index++) {
+        reference = references.get(index);
+        if (ByteBuffer.wrap(frames).getInt(start) != computeChecksum(reference, frames, start)) {
+          throw new CorruptDataException(
+              "the frame at offset %d fails its checksum in %s".formatted(offset + start, file));
+        }
+        start += reference.frameLength();
       }
-      return frame;
+      return frames;
     } catch (CorruptDataException exception) {
       throw new CorruptRecordException(markCorrupt(reference, documentId, exception.getMessage()));
+    }
+  }
+
+  /** Returns whether the frame of {@code second} is directly behind that of {@code first}. */
+  boolean isAdjacent(ValueReference first, ValueReference second) throws IOException {
+    try {
+      return first.id() + first.frameLength() == second.id()
+          && findOffset(first) + first.frameLength() == findOffset(second);
+    } catch (CorruptDataException _) {
+      // The read of the value reports it.
+      return false;
     }
   }
 

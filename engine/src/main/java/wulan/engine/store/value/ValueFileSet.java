@@ -61,18 +61,40 @@ public final class ValueFileSet implements AutoCloseable {
     return file;
   }
 
-  /** Returns the {@code length} verified bytes of a value of the document {@code documentId}. */
-  public byte[] readValue(ValueReference reference, int length, String documentId)
+  /**
+   * Returns the verified bytes of values of the document {@code documentId}, whose lengths are
+   * {@code lengths}. Adjacent values take one read: consecutive reads would each wait for the disk,
+   * and make the kernel read ahead.
+   */
+  public byte[][] readValues(List<ValueReference> references, int[] lengths, String documentId)
       throws IOException {
-    byte[] frame = getFile(reference, documentId).readFrame(reference, documentId);
-    return Compression.decompressBytes(frame, ValueFile.CHECKSUM_LENGTH, length, null);
+    byte[][] values = new byte[references.size()][];
+    for (int from = 0, to = 1; from < values.length; from = to++) {
+      ValueFile file = getFile(references.get(from), documentId);
+      while (to < values.length && file.isAdjacent(references.get(to - 1), references.get(to))) {
+        to++;
+      }
+      byte[] frames = file.readFrames(references.subList(from, to), documentId);
+      for (int index = from, start = 0; index < to; index++) {
+        int frameLength = references.get(index).frameLength();
+        values[index] =
+            Compression.decompressBytes(
+                frames,
+                start + ValueFile.CHECKSUM_LENGTH,
+                frameLength - ValueFile.CHECKSUM_LENGTH,
+                lengths[index],
+                null);
+        start += frameLength;
+      }
+    }
+    return values;
   }
 
   /** Copies the verified bytes of a value, as they are stored, to {@code target}. */
   public void copyCompressedBytes(ValueReference reference, byte[] target, int offset)
       throws IOException {
     String documentId = "unknown";
-    byte[] frame = getFile(reference, documentId).readFrame(reference, documentId);
+    byte[] frame = getFile(reference, documentId).readFrames(List.of(reference), documentId);
     System.arraycopy(
         frame, ValueFile.CHECKSUM_LENGTH, target, offset, reference.getCompressedLength());
   }

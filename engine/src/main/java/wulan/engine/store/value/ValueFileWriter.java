@@ -33,8 +33,9 @@ public final class ValueFileWriter implements Closeable {
   public void addCompressedBytes(long id, byte[] bytes, int offset, int length) throws IOException {
     byte[] frame = new byte[ValueFile.CHECKSUM_LENGTH + length];
     System.arraycopy(bytes, offset, frame, ValueFile.CHECKSUM_LENGTH, length);
-    ByteBuffer.wrap(frame).putInt(ValueFile.computeChecksum(id, frame));
-    addFrame(new ValueReference(id, frame.length), frame);
+    ValueReference reference = new ValueReference(id, frame.length);
+    ByteBuffer.wrap(frame).putInt(ValueFile.computeChecksum(reference, frame, 0));
+    addFrame(reference, frame);
   }
 
   void addFrame(ValueReference reference, byte[] frame) throws IOException {
