@@ -391,6 +391,7 @@ final class LuceneShardStore implements ShardStore {
       }
       List<Operation> chunk = operations.subList(from, to);
       maintenance.runWrite(
+          chunk.size(),
           byteCount > 2 * MAX_CHUNK_BYTES || indexingBytes > 2 * MAX_CHUNK_INDEXING_BYTES,
           () -> state.applyOperations(chunk, isCatchUp, schema, usage));
       if (state.getUncommittedValueBytes() >= SyncSchedule.FIRST_SYNC_BYTES) {

@@ -18,8 +18,12 @@ import wulan.replication.StoreRefusedException;
 record MergePlanner(long heapBytes) {
   /** How far merging goes. */
   enum Goal {
-    /** For a shard that is searched: each segment is over twice the size of all newer ones. */
+    /** For many searches a write: each segment is over five times the size of all newer ones. */
+    CHEAP_SEARCHES(5, 0.15),
+    /** For a few searches a write, or no writes. */
     FEW_SEGMENTS(2, 1 / 3.0),
+    /** For about as many searches as writes, or fewer. */
+    CHEAP_WRITES(1, 0.5),
     /** For a shard that is only written: about eight segments of one size are merged at a time. */
     FEW_MERGES(1 / 7.0, 0.6);
 

@@ -7,7 +7,7 @@ import wulan.runtime.NodeMemory;
  *
  * @param heapBytes the heap of the node, which bounds the size of a merge
  * @param tailBudgetBytes the heap for all tails of the node
- * @param searchedDocCount the largest tail of a shard that is searched
+ * @param searchedDocCount the largest tail of a shard that is searched more than it is written
  * @param idleDocCount the smallest tail that is flushed because writes have stopped
  * @param blockCacheBytes the private memory for the verified blocks of all stores
  * @param minValueFileBytes the size of a small shard's value files

@@ -82,7 +82,7 @@ final class StoreMaintenance implements Closeable {
     timer.scheduleWithFixedDelay(
         () -> {
           tick++;
-          shards.forEach(Shard::checkIdle);
+          shards.forEach(Shard::handleTick);
         },
         TICK_MILLIS,
         TICK_MILLIS,
@@ -190,6 +190,7 @@ final class StoreMaintenance implements Closeable {
     private final FilterStatistics filterStatistics;
     private final BooleanSupplier hasDeletedDocs;
     private final IORunnable mergeListener;
+    private final TrafficMix traffic = new TrafficMix();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicBoolean mergeScheduled = new AtomicBoolean();
     private final AtomicBoolean preloadScheduled = new AtomicBoolean();
@@ -222,6 +223,7 @@ final class StoreMaintenance implements Closeable {
     }
 
     void recordSearch() {
+      traffic.recordSearch();
       if (lastSearchTick != tick) {
         boolean wasSearched = isSearched();
         lastSearchTick = tick;
@@ -236,7 +238,8 @@ final class StoreMaintenance implements Closeable {
      * Runs {@code write}, which applies operations, and blocks while the tails use too much memory.
      * Only a few threads of the node index and flush a document that {@code isLarge} at a time.
      */
-    void runWrite(boolean isLarge, IORunnable write) throws IOException {
+    void runWrite(int operationCount, boolean isLarge, IORunnable write) throws IOException {
+      traffic.recordWrites(operationCount);
       int permitCount = isLarge ? 1 : 0;
       largeWritePermits.acquireUninterruptibly(permitCount);
       try {
@@ -257,7 +260,7 @@ final class StoreMaintenance implements Closeable {
         compactor.flushTail(getGoal(), this::isFlushOverdue);
         scheduleMerge();
       } else if (usage.getActiveBytes() > MAX_TAIL_BYTES
-          || (usage.getActiveDocCount() > limits.searchedDocCount() && isSearched())) {
+          || (usage.getActiveDocCount() > getMaxTailDocCount() && isSearched())) {
         scheduleFlush();
       } else if (usedBytes.get() > limits.tailBudgetBytes()) {
         scheduleLargestFlush();
@@ -268,7 +271,12 @@ final class StoreMaintenance implements Closeable {
     }
 
     Goal getGoal() {
-      return isSearched() || isIdle() ? Goal.FEW_SEGMENTS : Goal.FEW_MERGES;
+      return isIdle() ? Goal.FEW_SEGMENTS : isSearched() ? traffic.getGoal() : Goal.FEW_MERGES;
+    }
+
+    /** In a larger tail, more versions of a popular document are replaced before a flush. */
+    private int getMaxTailDocCount() {
+      return limits.searchedDocCount() * (traffic.getGoal() == Goal.CHEAP_WRITES ? 4 : 1);
     }
 
     void scheduleMerge() {
@@ -306,8 +314,10 @@ final class StoreMaintenance implements Closeable {
       return tick - lastWriteTick >= WRITE_IDLE_TICK_COUNT;
     }
 
-    private void checkIdle() {
-      if ((idleCheckPending && isIdle()) || (compactionDeferred && isUnused())) {
+    private void handleTick() {
+      if (traffic.endPeriod() && isSearched() && !isIdle()) {
+        scheduleCompaction(getMaxTailDocCount());
+      } else if ((idleCheckPending && isIdle()) || (compactionDeferred && isUnused())) {
         idleCheckPending = false;
         scheduleCompaction(limits.idleDocCount());
       } else if (mergeRequested

@@ -8,10 +8,8 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.StoredRecord;
-import wulan.engine.store.value.ValueFileSet;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
-import wulan.replication.source.ValueSelector;
 
 /**
  * The live records of a checkpoint above one sequence number. Segments and their records ascend by

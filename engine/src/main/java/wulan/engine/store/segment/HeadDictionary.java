@@ -90,6 +90,7 @@ final class HeadDictionary {
   }
 
   byte[] decompressHead(byte[] storedBytes, int length) {
-    return Compression.decompressBytes(storedBytes, 0, storedBytes.length, length, decompressionTables);
+    return Compression.decompressBytes(
+        storedBytes, 0, storedBytes.length, length, decompressionTables);
   }
 }

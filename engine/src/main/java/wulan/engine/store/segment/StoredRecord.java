@@ -1,12 +1,12 @@
 package wulan.engine.store.segment;
 
-import java.util.BitSet;
-import java.util.Iterator;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -48,7 +48,8 @@ public final class ValueCompaction {
       for (LiveValue value : valuesById.values()) {
         abortCheck.run();
         writer.addFrame(
-            value.reference(), value.file().readFrames(List.of(value.reference()), value.documentId()));
+            value.reference(),
+            value.file().readFrames(List.of(value.reference()), value.documentId()));
       }
       return writer.finishFile();
     }

@@ -1,0 +1,53 @@
+package wulan.engine.store;
+
+import java.util.concurrent.atomic.LongAdder;
+import wulan.engine.store.MergePlanner.Goal;
+
+/**
+ * The recent share of searches among the searches and writes of one copy. It decides how much
+ * merging pays: the work that a write causes is recovered only by the searches that follow it. See
+ * journal/merge-policy.md. Thread-safe, but one thread ends the periods.
+ */
+final class TrafficMix {
+  /** Two searches for each write. */
+  private static final double LOW_SEARCH_SHARE = 2 / 3.0;
+
+  /** Eight searches for each write. */
+  private static final double HIGH_SEARCH_SHARE = 8 / 9.0;
+
+  /** Periods have equal weights, so that a bulk load is forgotten as quickly as a single write. */
+  private static final double PERIOD_WEIGHT = 0.1;
+
+  private final LongAdder searchCount = new LongAdder();
+  private final LongAdder writeCount = new LongAdder();
+  private double searchShare = (LOW_SEARCH_SHARE + HIGH_SEARCH_SHARE) / 2;
+  private volatile Goal goal = Goal.FEW_SEGMENTS;
+
+  void recordSearch() {
+    searchCount.increment();
+  }
+
+  void recordWrites(int count) {
+    writeCount.add(count);
+  }
+
+  /** Returns the goal of a copy that is both searched and written. */
+  Goal getGoal() {
+    return goal;
+  }
+
+  /** Adds the counts since the previous call to the average. Returns whether the goal changed. */
+  boolean endPeriod() {
+    double searches = searchCount.sumThenReset();
+    double total = searches + writeCount.sumThenReset();
+    if (total > 0) {
+      searchShare += PERIOD_WEIGHT * (searches / total - searchShare);
+    }
+    Goal previous = goal;
+    goal =
+        searchShare < LOW_SEARCH_SHARE
+            ? Goal.CHEAP_WRITES
+            : searchShare > HIGH_SEARCH_SHARE ? Goal.CHEAP_SEARCHES : Goal.FEW_SEGMENTS;
+    return goal != previous;
+  }
+}
