@@ -25,7 +25,7 @@ import wulan.runtime.NodeMemory;
  * </pre>
  */
 final class WordCache {
-  /** The longest word that {@link #emitWord} accepts, in bytes of UTF-8. */
+  /** The longest word that has an entry, in bytes of UTF-8. */
   static final int MAX_WORD_BYTES = 64;
 
   private static final int MAX_ENTRY_BYTES = 236;
@@ -51,17 +51,35 @@ final class WordCache {
   }
 
   /**
+   * Returns for each word the entry in its slot, which can be another word's. Both of its loads
+   * usually miss the processor's caches, so those of all words are made to overlap.
+   *
+   * @param slots from {@link #computeSlot}, or -1 to skip a word
+   */
+  static byte[] @Nullable [] loadEntries(int[] slots, int wordCount) {
+    byte[] @Nullable [] entries = new byte[wordCount][];
+    for (int index = 0; index < wordCount; index++) {
+      entries[index] = slots[index] < 0 ? null : (byte[]) ENTRY.getAcquire(ENTRIES, slots[index]);
+    }
+    int lengthSum = 0;
+    for (byte[] entry : entries) {
+      lengthSum += entry == null ? 0 : entry.length;
+    }
+    // The sum is never negative. Using it makes the compiler keep the loads.
+    return lengthSum < 0 ? new byte[wordCount][] : entries;
+  }
+
+  /**
    * Passes on the tokens of the word in {@code [start, end)} of {@code text}, which is UTF-8.
    *
+   * @param entry the word's result of {@link #loadEntries}
    * @param pendingIncrement is added to the position increment of the first token
    * @param term is overwritten
    * @return the position increment that is pending after the word
    */
   int emitWord(
-      byte[] text, int start, int end, int pendingIncrement, BytesRef term, TermConsumer consumer)
+      byte[] text, int start, int end, byte @Nullable [] entry, int pendingIncrement, BytesRef term, TermConsumer consumer)
       throws IOException {
-    int slot = computeSlot(text, start, end);
-    byte[] entry = (byte[]) ENTRY.getAcquire(ENTRIES, slot);
     if (entry == null || !hasWord(entry, text, start, end)) {
       boolean stored =
           entry == null || ThreadLocalRandom.current().nextInt(REPLACEMENT_PERIOD) == 0;
@@ -70,7 +88,7 @@ final class WordCache {
           analyzer.emitTerms(new BytesRef(text, start, end - start).utf8ToString(), builder);
       if (stored && builder.bytes.length() < MAX_ENTRY_BYTES) {
         builder.bytes.append((byte) finalIncrement);
-        ENTRY.setRelease(ENTRIES, slot, builder.bytes.toBytesRef().bytes);
+        ENTRY.setRelease(ENTRIES, computeSlot(text, start, end), builder.bytes.toBytesRef().bytes);
       }
       return builder.pendingIncrement + finalIncrement;
     }
@@ -92,7 +110,7 @@ final class WordCache {
         && Arrays.equals(entry, WORD_OFFSET, WORD_OFFSET + entry[Long.BYTES], text, start, end);
   }
 
-  private int computeSlot(byte[] text, int start, int end) {
+  int computeSlot(byte[] text, int start, int end) {
     long hash = id * 0x9E3779B97F4A7C15L;
     for (int offset = start; offset < end; offset++) {
       hash = hash * 131 + text[offset];

@@ -1,5 +1,7 @@
 package wulan.engine.analysis;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -39,6 +41,8 @@ final class WordTermSource implements TermSource {
   /** A longer text is streamed, so that it is not copied. */
   private static final int MAX_TEXT_LENGTH = 64 << 10;
 
+  private static final int INITIAL_WORD_COUNT = 16;
+
   private final TermSource analyzer;
   private final WordCache cache;
   private final boolean lowercasesAlphanumerics;
@@ -73,51 +77,74 @@ final class WordTermSource implements TermSource {
       return analyzer.emitTerms(text, consumer);
     }
     byte[] bytes = text.getBytes(UTF_8);
-    if (!isSplittable(text, bytes)) {
+    Words words = new Words();
+    // An unpaired surrogate has become a question mark.
+    if (!words.splitText(bytes) || (words.hasQuestionMark && !new String(bytes, UTF_8).equals(text))) {
       return analyzer.emitTerms(text, consumer);
     }
+    byte[] @Nullable [] entries = WordCache.loadEntries(words.slots, words.count);
     BytesRef term = new BytesRef();
     int pendingIncrement = 0;
-    for (int start = 0, end; start < bytes.length; start = end + 1) {
-      boolean alphanumeric = lowercasesAlphanumerics;
-      for (end = start; end < bytes.length && !isSeparator(bytes[end]); end++) {
-        alphanumeric &= isAlphanumeric(bytes[end]);
+    for (int index = 0; index < words.count; index++) {
+      int start = words.bounds[2 * index];
+      int end = words.bounds[2 * index + 1];
+      if (words.slots[index] >= 0) {
+        pendingIncrement = cache.emitWord(bytes, start, end, entries[index], pendingIncrement, term, consumer);
+        continue;
       }
-      if (end > start && alphanumeric) {
-        for (int offset = start; offset < end; offset++) {
-          bytes[offset] |= 0x20; // The case bit, which digits have too.
-        }
-        term.bytes = bytes;
-        term.offset = start;
-        term.length = end - start;
-        consumer.acceptTerm(term, pendingIncrement + 1);
-        pendingIncrement = 0;
-      } else if (end > start) {
-        pendingIncrement = cache.emitWord(bytes, start, end, pendingIncrement, term, consumer);
+      for (int offset = start; offset < end; offset++) {
+        bytes[offset] |= 0x20; // The case bit, which digits have too.
       }
+      term.bytes = bytes;
+      term.offset = start;
+      term.length = end - start;
+      consumer.acceptTerm(term, pendingIncrement + 1);
+      pendingIncrement = 0;
     }
     return pendingIncrement;
   }
 
-  /**
-   * Returns false for a text with a long word, as in scripts without spaces, or with an unpaired
-   * surrogate, for which {@code bytes} has a question mark.
-   */
-  private static boolean isSplittable(String text, byte[] bytes) {
-    int wordStart = 0;
-    boolean hasQuestionMark = false;
-    for (int offset = 0; offset < bytes.length; offset++) {
-      if (offset - wordStart >= WordCache.MAX_WORD_BYTES) {
-        return false;
+  /** The words of one text. */
+  private final class Words {
+    /** The start and the end of each word. */
+    int[] bounds = new int[2 * INITIAL_WORD_COUNT];
+
+    /** The cache slot of each word, or -1 if it only has to be lowercased. */
+    int[] slots = new int[INITIAL_WORD_COUNT];
+
+    int count;
+    boolean hasQuestionMark;
+
+    /** Returns false for a text with a long word, as in scripts without spaces. */
+    boolean splitText(byte[] bytes) {
+      for (int start = 0, end; start < bytes.length; start = end + 1) {
+        boolean alphanumeric = lowercasesAlphanumerics;
+        for (end = start; end < bytes.length && !isSeparator(bytes[end]); end++) {
+          alphanumeric &= isAlphanumeric(bytes[end]);
+ hasQuestionMark |= bytes[end] == '?';
+        }
+        if (end - start > WordCache.MAX_WORD_BYTES) {
+          return false;
+        } else if (end > start) {
+          addWord(start, end, alphanumeric ? -1 : cache.computeSlot(bytes, start, end));
+        }
       }
-      wordStart = isSeparator(bytes[offset]) ? offset + 1 : wordStart;
-      hasQuestionMark |= bytes[offset] == '?';
+      return true;
     }
-    return !hasQuestionMark || new String(bytes, UTF_8).equals(text);
+
+    private void addWord(int start, int end, int slot) {
+      if (count == slots.length) {
+        slots = Arrays.copyOf(slots, 2 * count);
+        bounds = Arrays.copyOf(bounds, 4 * count);
+      }
+      bounds[2 * count] = start;
+      bounds[2 * count + 1] = end;
+      slots[count++] = slot;
+    }
   }
 
   private static boolean isSeparator(byte character) {
-    return character == ' ' || character == '\n' || character == '\r' || character == '\t';
+    return character <= ' ' && (character == ' ' || character == '\n' || character == '\r' || character == '\t');
   }
 
   private static boolean isAlphanumeric(byte character) {

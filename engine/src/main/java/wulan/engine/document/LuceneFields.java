@@ -1,5 +1,6 @@
 package wulan.engine.document;
 
+import org.apache.lucene.document.InvertableType;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.document.Document;
@@ -25,11 +26,24 @@ final class LuceneFields {
 
   private LuceneFields() {}
 
+  /** One term, which is indexed without a token stream. */
+  private static final class TermField extends Field {
+    TermField(SchemaField field, BytesRef term) {
+      super(field.getPath(), term, field.postingsType);
+    }
+
+    /** Lucene takes that shortcut only for postings without positions. */
+    @Override
+    public InvertableType invertableType() {
+      return type.indexOptions().compareTo(IndexOptions.DOCS_AND_FREQS) <= 0 ? InvertableType.BINARY : InvertableType.TOKEN_STREAM;
+    }
+  }
+
   static void addNumber(Document document, SchemaField field, long sortableLong) {
     String name = field.getPath();
     boolean hasTerm = field.isIndexed() && field.getType() == FieldType.BOOLEAN;
     if (hasTerm) {
-      document.add(new Field(name, sortableLong == 0 ? FALSE_TERM : TRUE_TERM, field.postingsType));
+      document.add(new TermField(field, sortableLong == 0 ? FALSE_TERM : TRUE_TERM));
     }
     if (field.hasDocValues() || (field.isIndexed() && !hasTerm)) {
       document.add(new SortedNumericDocValuesField(name, sortableLong));
@@ -49,7 +63,7 @@ final class LuceneFields {
       document.add(new KeywordField(name, term, Field.Store.NO));
       return;
     } else if (field.isIndexed()) {
-      document.add(new Field(name, term, field.postingsType));
+      document.add(new TermField(field, term));
     }
     if (field.hasDocValues()) {
       document.add(new SortedSetDocValuesField(name, term));
