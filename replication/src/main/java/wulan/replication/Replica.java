@@ -102,7 +102,7 @@ final class Replica {
       int knownCount = (int) (nextSeqNo - append.firstSeqNo());
       log.appendEntries(
           entries.subList(knownCount, entries.size()),
-          context.pacer.getIntervalNanos(),
+          context.pacer.getReplicaSyncDelayNanos(),
           this::handleDurable);
     } else if (append.sendTime() != 0) {
       scheduleAck();

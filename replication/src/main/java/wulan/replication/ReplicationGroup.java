@@ -131,7 +131,7 @@ final class ReplicationGroup {
       term.recordImport(entries.getLast().operation().seqNo());
       store.applier.recordImport(term.getImportSeqNo());
     }
-    log.appendEntries(entries, 0, this::updateProgress);
+    log.appendEntries(entries, context.pacer.recordAppend(), this::updateProgress);
   }
 
   /**

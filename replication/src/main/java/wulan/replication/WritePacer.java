@@ -9,7 +9,7 @@ import wulan.state.ClusterState;
 
 /**
  * Starts the small writes of all shards of a node together, once per interval, so that they share
- * fsyncs, frames and thread wake-ups. See journal/write-path-cpu.md. Data loop only.
+ * fsyncs, frames and thread wake-ups. The node's replicas wait for the same fsync. See journal/write-path-cpu.md. Data loop only.
  *
  * <p>Pacing would throttle clients that send a write only after the previous answer. To tell them
  * from an independent stream of writes, each cycle begins with a short probe at another interval:
@@ -27,11 +27,19 @@ final class WritePacer {
   private static final double MIN_RELATIVE_DIFFERENCE = 0.15;
   private static final double MIN_STANDARD_DEVIATIONS = 2.5;
 
+  /** The first operations of a batch wait for the others for at most this part of the interval. */
+  private static final int RESOLVE_DIVISOR = 4;
+
   private final Scheduler scheduler;
   private List<Runnable> tasks = new ArrayList<>();
   private long maxIntervalNanos;
   private long maxQueueDelayNanos;
-  private long lastStartNanos;
+
+  /** The tasks of the last batch that have not appended to the log, and how long those are awaited. */
+  private int resolvingCount;
+
+  private long resolveDeadlineNanos;
+
   private int inFlightCount;
   private boolean pacing;
 
@@ -77,7 +85,24 @@ final class WritePacer {
     inFlightCount--;
   }
 
-  long getIntervalNanos() {
+  /** Returns how long a replica's fsync waits: until the next batch is resolved. */
+  long getReplicaSyncDelayNanos() {
+    long intervalNanos = getIntervalNanos();
+    return computeStartDelay(intervalNanos) + intervalNanos / RESOLVE_DIVISOR;
+  }
+
+  /** Records that a primary appends, and returns how long its fsync waits for the other shards. */
+  long recordAppend() {
+    resolvingCount = Math.max(0, resolvingCount - 1);
+    return resolvingCount == 0 ? 0 : Math.max(0, resolveDeadlineNanos - scheduler.getNanos());
+  }
+
+  /** Batches start at the multiples of the interval, so that replicas know when the next one does. */
+  private long computeStartDelay(long intervalNanos) {
+    return intervalNanos == 0 ? 0 : intervalNanos - scheduler.getNanos() % intervalNanos;
+  }
+
+  private long getIntervalNanos() {
     if (advanceCycle() && probing) {
       // Half the interval would not delay clients whose writes take about that long unpaced.
       return pacing ? maxIntervalNanos / 2 : maxIntervalNanos;
@@ -85,11 +110,11 @@ final class WritePacer {
     return pacing ? maxIntervalNanos : 0;
   }
 
-  /** Runs {@code task} with the next batch, which starts one interval after the previous one. */
+  /** Runs {@code task} with the next batch. */
   void scheduleTask(Runnable task) {
     tasks.add(task);
     if (tasks.size() == 1) {
-      long delayNanos = lastStartNanos + getIntervalNanos() - scheduler.getNanos();
+      long delayNanos = computeStartDelay(getIntervalNanos());
       if (delayNanos > 0) {
         scheduler.scheduleTask(delayNanos, this::startBatch);
       } else {
@@ -130,7 +155,8 @@ final class WritePacer {
   private void startBatch() {
     List<Runnable> batch = tasks;
     tasks = new ArrayList<>();
-    lastStartNanos = scheduler.getNanos();
+    resolvingCount = batch.size();
+    resolveDeadlineNanos = scheduler.getNanos() + getIntervalNanos() / RESOLVE_DIVISOR;
     batch.forEach(Runnable::run);
   }
 }

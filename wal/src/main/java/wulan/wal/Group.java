@@ -26,13 +26,21 @@ final class Group {
   static final int HEADER_BYTES = 20;
   static final int RECORD_HEADER_BYTES = 8;
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_REUSED_BYTES = 2 << 20;
 
   final long position;
   final long previousEnd;
   private ByteBuffer buffer;
 
-  Group(long position, long previousEnd) {
-    this(position, previousEnd, ByteBuffer.allocate(BLOCK_BYTES).position(HEADER_BYTES));
+  /** Takes over the buffer of {@code written}, a group that is no longer used, unless it is large. */
+  Group(long position, long previousEnd, @Nullable Group written) {
+    this(
+        position,
+        previousEnd,
+        (written == null || written.buffer.capacity() > MAX_REUSED_BYTES
+                ? ByteBuffer.allocate(BLOCK_BYTES)
+                : written.buffer)
+            .position(HEADER_BYTES));
   }
 
   private Group(long position, long previousEnd, ByteBuffer buffer) {
@@ -84,14 +92,14 @@ final class Group {
   }
 
   /** Adds a record and returns its position. */
-  long addRecord(byte[] record) {
+  long addRecord(ByteBuffer record) {
     int start = buffer.position();
-    int end = Math.addExact(start + RECORD_HEADER_BYTES, record.length);
+    int end = Math.addExact(start + RECORD_HEADER_BYTES, record.remaining());
     if (end > buffer.capacity()) {
       buffer =
           ByteBuffer.allocate(Math.max(padToBlock(end), 2 * buffer.capacity())).put(buffer.flip());
     }
-    buffer.putInt(0).putInt(record.length).put(record);
+    buffer.putInt(0).putInt(record.remaining()).put(record);
     buffer.putInt(start, computeChecksum(buffer, start, end, position + start));
     return position + start;
   }
@@ -119,6 +127,7 @@ final class Group {
         .putLong(8, previousEnd)
         .putInt(16, buffer.position() - HEADER_BYTES);
     buffer.putInt(0, computeChecksum(buffer, 0, HEADER_BYTES, position));
+    Arrays.fill(buffer.array(), buffer.position(), padToBlock(buffer.position()), (byte) 0);
     file.writeBytes(
         Positions.getOffset(position),
         ByteBuffer.wrap(buffer.array(), 0, padToBlock(buffer.position())));
@@ -135,7 +144,7 @@ final class Group {
   private static int computeChecksum(ByteBuffer buffer, int start, int end, long position) {
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());
-    checksum.update(buffer.slice(start + Integer.BYTES, end - start - Integer.BYTES));
+    checksum.update(buffer.array(), start + Integer.BYTES, end - start - Integer.BYTES);
     return (int) checksum.getValue();
   }
 }

@@ -1,5 +1,6 @@
 package wulan.wal;
 
+import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -30,7 +31,8 @@ public final class WriteAheadLog {
   public static final int DEFAULT_SEGMENT_BYTES = 16 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
-  private static final int MAX_DELAYED_BYTES = 64 << 10;
+  private static final int MAX_DELAYED_BYTES = 128 << 10;
+  private static final long TIMER_TOLERANCE_NANOS = 500_000;
   private static final long WRITE_RETRY_NANOS = Nanos.ofMillis(200);
 
   /** Receives the log's content at startup, in order. */
@@ -60,9 +62,10 @@ public final class WriteAheadLog {
   private long lastRecordPosition;
   private @Nullable Group openGroup;
   private @Nullable Group writingGroup;
+  private @Nullable Group writtenGroup;
   private @Nullable Cancellable sealTimer;
   private boolean sealDue;
-  private long lastSealNanos;
+  private long sealTimerNanos;
   private long firstRetainedSegment;
   private boolean frozen;
   private boolean recycling;
@@ -91,23 +94,25 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Adds a record, and returns its position, which only grows. Its fsync may wait for other
-   * records, until {@code syncDelayNanos} after the last.
+   * Adds a record, and returns its position, which only grows. Its fsync may wait up to
+   * {@code syncDelayNanos} for other records. Consumes {@code record}, and does not retain it.
    */
-  public long appendRecord(byte[] record, long syncDelayNanos) {
+  public long appendRecord(ByteBuffer record, long syncDelayNanos) {
     if (openGroup == null) {
-      openGroup = new Group(nextGroupPosition, sealedEndPosition);
+      openGroup = new Group(nextGroupPosition, sealedEndPosition, writtenGroup);
+      writtenGroup = null;
     }
     lastRecordPosition = openGroup.addRecord(record);
     if (!sealDue) {
-      long delayNanos = lastSealNanos + syncDelayNanos - scheduler.getNanos();
-      if (delayNanos <= 0 || openGroup.getLength() > MAX_DELAYED_BYTES) {
+      if (syncDelayNanos <= 0 || openGroup.getLength() > MAX_DELAYED_BYTES) {
         sealDue = true;
         scheduler.executeTask(this::sealOpenGroup);
-      } else if (sealTimer == null) {
+      } else if (sealTimer == null || scheduler.getNanos() + syncDelayNanos < sealTimerNanos - TIMER_TOLERANCE_NANOS) {
+        cancelSealTimer();
+        sealTimerNanos = scheduler.getNanos() + syncDelayNanos;
         sealTimer =
             scheduler.scheduleTask(
-                delayNanos,
+                syncDelayNanos,
                 () -> {
                   sealDue = true;
                   sealOpenGroup();
@@ -245,12 +250,8 @@ public final class WriteAheadLog {
     if (group == null || writingGroup != null || !sealDue) {
       return;
     }
-    if (sealTimer != null) {
-      sealTimer.cancelTask();
-      sealTimer = null;
-    }
+    cancelSealTimer();
     sealDue = false;
-    lastSealNanos = scheduler.getNanos();
     openGroup = null;
     writingGroup = group;
     sealedEndPosition = group.getEndPosition();
@@ -258,8 +259,15 @@ public final class WriteAheadLog {
         Positions.getOffset(sealedEndPosition) < segmentBytes
             ? sealedEndPosition
             : Positions.encodePosition(Positions.getSegment(sealedEndPosition) + 1, 0);
-    syncStartNanos = lastSealNanos;
+    syncStartNanos = scheduler.getNanos();
     writeGroup(group);
+  }
+
+  private void cancelSealTimer() {
+    if (sealTimer != null) {
+      sealTimer.cancelTask();
+      sealTimer = null;
+    }
   }
 
   private void writeGroup(Group group) {
@@ -299,6 +307,7 @@ public final class WriteAheadLog {
       return;
     }
     writingGroup = null;
+    writtenGroup = group;
     syncCount++;
     durablePosition = group.getEndPosition();
     if (Positions.getOffset(group.position) == 0) {

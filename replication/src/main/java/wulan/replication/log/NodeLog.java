@@ -109,7 +109,7 @@ public final class NodeLog {
     writer.setFormatVersion(format.getVersion());
     writer.writeLong(writer.getFormatVersion());
     RECORD_CODEC.writeValue(writer, record);
-    long position = wal.appendRecord(writer.toByteArray(), syncDelayNanos);
+    long position = wal.appendRecord(writer.asByteBuffer(), syncDelayNanos);
     if (writer.getSize() > MAX_RETAINED_WRITER_BYTES) {
       writer = new BinaryWriter();
     }
