@@ -75,11 +75,9 @@ public final class JsonCursor {
   }
 
   private int skipString(int quoteOffset) {
-    int offset = quoteOffset + 1;
-    for (byte current = json[offset]; current != '"'; current = json[++offset]) {
-      if (current == '\\') {
-        offset++;
-      }
+    int offset = ByteSearch.findEither(json, quoteOffset + 1, '"', '\\');
+    while (json[offset] != '"') {
+      offset = ByteSearch.findEither(json, offset + 2, '"', '\\');
     }
     return offset + 1;
   }

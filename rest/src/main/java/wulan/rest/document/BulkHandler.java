@@ -1,5 +1,6 @@
 package wulan.rest.document;
 
+import wulan.api.document.ByteSearch;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -84,8 +85,8 @@ final class BulkHandler implements RestHandler {
     int lineCount = 0;
     for (int offset = 0;
         offset < body.length && lineCount < 2 * DocumentCoordinator.MIN_IMPORT_ITEM_COUNT;
-        offset++) {
-      lineCount += body[offset] == '\n' ? 1 : 0;
+        lineCount++) {
+ offset = ByteSearch.findLineEnd(body, offset) + 1;
     }
     coordinator.checkImportCapacity(index, lineCount / 2, body.length);
   }

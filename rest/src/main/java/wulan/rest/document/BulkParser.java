@@ -1,5 +1,6 @@
 package wulan.rest.document;
 
+import wulan.api.document.ByteSearch;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -105,10 +106,7 @@ final class BulkParser {
     while (nextOffset < body.length) {
       lineNumber++;
       lineStart = nextOffset + (hasByteOrderMark(body, nextOffset) ? BYTE_ORDER_MARK.length : 0);
-      lineEnd = lineStart;
-      while (lineEnd < body.length && body[lineEnd] != '\n') {
-        lineEnd++;
-      }
+      lineEnd = ByteSearch.findLineEnd(body, lineStart);
       nextOffset = lineEnd + 1;
       while (lineStart < lineEnd && isWhitespace(body[lineStart])) {
         lineStart++;

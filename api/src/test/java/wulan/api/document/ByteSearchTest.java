@@ -1,0 +1,30 @@
+package wulan.api.document;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ByteSearchTest {
+  /** The searched bytes, their neighbors, and the same with the high bit. */
+  private static final byte[] ALPHABET = {'"', '\\', '!', '#', ']', 0, 1, (byte) 0xA2, (byte) 0xDC, (byte) 0x80, -1};
+
+  @Test
+  void findsWhatAScanOfSingleBytesFinds() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 20_000; round++) {
+      byte[] bytes = new byte[random.nextInt(40)];
+      for (int offset = 0; offset < bytes.length; offset++) {
+        bytes[offset] = ALPHABET[random.nextInt(random.nextInt(3) == 0 ? 0 : 2, ALPHABET.length)];
+      }
+      int start = random.nextInt(bytes.length + 1);
+      assertThat(ByteSearch.findEither(bytes, start, '"', '\\'))
+          .isEqualTo(
+              IntStream.range(start, bytes.length)
+                  .filter(offset -> bytes[offset] == '"' || bytes[offset] == '\\')
+                  .findFirst()
+                  .orElse(bytes.length));
+    }
+  }
+}
