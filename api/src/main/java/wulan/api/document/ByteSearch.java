@@ -37,6 +37,45 @@ public final class ByteSearch {
     return findEither(bytes, start, '\n', '\n');
   }
 
+  /**
+   * Counts the words, numbers, commas and opening brackets in {@code [start, end)}. Every byte
+   * outside ASCII counts as a letter.
+   */
+  public static int countTokens(byte[] bytes, int start, int end) {
+    int tokenCount = 0;
+    long previousInWord = 0;
+    for (int offset = start; offset < end; offset += Long.BYTES) {
+      long word = readWord(bytes, offset, end);
+      // '[' differs from '{' only in the case bit.
+      long lowerCase = word | (0x20 * LOW_BITS);
+      long inWord = (word & HIGH_BITS) | markRange(lowerCase, 'a', 'z') | markRange(word, '0', '9');
+      long wordStarts = inWord & ~((inWord << Byte.SIZE) | (previousInWord >>> (Long.SIZE - Byte.SIZE)));
+      tokenCount +=
+          Long.bitCount(wordStarts | markRange(lowerCase, '{', '{') | markRange(word, ',', ','));
+      previousInWord = inWord;
+    }
+    return tokenCount;
+  }
+
+  /** Returns the eight bytes at {@code offset}, with zeros from {@code end} on. */
+  public static long readWord(byte[] bytes, int offset, int end) {
+    if (offset <= bytes.length - Long.BYTES) {
+      long word = (long) LONG.get(bytes, offset);
+      return end - offset >= Long.BYTES ? word : word & ~(-1L << (Byte.SIZE * (end - offset)));
+    }
+    long word = 0;
+    for (int index = end - 1; index >= offset; index--) {
+      word = (word << Byte.SIZE) | Byte.toUnsignedLong(bytes[index]);
+    }
+    return word;
+  }
+
+  /** Sets the high bit of each byte that is in the ASCII range from {@code first} to {@code last}. */
+  private static long markRange(long word, char first, char last) {
+    long lowBits = word & ~HIGH_BITS;
+    return (lowBits + (0x80 - first) * LOW_BITS) & ~(lowBits + (0x7F - last) * LOW_BITS) & ~word & HIGH_BITS;
+  }
+
   /** Sets the high bit of the lowest zero byte, of no byte below it, and possibly of higher ones. */
   private static long markZeros(long word) {
     return (word - LOW_BITS) & ~word & HIGH_BITS;

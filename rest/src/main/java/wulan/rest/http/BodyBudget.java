@@ -1,5 +1,6 @@
 package wulan.rest.http;
 
+import wulan.api.document.ByteSearch;
 import java.util.concurrent.atomic.AtomicLong;
 import wulan.runtime.Limit;
 import wulan.runtime.MemoryPool;
@@ -37,31 +38,22 @@ final class BodyBudget {
    * is a word, a number, a comma or an opening bracket.
    */
   static long estimateParsedBytes(byte[] body, boolean parsedByLine) {
+    if (!parsedByLine) {
+      return (long) ByteSearch.countTokens(body, 0, body.length) * HEAP_BYTES_PER_PARSED_TOKEN;
+    }
     long tokenCount = 0;
     long lineCount = 0;
-    long lineStartTokenCount = 0;
     long maxLineTokenCount = 0;
-    boolean previousInWord = false;
-    for (byte current : body) {
-      int lowerCase = current | 0x20;
-      boolean inWord =
-          current < 0
-              || (lowerCase >= 'a' && lowerCase <= 'z')
-              || (current >= '0' && current <= '9');
-      // '[' differs from '{' only in the case bit.
-      tokenCount += (inWord && !previousInWord) || lowerCase == '{' || current == ',' ? 1 : 0;
-      previousInWord = inWord;
-      if (current == '\n') {
-        lineCount++;
-        maxLineTokenCount = Math.max(maxLineTokenCount, tokenCount - lineStartTokenCount);
-        lineStartTokenCount = tokenCount;
-      }
+    for (int start = 0, end; start < body.length; start = end + 1) {
+      end = ByteSearch.findLineEnd(body, start);
+      int lineTokenCount = ByteSearch.countTokens(body, start, end);
+      lineCount++;
+      tokenCount += lineTokenCount;
+      maxLineTokenCount = Math.max(maxLineTokenCount, lineTokenCount);
     }
-    return parsedByLine
-        ? lineCount * HEAP_BYTES_PER_LINE
-            + tokenCount * HEAP_BYTES_PER_RETAINED_TOKEN
-            + maxLineTokenCount * HEAP_BYTES_PER_PARSED_TOKEN
-        : tokenCount * HEAP_BYTES_PER_PARSED_TOKEN;
+    return lineCount * HEAP_BYTES_PER_LINE
+        + tokenCount * HEAP_BYTES_PER_RETAINED_TOKEN
+        + maxLineTokenCount * HEAP_BYTES_PER_PARSED_TOKEN;
   }
 
   /** Throws a 413 if one body cannot have {@code bodyBytes}. */
