@@ -209,7 +209,7 @@ public final class DecodedLuceneIndex implements SegmentIndex {
     TermDictionary dictionary = new TermDictionary();
     TermsEnum terms = values.termsEnum();
     for (BytesRef term = terms.next(); term != null; term = terms.next()) {
-      dictionary.addTerm(term, TermDictionary.computeHash(term));
+      dictionary.addTerm(term);
     }
     ValueColumn column = new ValueColumn();
     while (values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
@@ -273,7 +273,7 @@ public final class DecodedLuceneIndex implements SegmentIndex {
       case Long.BYTES -> NumericUtils.sortableBytesToLong(point, 0);
       default -> {
         BytesRef address = new BytesRef(point, 0, InetAddressPoint.BYTES);
-        yield addresses.addTerm(address, TermDictionary.computeHash(address));
+        yield addresses.addTerm(address);
       }
     };
   }

@@ -58,8 +58,7 @@ final class InvertedField {
   void addValue(int doc, IndexableField field, Analyzer analyzer, TokenBatch batch)
       throws IOException {
     if (field.invertableType() == InvertableType.BINARY) {
-      BytesRef term = field.binaryValue();
-      addOccurrence(doc, term, TermDictionary.computeHash(term), countToken(1));
+      addTerm(doc, field.binaryValue());
       return;
     }
     TermSource.TermConsumer consumer =
@@ -77,11 +76,22 @@ final class InvertedField {
     drainBatch(doc, batch);
   }
 
+  /** Adds a value that is one term, and returns the term's ID. */
+  int addTerm(int doc, BytesRef term) {
+    int termId = dictionary.addTerm(term);
+    addOccurrence(doc, termId, countToken(1));
+    return termId;
+  }
+
+  TermDictionary getDictionary() {
+    return dictionary;
+  }
+
   private void drainBatch(int doc, TokenBatch batch) {
     dictionary.prefetchTerms(batch);
     lists.prefetchLists(batch);
     for (int index = 0; index < batch.count; index++) {
-      addOccurrence(doc, batch.getTerm(index), batch.hashes[index], batch.positions[index]);
+      addOccurrence(doc, dictionary.addTerm(batch, index), batch.positions[index]);
     }
     batch.count = 0;
   }
@@ -96,8 +106,8 @@ final class InvertedField {
     return Math.max(position, 0);
   }
 
-  private void addOccurrence(int doc, BytesRef term, int hash, int termPosition) {
-    if (lists.addOccurrence(dictionary.addTerm(term, hash), doc, termPosition)) {
+  private void addOccurrence(int doc, int termId, int termPosition) {
+    if (lists.addOccurrence(termId, doc, termPosition)) {
       uniqueTermCount++;
     }
   }

@@ -1,5 +1,7 @@
 package wulan.engine.store.tail;
 
+import static java.util.Objects.requireNonNull;
+import org.apache.lucene.document.KeywordField;
 import java.io.IOException;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.DocValuesType;
@@ -54,7 +56,7 @@ final class TailField {
       valueTerms =
           switch (valuesType) {
             case NUMERIC, SORTED_NUMERIC -> null;
-            case SORTED_SET -> new TermDictionary();
+            case SORTED_SET -> changed && field instanceof KeywordField ? requireNonNull(inverted).getDictionary() : new TermDictionary();
             default ->
                 throw new IllegalArgumentException(
                     "field [" + name + "] has the unsupported doc values type " + valuesType);
@@ -67,6 +69,13 @@ final class TailField {
 
   void addValue(IndexableField field, Analyzer analyzer, TokenBatch batch) throws IOException {
     IndexableFieldType type = field.fieldType();
+    if (sharesDictionary()) {
+      if (!(field instanceof KeywordField)) {
+        throw new IllegalArgumentException("every value of field [" + name + "] must be a term with a doc value");
+      }
+      requireNonNull(values).addValue(requireNonNull(inverted).addTerm(lastDoc, field.binaryValue()));
+      return;
+    }
     if (inverted != null && type.indexOptions() != IndexOptions.NONE) {
       inverted.addValue(lastDoc, field, analyzer, batch);
     }
@@ -74,9 +83,13 @@ final class TailField {
       values.addValue(
           valueTerms == null
               ? field.numericValue().longValue()
-              : valueTerms.addTerm(
-                  field.binaryValue(), TermDictionary.computeHash(field.binaryValue())));
+              : valueTerms.addTerm(field.binaryValue()));
     }
+  }
+
+  /** The postings and the doc values of a keyword field have the same terms, which are kept once. */
+  private boolean sharesDictionary() {
+    return inverted != null && inverted.getDictionary() == valueTerms;
   }
 
   void finishDocument() {
@@ -121,6 +134,6 @@ final class TailField {
     return OVERHEAD_BYTES
         + (inverted == null ? 0 : inverted.getMemoryBytes())
         + (values == null ? 0 : values.getMemoryBytes())
-        + (valueTerms == null ? 0 : valueTerms.getMemoryBytes());
+        + (valueTerms == null || sharesDictionary() ? 0 : valueTerms.getMemoryBytes());
   }
 }

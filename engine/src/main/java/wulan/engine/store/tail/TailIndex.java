@@ -79,16 +79,20 @@ public final class TailIndex {
     }
   }
 
+  /** One for each thread instead of each tail, so that it stays in the processor's cache. */
+  private static final ThreadLocal<TokenBatch> BATCH = ThreadLocal.withInitial(TokenBatch::new);
+
   private final Map<String, TailField> fieldsByName = new HashMap<>();
   private final List<TailField> fields = new ArrayList<>();
   private final List<TailField> documentFields = new ArrayList<>();
-  private final TokenBatch batch = new TokenBatch();
   private @Nullable FieldInfos fieldInfos;
   private FieldNumbers numbers = new FieldNumbers(Map.of());
   private int docCount;
 
   /** Adds a document with the next doc ID. */
   public void addDocument(Iterable<IndexableField> document, Analyzer analyzer) throws IOException {
+    TokenBatch batch = BATCH.get();
+    batch.count = 0; // An exception can have left tokens.
     for (IndexableField value : document) {
       TailField field = fieldsByName.get(value.name());
       if (field == null) {

@@ -1,5 +1,7 @@
 package wulan.engine.store.tail;
 
+import static java.util.Objects.requireNonNull;
+import org.apache.lucene.util.BitUtil;
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -93,28 +95,55 @@ public final class TermDictionary {
   /** An open-addressing table of ID + 1 that is at most half full. */
   private int[] slots = new int[8];
 
+  /** The {@link TermKeys} by ID, which only the writer reads. */
+  private long[] keys = new long[4];
+
   private int count;
   private @Nullable View view;
 
   /** Returns the ID of {@code term}; that of a new term is the previous count. */
   public int addTerm(BytesRef term) {
-    return addTerm(term, computeHash(term));
+    long low = TermKeys.computeLow(term);
+    long high = TermKeys.computeHigh(term);
+    return addTerm(low, high, TermKeys.computeHash(low, high), term);
   }
 
-  /** As {@link #addTerm(BytesRef)}, with the term's {@link #computeHash}. */
-  int addTerm(BytesRef term, int hash) {
+  /** Like {@link #addTerm(BytesRef)}, for the token {@code index} of {@code batch}. */
+  int addTerm(TokenBatch batch, int index) {
+    return addTerm(batch.lowKeys[index], batch.highKeys[index], batch.hashes[index], batch.longTerms[index]);
+  }
+
+  /** {@code longTerm} is read only if the key is not that of a short term. */
+  private int addTerm(long low, long high, int hash, @Nullable BytesRef longTerm) {
     int mask = slots.length - 1;
     int slot = hash & mask;
     for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-      if (hasBytes(bytes, offsets, slots[slot] - 1, term)) {
-        return slots[slot] - 1;
+      int id = slots[slot] - 1;
+      if (keys[2 * id] == low
+          && keys[2 * id + 1] == high
+          && (TermKeys.isShort(high) || hasBytes(bytes, offsets, id, requireNonNull(longTerm)))) {
+        return id;
       }
     }
+    return insertTerm(slot, low, high, longTerm);
+  }
+
+  private int insertTerm(int slot, long low, long high, @Nullable BytesRef longTerm) {
     int start = offsets[count];
-    bytes = TailArrays.growArray(bytes, start + term.length + 1);
-    System.arraycopy(term.bytes, term.offset, bytes, start, term.length);
+    int length = TermKeys.isShort(high) ? TermKeys.getLength(high) : requireNonNull(longTerm).length;
+    bytes = TailArrays.growArray(bytes, start + length + 2 * Long.BYTES);
+    if (TermKeys.isShort(high)) {
+      // The bytes after the term belong to no term yet.
+      BitUtil.VH_LE_LONG.set(bytes, start, low);
+      BitUtil.VH_LE_LONG.set(bytes, start + Long.BYTES, high);
+    } else {
+      System.arraycopy(requireNonNull(longTerm).bytes, longTerm.offset, bytes, start, length);
+    }
+    keys = TailArrays.growArray(keys, 2 * count + 2);
+    keys[2 * count] = low;
+    keys[2 * count + 1] = high;
     offsets = TailArrays.growArray(offsets, count + 2);
-    offsets[++count] = start + term.length;
+    offsets[++count] = start + length;
     slots[slot] = count;
     if (count * 2 >= slots.length) {
       growSlots();
@@ -123,7 +152,7 @@ public final class TermDictionary {
     return count - 1;
   }
 
-  /** Loads the first slot of each token and the term in it, and sets the batch's candidate IDs. */
+  /** Loads the first slot of each token and the key in it, and sets the batch's candidate IDs. */
   void prefetchTerms(TokenBatch batch) {
     int mask = slots.length - 1;
     for (int index = 0; index < batch.count; index++) {
@@ -132,7 +161,7 @@ public final class TermDictionary {
       batch.candidateIds[index] = id & ~(id >> 31);
     }
     for (int index = 0; index < batch.count; index++) {
-      batch.prefetchSum += bytes[offsets[batch.candidateIds[index]]];
+      batch.prefetchSum += (int) keys[2 * batch.candidateIds[index]];
     }
   }
 
@@ -158,14 +187,14 @@ public final class TermDictionary {
   }
 
   public long getMemoryBytes() {
-    return bytes.length + (long) Integer.BYTES * (offsets.length + slots.length);
+    return bytes.length + (long) Long.BYTES * keys.length + (long) Integer.BYTES * (offsets.length + slots.length);
   }
 
   private void growSlots() {
     int[] grown = new int[slots.length * 2];
     int mask = grown.length - 1;
     for (int id = 0; id < count; id++) {
-      int slot = computeHash(bytes, offsets[id], offsets[id + 1] - offsets[id]) & mask;
+      int slot = TermKeys.computeHash(keys[2 * id], keys[2 * id + 1]) & mask;
       while (grown[slot] != 0) {
         slot = (slot + 1) & mask;
       }
@@ -179,11 +208,7 @@ public final class TermDictionary {
         bytes, offsets[id], offsets[id + 1], term.bytes, term.offset, term.offset + term.length);
   }
 
-  static int computeHash(BytesRef term) {
-    return computeHash(term.bytes, term.offset, term.length);
-  }
-
-  private static int computeHash(byte[] bytes, int offset, int length) {
-    return StringHelper.murmurhash3_x86_32(bytes, offset, length, StringHelper.GOOD_FAST_HASH_SEED);
+  private static int computeHash(BytesRef term) {
+    return TermKeys.computeHash(TermKeys.computeLow(term), TermKeys.computeHigh(term));
   }
 }

@@ -1,14 +1,19 @@
 package wulan.engine.store.tail;
 
+import org.jspecify.annotations.Nullable;
 import org.apache.lucene.util.BytesRef;
 
 /**
- * Tokens that are about to be indexed. Indexing one takes five dependent loads that mostly miss the
+ * Tokens that are about to be indexed. Indexing one takes three dependent loads that mostly miss the
  * CPU caches; a batch lets the misses of different tokens overlap. One thread.
  */
 final class TokenBatch {
   static final int CAPACITY = 64;
 
+  /** The {@link TermKeys} of the tokens. */
+  final long[] lowKeys = new long[CAPACITY];
+
+  final long[] highKeys = new long[CAPACITY];
   final int[] hashes = new int[CAPACITY];
   final int[] positions = new int[CAPACITY];
 
@@ -20,22 +25,18 @@ final class TokenBatch {
 
   int count;
 
-  private final int[] offsets = new int[CAPACITY + 1];
-  private final BytesRef term = new BytesRef();
+  /** The terms that are too long for their keys. */
+  final @Nullable BytesRef[] longTerms = new BytesRef[CAPACITY];
 
   void addToken(BytesRef token, int position) {
-    int start = offsets[count];
-    term.bytes = TailArrays.growArray(term.bytes, start + token.length);
-    System.arraycopy(token.bytes, token.offset, term.bytes, start, token.length);
-    hashes[count] = TermDictionary.computeHash(token);
-    positions[count] = position;
-    offsets[++count] = start + token.length;
-  }
-
-  /** Returns a reference that the next call overwrites. */
-  BytesRef getTerm(int index) {
-    term.offset = offsets[index];
-    term.length = offsets[index + 1] - offsets[index];
-    return term;
+    long low = TermKeys.computeLow(token);
+    long high = TermKeys.computeHigh(token);
+    if (!TermKeys.isShort(high)) {
+      longTerms[count] = BytesRef.deepCopyOf(token);
+    }
+    lowKeys[count] = low;
+    highKeys[count] = high;
+    hashes[count] = TermKeys.computeHash(low, high);
+    positions[count++] = position;
   }
 }
