@@ -9,10 +9,14 @@ import wulan.runtime.ResponseBudget;
 final class WriteCall {
   private static final long MAX_COMMIT_NANOS = Nanos.ofSeconds(5);
 
+  /** A request with this many items for the node is a batch already, and waits for no other. */
+  private static final int MIN_UNPACED_ITEM_COUNT = 8;
+
   final long requestId;
   final RefreshPolicy refresh;
   final int requiredCopyCount;
   final boolean imported;
+  final boolean paced;
   final long deadlineNanos;
 
   /** No further part of a request starts after this, so that it has the time to be committed. */
@@ -24,9 +28,17 @@ final class WriteCall {
   /** The part of the node's in-flight bytes that this call holds. Data loop only. */
   long inFlightBytes;
 
+  /** The shards of a paced call that are admitted and unanswered. Data loop only. */
+  int queuedShardCount;
+
   WriteCall(WriteRequest request, long deadlineNanos) {
     this.requestId = request.requestId();
     this.imported = request.imported();
+    int itemCount = 0;
+    for (WriteRequest.Shard shard : request.shards()) {
+      itemCount += shard.items().size();
+    }
+    this.paced = !imported && itemCount < MIN_UNPACED_ITEM_COUNT;
     this.refresh = request.refresh();
     this.requiredCopyCount = request.requiredCopyCount();
     this.deadlineNanos = deadlineNanos;

@@ -2,14 +2,14 @@ package wulan.replication;
 
 import java.util.ArrayList;
 import java.util.List;
-import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 
 /**
  * Starts the small writes of all shards of a node together, once per interval, so that they share
- * fsyncs, frames and thread wake-ups. The node's replicas wait for the same fsync. See journal/write-path-cpu.md. Data loop only.
+ * fsyncs, frames and thread wake-ups. The node's replicas wait for the same fsync. See
+ * journal/write-path-cpu.md. Data loop only.
  *
  * <p>Pacing would throttle clients that send a write only after the previous answer. To tell them
  * from an independent stream of writes, each cycle begins with a short probe at another interval:
@@ -21,8 +21,8 @@ final class WritePacer {
   private static final long CYCLE_MILLIS = 2000;
   private static final long PROBE_MILLIS = 150;
 
-  /** Below this many writes in a cycle, too few would share an interval. */
-  private static final int MIN_CYCLE_WRITE_COUNT = 60;
+  /** Below this many requests in a cycle, too few would share an interval. */
+  private static final int MIN_CYCLE_WRITE_COUNT = 120;
 
   private static final double MIN_RELATIVE_DIFFERENCE = 0.15;
   private static final double MIN_STANDARD_DEVIATIONS = 2.5;
@@ -33,9 +33,10 @@ final class WritePacer {
   private final Scheduler scheduler;
   private List<Runnable> tasks = new ArrayList<>();
   private long maxIntervalNanos;
-  private long maxQueueDelayNanos;
 
-  /** The tasks of the last batch that have not appended to the log, and how long those are awaited. */
+  /**
+   * The tasks of the last batch that have not appended to the log, and how long those are awaited.
+   */
   private int resolvingCount;
 
   private long resolveDeadlineNanos;
@@ -62,13 +63,6 @@ final class WritePacer {
             ClusterSettings.MAX_WRITE_BATCH_DELAY.getValue(state),
             0,
             ReplicationContext.TICK_NANOS);
-    maxQueueDelayNanos =
-        Math.min(ClusterSettings.MAX_WRITE_QUEUE_DELAY.getValue(state), Nanos.ofSeconds(3600));
-  }
-
-  /** Returns how long an import can wait on an overloaded primary; negative for no limit. */
-  long getMaxQueueDelayNanos() {
-    return maxQueueDelayNanos;
   }
 
   void recordArrival() {
@@ -97,7 +91,9 @@ final class WritePacer {
     return resolvingCount == 0 ? 0 : Math.max(0, resolveDeadlineNanos - scheduler.getNanos());
   }
 
-  /** Batches start at the multiples of the interval, so that replicas know when the next one does. */
+  /**
+   * Batches start at the multiples of the interval, so that replicas know when the next one does.
+   */
   private long computeStartDelay(long intervalNanos) {
     return intervalNanos == 0 ? 0 : intervalNanos - scheduler.getNanos() % intervalNanos;
   }

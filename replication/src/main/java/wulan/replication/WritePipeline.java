@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
@@ -39,9 +38,6 @@ final class WritePipeline {
   /** The size of the items and the stored sources that a batch of small writes processes. */
   private static final long MAX_BATCH_BYTES = 4 << 20;
 
-  /** Small writes can wait this many times as long as imports, before overload rejects them. */
-  private static final int SMALL_WRITE_DELAY_FACTOR = 20;
-
   private static final long MEMORY_POLL_NANOS = Nanos.ofMillis(10);
 
   private final ReplicationContext context;
@@ -56,11 +52,7 @@ final class WritePipeline {
   private final UnappliedOperations unapplied = new UnappliedOperations();
   private final WriteQueue smallWrites;
   private final WriteQueue imports;
-
-  /** The part that the next batch of imports uses. */
-  private ImportWindow.@Nullable Part grantedPart;
-
-  private boolean partRequested;
+  private final ImportParts importParts;
   private boolean batchScheduled;
   private boolean resolving;
   private boolean awaitingCapacity;
@@ -72,8 +64,10 @@ final class WritePipeline {
     this.log = group.log;
     this.store = store;
     this.clock = new ShardClock(context.scheduler.getNanos());
-    this.smallWrites = new WriteQueue(log, context.scheduler.getNanos());
-    this.imports = new WriteQueue(log, context.scheduler.getNanos());
+    this.smallWrites =
+        new WriteQueue(log, WriteQueue.SMALL_WRITE_DELAY_FACTOR, context.scheduler.getNanos());
+    this.imports = new WriteQueue(log, 1, context.scheduler.getNanos());
+    this.importParts = new ImportParts(context, group, store, this::resolveNextBatch);
     this.admission = new WriteAdmission(context);
     this.retryFilter = new RetryFilter(group.shardId, log);
     this.mappingUpdater = new MappingUpdater(context, group.shardId.index());
@@ -90,16 +84,16 @@ final class WritePipeline {
     }
     write.arrivalNanos = context.scheduler.getNanos();
     getQueue(write).addLast(write);
-    if (!write.call.imported) {
+    if (write.call.paced && write.call.queuedShardCount++ == 0) {
       context.pacer.recordArrival();
     }
     if (!write.call.imported || store.applier.isRecentlySearched()) {
       context.importWindow.recordInteractiveRequest();
     }
-    if (write.call.imported || write.bytes > MAX_SHARED_TASK_BYTES) {
-      resolveNextBatch();
-    } else {
+    if (isPaced(write)) {
       scheduleNextBatch();
+    } else {
+      resolveNextBatch();
     }
   }
 
@@ -186,8 +180,7 @@ final class WritePipeline {
     if (resolving) {
       return;
     }
-    ImportWindow.Part part = grantedPart;
-    grantedPart = null;
+    ImportWindow.Part part = importParts.takePart();
     boolean runnable = !awaitingCapacity && !paused && !isHeld() && !isIdle() && !group.isClosed();
     if (runnable && !hasCapacity()) {
       runnable = false;
@@ -202,26 +195,18 @@ final class WritePipeline {
       if (part != null) {
         part.releasePart();
       } else if (runnable && !imports.isEmpty()) {
-        requestPart();
+        importParts.requestPart();
       }
     }
   }
 
   private boolean areSmallWritesDue() {
     return !smallWrites.isEmpty()
-        && (!batchScheduled || smallWrites.getFirst().bytes > MAX_SHARED_TASK_BYTES);
+        && (!batchScheduled || !isPaced(smallWrites.getFirst()) || !isPaced(smallWrites.getLast()));
   }
 
-  private void requestPart() {
-    if (!partRequested && grantedPart == null) {
-      partRequested = true;
-      context.importWindow.requestPart(
-          part -> {
-            partRequested = false;
-            grantedPart = part;
-            resolveNextBatch();
-          });
-    }
+  private static boolean isPaced(PendingWrite write) {
+    return write.call.paced && write.bytes <= MAX_SHARED_TASK_BYTES;
   }
 
   /** {@code part} is null for small writes. */
@@ -281,7 +266,7 @@ final class WritePipeline {
               long appendedBytes = log.getAppendedBytes();
               finishBatch(batch, result, index.mapping().version(), part != null);
               if (part != null) {
-                awaitIndexing(part, log.getAppendedBytes() - appendedBytes);
+                importParts.holdUntilIndexed(part, log.getAppendedBytes() - appendedBytes);
               }
               if (result.indexingBytes() > 0 && store.getAppliedSeqNo() < log.getLastSeqNo()) {
                 unapplied.addIndexingCost(log.getLastSeqNo(), result.indexingBytes());
@@ -299,41 +284,9 @@ final class WritePipeline {
             }));
   }
 
-  /** Holds {@code part} until the operations up to the end of the log are indexed. */
-  private void awaitIndexing(ImportWindow.Part part, long byteCount) {
-    if (byteCount == 0) {
-      part.releasePart();
-      return;
-    }
-    part.setBytes(byteCount);
-    long seqNo = log.getLastSeqNo();
-    long appendNanos = context.scheduler.getNanos();
-    awaitForPart(
-        part,
-        () -> log.getCommitPoint() >= seqNo,
-        () -> {
-          long commitNanos = context.scheduler.getNanos() - appendNanos;
-          awaitForPart(
-              part,
-              () -> store.getAppliedSeqNo() >= seqNo && group.isAcknowledged(seqNo),
-              () -> part.completePart(commitNanos));
-        });
-  }
-
-  private void awaitForPart(ImportWindow.Part part, BooleanSupplier condition, Runnable action) {
-    group.awaitCondition(
-        condition,
-        Long.MAX_VALUE,
-        Callback.createCallback(_ -> action.run(), _ -> part.releasePart()));
-  }
-
   private void shedLoad(WriteQueue queue) {
     long nowNanos = context.scheduler.getNanos();
-    long maxDelayNanos = context.pacer.getMaxQueueDelayNanos();
-    for (PendingWrite write :
-        queue.shedLoad(
-            nowNanos,
-            queue == imports ? maxDelayNanos : maxDelayNanos * SMALL_WRITE_DELAY_FACTOR)) {
+    for (PendingWrite write : queue.shedLoad(nowNanos, context.clusterView.getState())) {
       context.rejectedWriteCount++;
       refuseWrite(
           write,
@@ -546,7 +499,7 @@ final class WritePipeline {
 
   private void completeWrite(PendingWrite write, WriteResponse.Outcome outcome) {
     admission.releaseBytes(write, write.bytes);
-    if (!write.call.imported) {
+    if (write.call.paced && --write.call.queuedShardCount == 0) {
       context.pacer.recordCompletion();
     }
     write.completeWrite(outcome);

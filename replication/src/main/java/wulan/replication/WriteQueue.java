@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import wulan.replication.log.ShardLog;
 import wulan.runtime.Nanos;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
 
 /**
  * The requests of one class, imports or small writes, that wait on one primary. It tells overload,
@@ -17,6 +19,9 @@ final class WriteQueue {
   /** A pool of at most this many clients that wait for each response is never rejected. */
   static final int MAX_UNSHED_COUNT = 64;
 
+  /** Small writes can wait this many times as long as imports, before overload rejects them. */
+  static final int SMALL_WRITE_DELAY_FACTOR = 20;
+
   /** A log that has not committed for this long was blocked, as by a silent replica. */
   private static final long BLOCKED_NANOS = Nanos.ofSeconds(1);
 
@@ -25,11 +30,14 @@ final class WriteQueue {
 
   private final Deque<PendingWrite> writes = new ArrayDeque<>();
   private final ShardLog log;
+  private final int delayFactor;
   private long lastCommitPoint;
   private long lastProgressNanos;
   private long graceEndNanos;
 
-  WriteQueue(ShardLog log, long nowNanos) {
+  /** Writes can wait {@code delayFactor} times {@code cluster.write.max_queue_delay}. */
+  WriteQueue(ShardLog log, int delayFactor, long nowNanos) {
+    this.delayFactor = delayFactor;
     this.log = log;
     // Requests can have waited on their coordinators for the promotion.
     graceEndNanos = log.getLastSeqNo() >= 0 ? nowNanos + GRACE_NANOS : nowNanos;
@@ -41,6 +49,10 @@ final class WriteQueue {
 
   PendingWrite getFirst() {
     return writes.getFirst();
+  }
+
+  PendingWrite getLast() {
+    return writes.getLast();
   }
 
   PendingWrite removeFirst() {
@@ -67,9 +79,9 @@ final class WriteQueue {
 
   /**
    * Records the start of a batch. Under overload, removes and returns the first attempts that have
-   * waited longer than {@code maxDelayNanos} without starting; a negative value turns that off.
+   * waited too long without starting.
    */
-  List<PendingWrite> shedLoad(long nowNanos, long maxDelayNanos) {
+  List<PendingWrite> shedLoad(long nowNanos, ClusterState state) {
     if (log.getCommitPoint() == lastCommitPoint && lastCommitPoint < log.getLastSeqNo()) {
       return List.of();
     }
@@ -79,16 +91,17 @@ final class WriteQueue {
       graceEndNanos = nowNanos + GRACE_NANOS;
     }
     lastProgressNanos = nowNanos;
-    if (writes.size() <= MAX_UNSHED_COUNT
-        || maxDelayNanos < 0
-        || delayNanos <= maxDelayNanos
-        || nowNanos < graceEndNanos) {
+    if (writes.size() <= MAX_UNSHED_COUNT || nowNanos < graceEndNanos) {
+      return List.of();
+    }
+    long maxDelayNanos = ClusterSettings.MAX_WRITE_QUEUE_DELAY.getValue(state);
+    if (maxDelayNanos < 0 || delayNanos / delayFactor <= maxDelayNanos) {
       return List.of();
     }
     return removeMatching(
         write ->
             write.nextItemIndex == 0
                 && !write.request.retry()
-                && nowNanos - write.arrivalNanos > maxDelayNanos);
+                && (nowNanos - write.arrivalNanos) / delayFactor > maxDelayNanos);
   }
 }

@@ -5,14 +5,18 @@ import static wulan.replication.ShardFixture.createIndexItem;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.write.WriteItem;
 import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
 import wulan.state.Settings;
 import wulan.state.StateChange;
 
@@ -32,6 +36,45 @@ final class WritePacerTest {
     ReplicationStats after = primary.service.getStats();
     assertThat(after.walSyncCount() - before.walSyncCount())
         .isLessThan((after.writtenOperationCount() - before.writtenOperationCount()) / 5);
+  }
+
+  @Test
+  void primaryAndReplicaOfANodeShareOneFsyncInEachInterval() {
+    startShard(5);
+    ShardId otherShard = new ShardId(new IndexUuid(8), 0);
+    fixture.createIndex(otherShard, List.of(fixture.nodes.get(1), primary));
+    fixture.runForMillis(1000);
+    long syncCount = 0;
+    for (int millis = 0; millis < 18_000; millis += 2) {
+      syncCount = millis == 8000 ? primary.service.getStats().walSyncCount() : syncCount;
+      fixture.startWrite(primary, createIndexItem("id", "1"));
+      fixture.startWriteToShards(
+          fixture.nodes.get(1), List.of(otherShard), createIndexItem("id", "1"));
+      fixture.runForMillis(2);
+    }
+
+    // 10 s have 1,000 intervals, and 75 more in the probes. Each segment of 16 groups adds a
+    // checkpoint.
+    assertThat(primary.service.getStats().walSyncCount() - syncCount).isBetween(900L, 1250L);
+  }
+
+  @Test
+  void bulkRequestDoesNotWaitForTheInterval() {
+    startShard(5);
+    sendIndependentWrites(8);
+    fixture.runForMillis(300);
+    WriteItem[] items = new WriteItem[8];
+    Arrays.setAll(items, index -> createIndexItem("id-" + index, "2"));
+
+    assertThat(measureWrites(items)).isLessThan(measureWrites(items[0]) * 3 / 4);
+  }
+
+  private long measureWrites(WriteItem... items) {
+    long startNanos = fixture.simulation.getNanos();
+    for (int count = 0; count < 20; count++) {
+      fixture.writeItems(items);
+    }
+    return fixture.simulation.getNanos() - startNanos;
   }
 
   @ParameterizedTest

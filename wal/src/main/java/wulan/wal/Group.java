@@ -32,7 +32,9 @@ final class Group {
   final long previousEnd;
   private ByteBuffer buffer;
 
-  /** Takes over the buffer of {@code written}, a group that is no longer used, unless it is large. */
+  /**
+   * Takes over the buffer of {@code written}, a group that is no longer used, unless it is large.
+   */
   Group(long position, long previousEnd, @Nullable Group written) {
     this(
         position,

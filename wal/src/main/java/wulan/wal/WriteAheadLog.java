@@ -1,9 +1,9 @@
 package wulan.wal;
 
-import java.nio.ByteBuffer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -94,8 +94,8 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Adds a record, and returns its position, which only grows. Its fsync may wait up to
-   * {@code syncDelayNanos} for other records. Consumes {@code record}, and does not retain it.
+   * Adds a record, and returns its position, which only grows. Its fsync may wait up to {@code
+   * syncDelayNanos} for other records. Consumes {@code record}, and does not retain it.
    */
   public long appendRecord(ByteBuffer record, long syncDelayNanos) {
     if (openGroup == null) {
@@ -107,7 +107,8 @@ public final class WriteAheadLog {
       if (syncDelayNanos <= 0 || openGroup.getLength() > MAX_DELAYED_BYTES) {
         sealDue = true;
         scheduler.executeTask(this::sealOpenGroup);
-      } else if (sealTimer == null || scheduler.getNanos() + syncDelayNanos < sealTimerNanos - TIMER_TOLERANCE_NANOS) {
+      } else if (sealTimer == null
+          || scheduler.getNanos() + syncDelayNanos < sealTimerNanos - TIMER_TOLERANCE_NANOS) {
         cancelSealTimer();
         sealTimerNanos = scheduler.getNanos() + syncDelayNanos;
         sealTimer =

@@ -32,7 +32,9 @@ public final class ByteSearch {
     return offset;
   }
 
-  /** Returns the offset of the first line feed from {@code start}, or the length of {@code bytes}. */
+  /**
+   * Returns the offset of the first line feed from {@code start}, or the length of {@code bytes}.
+   */
   public static int findLineEnd(byte[] bytes, int start) {
     return findEither(bytes, start, '\n', '\n');
   }
@@ -49,7 +51,8 @@ public final class ByteSearch {
       // '[' differs from '{' only in the case bit.
       long lowerCase = word | (0x20 * LOW_BITS);
       long inWord = (word & HIGH_BITS) | markRange(lowerCase, 'a', 'z') | markRange(word, '0', '9');
-      long wordStarts = inWord & ~((inWord << Byte.SIZE) | (previousInWord >>> (Long.SIZE - Byte.SIZE)));
+      long wordStarts =
+          inWord & ~((inWord << Byte.SIZE) | (previousInWord >>> (Long.SIZE - Byte.SIZE)));
       tokenCount +=
           Long.bitCount(wordStarts | markRange(lowerCase, '{', '{') | markRange(word, ',', ','));
       previousInWord = inWord;
@@ -70,13 +73,20 @@ public final class ByteSearch {
     return word;
   }
 
-  /** Sets the high bit of each byte that is in the ASCII range from {@code first} to {@code last}. */
+  /**
+   * Sets the high bit of each byte that is in the ASCII range from {@code first} to {@code last}.
+   */
   private static long markRange(long word, char first, char last) {
     long lowBits = word & ~HIGH_BITS;
-    return (lowBits + (0x80 - first) * LOW_BITS) & ~(lowBits + (0x7F - last) * LOW_BITS) & ~word & HIGH_BITS;
+    return (lowBits + (0x80 - first) * LOW_BITS)
+        & ~(lowBits + (0x7F - last) * LOW_BITS)
+        & ~word
+        & HIGH_BITS;
   }
 
-  /** Sets the high bit of the lowest zero byte, of no byte below it, and possibly of higher ones. */
+  /**
+   * Sets the high bit of the lowest zero byte, of no byte below it, and possibly of higher ones.
+   */
   private static long markZeros(long word) {
     return (word - LOW_BITS) & ~word & HIGH_BITS;
   }

@@ -1,16 +1,18 @@
 package wulan.api.document;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ByteSearchTest {
   /** The searched bytes, their neighbors, and the same with the high bit. */
-  private static final byte[] ALPHABET = {'"', '\\', '!', '#', ']', 0, 1, (byte) 0xA2, (byte) 0xDC, (byte) 0x80, -1};
+  private static final byte[] ALPHABET = {
+    '"', '\\', '!', '#', ']', 0, 1, (byte) 0xA2, (byte) 0xDC, (byte) 0x80, -1
+  };
 
   @Test
   void countsTheTokensThatAPatternFinds() {
@@ -24,7 +26,8 @@ class ByteSearchTest {
       int start = random.nextInt(bytes.length + 1);
       int end = random.nextInt(start, bytes.length + 1);
       assertThat(ByteSearch.countTokens(bytes, start, end))
-          .isEqualTo(token.matcher(new String(bytes, start, end - start, ISO_8859_1)).results().count());
+          .isEqualTo(
+              token.matcher(new String(bytes, start, end - start, ISO_8859_1)).results().count());
     }
   }
 

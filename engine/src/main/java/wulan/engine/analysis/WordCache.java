@@ -78,7 +78,13 @@ final class WordCache {
    * @return the position increment that is pending after the word
    */
   int emitWord(
-      byte[] text, int start, int end, byte @Nullable [] entry, int pendingIncrement, BytesRef term, TermConsumer consumer)
+      byte[] text,
+      int start,
+      int end,
+      byte @Nullable [] entry,
+      int pendingIncrement,
+      BytesRef term,
+      TermConsumer consumer)
       throws IOException {
     if (entry == null || !hasWord(entry, text, start, end)) {
       boolean stored =

@@ -1,14 +1,14 @@
 package wulan.engine.analysis;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Analyzes a text word by word, for an analyzer whose tokens depend only on the run of characters
@@ -79,7 +79,8 @@ final class WordTermSource implements TermSource {
     byte[] bytes = text.getBytes(UTF_8);
     Words words = new Words();
     // An unpaired surrogate has become a question mark.
-    if (!words.splitText(bytes) || (words.hasQuestionMark && !new String(bytes, UTF_8).equals(text))) {
+    if (!words.splitText(bytes)
+        || (words.hasQuestionMark && !new String(bytes, UTF_8).equals(text))) {
       return analyzer.emitTerms(text, consumer);
     }
     byte[] @Nullable [] entries = WordCache.loadEntries(words.slots, words.count);
@@ -89,7 +90,8 @@ final class WordTermSource implements TermSource {
       int start = words.bounds[2 * index];
       int end = words.bounds[2 * index + 1];
       if (words.slots[index] >= 0) {
-        pendingIncrement = cache.emitWord(bytes, start, end, entries[index], pendingIncrement, term, consumer);
+        pendingIncrement =
+            cache.emitWord(bytes, start, end, entries[index], pendingIncrement, term, consumer);
         continue;
       }
       for (int offset = start; offset < end; offset++) {
@@ -121,7 +123,7 @@ final class WordTermSource implements TermSource {
         boolean alphanumeric = lowercasesAlphanumerics;
         for (end = start; end < bytes.length && !isSeparator(bytes[end]); end++) {
           alphanumeric &= isAlphanumeric(bytes[end]);
- hasQuestionMark |= bytes[end] == '?';
+          hasQuestionMark |= bytes[end] == '?';
         }
         if (end - start > WordCache.MAX_WORD_BYTES) {
           return false;
@@ -144,7 +146,8 @@ final class WordTermSource implements TermSource {
   }
 
   private static boolean isSeparator(byte character) {
-    return character <= ' ' && (character == ' ' || character == '\n' || character == '\r' || character == '\t');
+    return character <= ' '
+        && (character == ' ' || character == '\n' || character == '\r' || character == '\t');
   }
 
   private static boolean isAlphanumeric(byte character) {

@@ -1,10 +1,10 @@
 package wulan.engine.document;
 
-import org.apache.lucene.document.InvertableType;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.Field;
+import org.apache.lucene.document.InvertableType;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.LatLonDocValuesField;
 import org.apache.lucene.document.SortedNumericDocValuesField;
@@ -35,7 +35,9 @@ final class LuceneFields {
     /** Lucene takes that shortcut only for postings without positions. */
     @Override
     public InvertableType invertableType() {
-      return type.indexOptions().compareTo(IndexOptions.DOCS_AND_FREQS) <= 0 ? InvertableType.BINARY : InvertableType.TOKEN_STREAM;
+      return type.indexOptions().compareTo(IndexOptions.DOCS_AND_FREQS) <= 0
+          ? InvertableType.BINARY
+          : InvertableType.TOKEN_STREAM;
     }
   }
 

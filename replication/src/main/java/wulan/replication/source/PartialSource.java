@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -104,10 +105,12 @@ public record PartialSource(byte[] json, List<OmittedValue> omittedValues) {
     }
     // No input can contain its own digest, so no input contains a marker.
     String markerPrefix =
-        "\"%016x%016x:"
-            .formatted(
-                ValueDigest.computeDigest(json, 0, json.length).highBits(),
-                ValueDigest.computeDigest(editorInput, 0, editorInput.length).highBits());
+        "\""
+            + HexFormat.of().toHexDigits(ValueDigest.computeDigest(json, 0, json.length).highBits())
+            + HexFormat.of()
+                .toHexDigits(
+                    ValueDigest.computeDigest(editorInput, 0, editorInput.length).highBits())
+            + ":";
     List<Edit> edits = new ArrayList<>();
     for (OmittedValue value : omittedValues) {
       byte[] marker = (markerPrefix + edits.size() + "\"").getBytes(ISO_8859_1);

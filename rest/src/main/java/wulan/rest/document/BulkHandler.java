@@ -1,6 +1,5 @@
 package wulan.rest.document;
 
-import wulan.api.document.ByteSearch;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import wulan.api.document.ByteSearch;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
@@ -86,7 +86,7 @@ final class BulkHandler implements RestHandler {
     for (int offset = 0;
         offset < body.length && lineCount < 2 * DocumentCoordinator.MIN_IMPORT_ITEM_COUNT;
         lineCount++) {
- offset = ByteSearch.findLineEnd(body, offset) + 1;
+      offset = ByteSearch.findLineEnd(body, offset) + 1;
     }
     coordinator.checkImportCapacity(index, lineCount / 2, body.length);
   }

@@ -1,6 +1,5 @@
 package wulan.rest.document;
 
-import wulan.api.document.ByteSearch;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.ByteSearch;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;

@@ -1,7 +1,7 @@
 package wulan.rest.http;
 
-import wulan.api.document.ByteSearch;
 import java.util.concurrent.atomic.AtomicLong;
+import wulan.api.document.ByteSearch;
 import wulan.runtime.Limit;
 import wulan.runtime.MemoryPool;
 import wulan.runtime.NodeMemory;

@@ -1,9 +1,10 @@
 package wulan.engine.store.tail;
 
 import static java.util.Objects.requireNonNull;
-import org.apache.lucene.document.KeywordField;
+
 import java.io.IOException;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.IndexOptions;
@@ -56,7 +57,10 @@ final class TailField {
       valueTerms =
           switch (valuesType) {
             case NUMERIC, SORTED_NUMERIC -> null;
-            case SORTED_SET -> changed && field instanceof KeywordField ? requireNonNull(inverted).getDictionary() : new TermDictionary();
+            case SORTED_SET ->
+                changed && field instanceof KeywordField
+                    ? requireNonNull(inverted).getDictionary()
+                    : new TermDictionary();
             default ->
                 throw new IllegalArgumentException(
                     "field [" + name + "] has the unsupported doc values type " + valuesType);
@@ -71,9 +75,11 @@ final class TailField {
     IndexableFieldType type = field.fieldType();
     if (sharesDictionary()) {
       if (!(field instanceof KeywordField)) {
-        throw new IllegalArgumentException("every value of field [" + name + "] must be a term with a doc value");
+        throw new IllegalArgumentException(
+            "every value of field [" + name + "] must be a term with a doc value");
       }
-      requireNonNull(values).addValue(requireNonNull(inverted).addTerm(lastDoc, field.binaryValue()));
+      requireNonNull(values)
+          .addValue(requireNonNull(inverted).addTerm(lastDoc, field.binaryValue()));
       return;
     }
     if (inverted != null && type.indexOptions() != IndexOptions.NONE) {
@@ -87,7 +93,9 @@ final class TailField {
     }
   }
 
-  /** The postings and the doc values of a keyword field have the same terms, which are kept once. */
+  /**
+   * The postings and the doc values of a keyword field have the same terms, which are kept once.
+   */
   private boolean sharesDictionary() {
     return inverted != null && inverted.getDictionary() == valueTerms;
   }

@@ -1,11 +1,11 @@
 package wulan.engine.store.tail;
 
 import static java.util.Objects.requireNonNull;
-import org.apache.lucene.util.BitUtil;
+
 import java.util.Arrays;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.TermTable;
 
@@ -110,7 +110,8 @@ public final class TermDictionary {
 
   /** Like {@link #addTerm(BytesRef)}, for the token {@code index} of {@code batch}. */
   int addTerm(TokenBatch batch, int index) {
-    return addTerm(batch.lowKeys[index], batch.highKeys[index], batch.hashes[index], batch.longTerms[index]);
+    return addTerm(
+        batch.lowKeys[index], batch.highKeys[index], batch.hashes[index], batch.longTerms[index]);
   }
 
   /** {@code longTerm} is read only if the key is not that of a short term. */
@@ -130,7 +131,8 @@ public final class TermDictionary {
 
   private int insertTerm(int slot, long low, long high, @Nullable BytesRef longTerm) {
     int start = offsets[count];
-    int length = TermKeys.isShort(high) ? TermKeys.getLength(high) : requireNonNull(longTerm).length;
+    int length =
+        TermKeys.isShort(high) ? TermKeys.getLength(high) : requireNonNull(longTerm).length;
     bytes = TailArrays.growArray(bytes, start + length + 2 * Long.BYTES);
     if (TermKeys.isShort(high)) {
       // The bytes after the term belong to no term yet.
@@ -187,7 +189,9 @@ public final class TermDictionary {
   }
 
   public long getMemoryBytes() {
-    return bytes.length + (long) Long.BYTES * keys.length + (long) Integer.BYTES * (offsets.length + slots.length);
+    return bytes.length
+        + (long) Long.BYTES * keys.length
+        + (long) Integer.BYTES * (offsets.length + slots.length);
   }
 
   private void growSlots() {

@@ -24,12 +24,14 @@ final class TermKeys {
 
   static long computeHigh(BytesRef term) {
     if (term.length > MAX_SHORT_LENGTH) {
-      return Long.MIN_VALUE | StringHelper.murmurhash3_x86_32(term, StringHelper.GOOD_FAST_HASH_SEED);
+      return Long.MIN_VALUE
+          | StringHelper.murmurhash3_x86_32(term, StringHelper.GOOD_FAST_HASH_SEED);
     }
     long high = (long) term.length << LENGTH_SHIFT;
     return term.length <= Long.BYTES
         ? high
-        : high | ByteSearch.readWord(term.bytes, term.offset + Long.BYTES, term.offset + term.length);
+        : high
+            | ByteSearch.readWord(term.bytes, term.offset + Long.BYTES, term.offset + term.length);
   }
 
   static boolean isShort(long high) {
@@ -42,7 +44,8 @@ final class TermKeys {
   }
 
   static int computeHash(long low, long high) {
-    return (int) foldProduct(foldProduct(low ^ SEED, 0xA0761D6478BD642FL) ^ high, 0xE7037ED1A0B428DBL);
+    return (int)
+        foldProduct(foldProduct(low ^ SEED, 0xA0761D6478BD642FL) ^ high, 0xE7037ED1A0B428DBL);
   }
 
   private static long foldProduct(long first, long second) {

@@ -1,11 +1,11 @@
 package wulan.engine.store.tail;
 
-import org.jspecify.annotations.Nullable;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tokens that are about to be indexed. Indexing one takes three dependent loads that mostly miss the
- * CPU caches; a batch lets the misses of different tokens overlap. One thread.
+ * Tokens that are about to be indexed. Indexing one takes three dependent loads that mostly miss
+ * the CPU caches; a batch lets the misses of different tokens overlap. One thread.
  */
 final class TokenBatch {
   static final int CAPACITY = 64;
