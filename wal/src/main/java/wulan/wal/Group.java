@@ -146,7 +146,8 @@ final class Group {
   private static int computeChecksum(ByteBuffer buffer, int start, int end, long position) {
     CRC32C checksum = new CRC32C();
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());
-    checksum.update(buffer.array(), start + Integer.BYTES, end - start - Integer.BYTES);
+    checksum.update(
+        buffer.array(), buffer.arrayOffset() + start + Integer.BYTES, end - start - Integer.BYTES);
     return (int) checksum.getValue();
   }
 }
