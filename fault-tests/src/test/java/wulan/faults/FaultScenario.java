@@ -42,6 +42,7 @@ abstract class FaultScenario {
 
   final WorkloadOptions options = new WorkloadOptions();
   boolean dedicatedMasters = true;
+  List<String> nodeArguments = List.of();
   ProcessCluster cluster;
   LoadedCluster load;
   private final List<AvailabilityPeriod> availabilityPeriods = new ArrayList<>();
@@ -53,6 +54,7 @@ abstract class FaultScenario {
     cluster =
         new ProcessCluster(
             directory, dataNodeCount, dedicatedMasters, ProcessCluster.JvmProfile.TEST);
+    cluster.addNodeArguments(nodeArguments);
     load = new LoadedCluster(directory, cluster, options);
     load.startCluster();
     load.runLoad(SHORT_LOAD);

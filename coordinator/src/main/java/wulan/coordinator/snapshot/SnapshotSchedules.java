@@ -33,7 +33,7 @@ public final class SnapshotSchedules {
   private static final long MAX_CLOCK_SKEW_MILLIS = 600_000;
 
   /**
-   * Bounds what one cleanup deletes by age. A clock that jumps ahead makes every snapshot look old.
+   * Bounds what one cleanup deletes by age. A clock that stays ahead makes every snapshot look old.
    */
   private static final int MAX_AGED_COUNT = 2;
 
@@ -73,8 +73,8 @@ public final class SnapshotSchedules {
 
   /**
    * Returns the snapshots that the policies of {@code state} no longer retain. Only those before a
-   * policy's latest successful snapshot expire, and their age counts from that one's start. So
-   * failures never replace the last good snapshots.
+   * policy's latest successful snapshot expire, so failures never replace the last good one. Their age
+   * counts up to the start of the snapshot before that one, so one wrong clock reading expires none.
    */
   static Set<Long> listExpiredRuns(ClusterState state, String repository, RepositoryRoot root) {
     Set<Long> expired = new TreeSet<>();
@@ -88,6 +88,7 @@ public final class SnapshotSchedules {
               .dropWhile(entry -> entry.getState() != SnapshotEntry.State.SUCCESS)
               .filter(_ -> policy.spec().repository().equals(repository))
               .toList();
+      long referenceMillis = latestFirst.stream().limit(2).mapToLong(SnapshotEntry::startMillis).min().orElse(0);
       List<SnapshotEntry> aged = new ArrayList<>();
       int newerCount = 0;
       for (SnapshotEntry entry : latestFirst) {
@@ -97,7 +98,7 @@ public final class SnapshotSchedules {
         } else if (newerCount >= policy.maxCount()) {
           expired.add(entry.runId());
         } else if (newerCount >= policy.minCount()
-            && latestFirst.getFirst().startMillis() - entry.startMillis() > policy.maxAgeMillis()) {
+            && referenceMillis - entry.startMillis() > policy.maxAgeMillis()) {
           aged.add(entry);
         }
         newerCount += entry.getState() == SnapshotEntry.State.SUCCESS ? 1 : 0;

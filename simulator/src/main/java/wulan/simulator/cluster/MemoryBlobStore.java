@@ -22,6 +22,7 @@ public final class MemoryBlobStore implements BlobStore {
   private final NavigableMap<String, byte[]> blobs = new TreeMap<>();
   private final Map<String, Register> registers = new TreeMap<>();
   private double failureProbability;
+  private boolean ignoresConditions;
   private long nextTag;
 
   MemoryBlobStore(RandomGenerator random) {
@@ -30,6 +31,11 @@ public final class MemoryBlobStore implements BlobStore {
 
   public void setFailureProbability(double probability) {
     failureProbability = probability;
+  }
+
+  /** Makes every conditional write succeed, as on a server that lacks them. */
+  public void ignoreConditions() {
+    ignoresConditions = true;
   }
 
   public Set<String> listBlobNames() {
@@ -90,7 +96,7 @@ public final class MemoryBlobStore implements BlobStore {
   public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes)
       throws IOException {
     Register current = readRegister(name);
-    if (!Objects.equals(expectedTag, current == null ? null : current.tag())) {
+    if (!ignoresConditions && !Objects.equals(expectedTag, current == null ? null : current.tag())) {
       return false;
     }
     registers.put(name, new Register(bytes, Long.toString(nextTag++)));

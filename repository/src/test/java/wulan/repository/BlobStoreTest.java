@@ -1,0 +1,108 @@
+package wulan.repository;
+
+import java.util.Arrays;
+import wulan.coordinator.repository.BlobStore;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Callable;
+import java.util.Collections;
+import java.io.EOFException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.NoSuchFileException;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.Random;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.state.Settings;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+/** The contract of {@link BlobStore}. The S3 cases run when {@code bin/test-s3} has started a server. */
+class BlobStoreTest {
+  private static final String S3_ENDPOINT = System.getenv("WULAN_S3_ENDPOINT");
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fs", "s3"})
+  void writesListsReadsAndDeletesBlobs(String type) throws IOException {
+    BlobStore store = openStore(type, "backups");
+    byte[] bytes = new byte[3 << 20];
+    new Random(1).nextBytes(bytes);
+    store.writeBlob("shards/1/a", bytes, bytes.length - 1);
+    store.writeBlob("shards/1/empty", bytes, 0);
+    store.writeBlob("shards/10/other", bytes, 1);
+    byte[] range = new byte[2 << 20];
+
+    store.readRange("shards/1/a", 7, range, range.length);
+
+    assertThat(range).isEqualTo(Arrays.copyOfRange(bytes, 7, 7 + range.length));
+    assertThat(store.readBlob("shards/1/a")).isEqualTo(Arrays.copyOf(bytes, bytes.length - 1));
+    assertThat(store.listBlobs("shards/1")).isEqualTo(Map.of("a", bytes.length - 1L, "empty", 0L));
+    assertThatThrownBy(() -> store.readRange("shards/10/other", 0, range, 2)).isInstanceOf(EOFException.class);
+    store.deleteBlobs(List.of("shards/1/a", "shards/1/absent"));
+    assertThat(store.listBlobs("shards/1")).containsOnlyKeys("empty");
+    assertThat(store.listBlobs("absent")).isEmpty();
+    assertThatThrownBy(() -> store.readBlob("shards/1/a")).isInstanceOf(NoSuchFileException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"fs", "s3"})
+  void losesNoConcurrentIncrementOfARegister(String type) throws Exception {
+    BlobStore store = openStore(type, "backups");
+    int writerCount = 6;
+    int incrementCount = 15;
+    Callable<Void> writer =
+        () -> {
+          for (int done = 0; done < incrementCount; ) {
+            BlobStore.Register register = store.readRegister("counter");
+            int next = register == null ? 1 : ByteBuffer.wrap(register.bytes()).getInt() + 1;
+            byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(next).array();
+            done += store.replaceRegister("counter", register == null ? null : register.tag(), bytes) ? 1 : 0;
+          }
+          return null;
+        };
+
+    try (ExecutorService executor = Executors.newFixedThreadPool(writerCount)) {
+      for (Future<Void> result : executor.invokeAll(Collections.nCopies(writerCount, writer))) {
+        result.get();
+      }
+    }
+
+    assertThat(ByteBuffer.wrap(store.readRegister("counter").bytes()).getInt()).isEqualTo(writerCount * incrementCount);
+    store.deleteRegister("counter");
+    assertThat(store.readRegister("counter")).isNull();
+  }
+
+  @Test
+  void reportsAnErrorOfTheServerWithoutTheCredentials() throws IOException {
+    BlobStore store = openStore("s3", "absent-bucket");
+
+    assertThatThrownBy(() -> store.readRegister("root"))
+        .hasMessageContaining("NoSuchBucket")
+        .hasMessageNotContainingAny(System.getenv("AWS_ACCESS_KEY_ID"), System.getenv("AWS_SECRET_ACCESS_KEY"));
+  }
+
+  private BlobStore openStore(String type, String bucket) throws IOException {
+    assumeTrue(type.equals("fs") || S3_ENDPOINT != null, "WULAN_S3_ENDPOINT is not set");
+    String name = UUID.randomUUID().toString();
+    Settings settings =
+        type.equals("fs")
+            ? Settings.EMPTY.withSetting("location", name)
+            : Settings.EMPTY
+                .withSetting("bucket", bucket)
+                .withSetting("base_path", name)
+                .withSetting("endpoint", S3_ENDPOINT)
+                .withSetting("path_style_access", true);
+    return new BlobStores(directory).openStore(new RepositoryDefinition(name, type, settings));
+  }
+}

@@ -1,0 +1,170 @@
+package wulan.repository;
+
+import wulan.state.backup.BackupRun;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.nio.file.Files;
+import wulan.runtime.codec.FormatVersions;
+import java.util.concurrent.Future;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Random;
+import wulan.coordinator.repository.Repository;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.coordinator.repository.RepositorySweep;
+import java.util.Set;
+import wulan.state.Settings;
+import wulan.state.backup.ShardOutcome;
+import wulan.coordinator.repository.SnapshotEntry;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import wulan.runtime.WulanException;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** Two clusters write to one repository, and delete each other's snapshots. */
+class SharedRepositoryTest {
+  private static final int VALUE_COUNT = 100;
+
+  private Path directory;
+  private Repository repository;
+  private SnapshotWriter first;
+  private SnapshotWriter second;
+
+  @BeforeEach
+  void openRepository(@TempDir Path temporaryDirectory) {
+    directory = temporaryDirectory;
+    repository = new Repository(new RepositoryDefinition("backups", "fs", Settings.EMPTY), new FileBlobStore(directory), FormatVersions.BASE);
+    first = new SnapshotWriter(repository, 1, VALUE_COUNT);
+    second = new SnapshotWriter(repository, 2, VALUE_COUNT);
+  }
+
+  @Test
+  void keepsTheBlobsOfAParentThatIsDeletedBeforeItsChildCommits() throws IOException {
+    BackupRun.Snapshot parent = first.takeSnapshot();
+    BackupRun.Snapshot child = second.registerSnapshot();
+    ShardOutcome outcome = second.uploadShard(child);
+
+    deleteSnapshot(parent.id());
+    second.commitSnapshot(child, outcome);
+    runSweep(new RepositorySweep(repository));
+
+    assertThat(outcome.transferred().bytes()).isLessThan(outcome.total().bytes() / 10);
+    assertThat(second.verifySnapshot(child.id())).isEqualTo(VALUE_COUNT);
+    assertThat(repository.readRoot().entries()).hasSize(1);
+  }
+
+  @Test
+  void deletesNothingOfALaterSnapshotInADelayedSweep() throws IOException {
+    repository.dropSnapshots(Set.of(first.takeSnapshot().id()));
+    RepositorySweep delayed = new RepositorySweep(repository);
+
+    BackupRun.Snapshot later = second.takeSnapshot();
+    runSweep(delayed);
+
+    assertThat(delayed.getDeletedBytes()).isGreaterThan(VALUE_COUNT * SnapshotWriter.VALUE_BYTES);
+    assertThat(second.verifySnapshot(later.id())).isEqualTo(VALUE_COUNT);
+  }
+
+  @Test
+  void commitsNoSnapshotThatWasDeletedWhileItRan() throws IOException {
+    BackupRun.Snapshot run = first.registerSnapshot();
+    ShardOutcome outcome = first.uploadShard(run);
+
+    deleteSnapshot(run.id());
+
+    assertThatThrownBy(() -> first.commitSnapshot(run, outcome)).hasMessageContaining("was deleted while it ran");
+    assertThatThrownBy(() -> first.uploadShard(run)).hasMessageContaining("lacks the marker");
+    assertThat(repository.readRoot().entries()).isEmpty();
+  }
+
+  @Test
+  void createsNoRootBesideExistingSnapshots() throws IOException {
+    first.takeSnapshot();
+    repository.store().deleteRegister("root");
+
+    assertThatThrownBy(first::takeSnapshot).hasMessageContaining("its root is missing");
+  }
+
+  @Test
+  void boundsTheUploadsAndTheGarbageOfALongChain() throws IOException {
+    int valueCount = 1000;
+    int changedCount = 100;
+    SnapshotWriter writer = new SnapshotWriter(repository, 3, valueCount);
+    BackupRun.Snapshot previous = writer.takeSnapshot();
+
+    for (int round = 0; round < 60; round++) {
+      writer.changeValues(changedCount);
+      BackupRun.Snapshot run = writer.registerSnapshot();
+      long bytesBefore = sumPackBytes();
+      writer.commitSnapshot(run, writer.uploadShard(run));
+      assertThat(sumPackBytes() - bytesBefore).isLessThanOrEqualTo(changedCount * SnapshotWriter.VALUE_BYTES * 3 / 2);
+      deleteSnapshot(previous.id());
+      previous = run;
+    }
+
+    assertThat(sumPackBytes()).isLessThan(2L * valueCount * SnapshotWriter.VALUE_BYTES);
+    assertThat(writer.verifySnapshot(previous.id())).isEqualTo(valueCount);
+  }
+
+  @Test
+  void keepsEveryListedSnapshotWholeUnderConcurrentWriters() throws Exception {
+    try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
+      List<Callable<Integer>> writers = List.of(() -> takeAndDeleteSnapshots(first, 1), () -> takeAndDeleteSnapshots(second, 2));
+      for (Future<Integer> committedCount : executor.invokeAll(writers)) {
+        assertThat(committedCount.get()).isPositive();
+      }
+    }
+
+    assertThat(repository.readRoot().listSnapshots()).isNotEmpty();
+    for (SnapshotEntry entry : repository.readRoot().listSnapshots()) {
+      assertThat(first.verifySnapshot(entry.runId())).isEqualTo(VALUE_COUNT);
+    }
+  }
+
+  private int takeAndDeleteSnapshots(SnapshotWriter writer, long seed) throws IOException {
+    Random random = new Random(seed);
+    int committedCount = 0;
+    for (int round = 0; round < 60; round++) {
+      writer.changeValues(random.nextInt(10));
+      try {
+        writer.takeSnapshot();
+        committedCount++;
+      } catch (IOException | WulanException exception) {
+        assertThat(exception).hasMessageContaining("was deleted");
+      }
+      List<SnapshotEntry> snapshots = repository.readRoot().listSnapshots();
+      try {
+        if (snapshots.size() > 8) {
+          deleteSnapshot(snapshots.get(random.nextInt(snapshots.size())).runId());
+        }
+      } catch (NoSuchFileException _) {
+        // The other writer has deleted a snapshot that was live in this sweep's root.
+      }
+    }
+    return committedCount;
+  }
+
+  private void deleteSnapshot(long runId) throws IOException {
+    repository.dropSnapshots(Set.of(runId));
+    runSweep(new RepositorySweep(repository));
+  }
+
+  private static void runSweep(RepositorySweep sweep) throws IOException {
+    for (SnapshotEntry.Index index : sweep.listIndices(false)) {
+      sweep.sweepIndex(index);
+    }
+    sweep.finishSweep();
+  }
+
+  private long sumPackBytes() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(path -> path.getFileName().toString().contains("-values-")).mapToLong(path -> path.toFile().length()).sum();
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package wulan.repository;
+
+import wulan.state.backup.BackupChange;
+import wulan.state.backup.BackupRun;
+import wulan.runtime.ByteChunk;
+import wulan.state.ClusterState;
+import java.util.HashSet;
+import java.io.IOException;
+import wulan.runtime.Ids;
+import wulan.state.IndexMetadata;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import wulan.state.mapping.Mapping;
+import java.nio.file.NoSuchFileException;
+import java.util.Random;
+import wulan.coordinator.repository.Repository;
+import java.util.Set;
+import wulan.state.Settings;
+import wulan.coordinator.repository.ShardDownload;
+import wulan.runtime.ShardId;
+import wulan.state.backup.ShardOutcome;
+import wulan.replication.ShardStore;
+import wulan.coordinator.repository.ShardTransfer;
+import wulan.coordinator.repository.ShardUpload;
+import wulan.state.backup.SnapshotSpec;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.replication.backup.StoreExport;
+import wulan.replication.StoreFile;
+import wulan.replication.backup.StoreImport;
+import java.util.TreeMap;
+import wulan.replication.source.ValueDigest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** One cluster with one shard of large values, which takes snapshots step by step. */
+final class SnapshotWriter {
+  static final int VALUE_BYTES = 2000;
+  private static final ShardId SHARD = new ShardId(new IndexUuid(7), 0);
+  private static final IndexMetadata METADATA =
+      new IndexMetadata(SHARD.index(), "listings", 1, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>());
+
+  private final Repository repository;
+  private final Random random;
+
+  /** The seed of each value's bytes, by its ID. */
+  private final SortedMap<Long, Long> seeds = new TreeMap<>();
+
+  private long nextId;
+
+  /** Writers with any {@code randomSeed} start with the same values. */
+  SnapshotWriter(Repository repository, long randomSeed, int valueCount) {
+    this.repository = repository;
+    random = new Random(randomSeed);
+    LongStream.range(0, valueCount).forEach(seed -> seeds.put(nextId++, seed));
+  }
+
+  /** Replaces {@code count} random values. */
+  void changeValues(int count) {
+    for (int i = 0; i < count; i++) {
+      seeds.remove(List.copyOf(seeds.keySet()).get(random.nextInt(seeds.size())));
+      seeds.put(nextId++, random.nextLong());
+    }
+  }
+
+  BackupRun.Snapshot registerSnapshot() throws IOException {
+    long runId = Ids.generateId(random);
+    SnapshotSpec spec = new SnapshotSpec("backups", List.of(), false, false, false, Json.createObject());
+    SortedMap<IndexUuid, BackupRun.SourceIndex> indices =
+        new TreeMap<>(Map.of(SHARD.index(), new BackupRun.SourceIndex(METADATA.name(), 1, new TreeMap<>())));
+    BackupRun.Snapshot run = new BackupRun.Snapshot(runId, "snapshot-" + runId, spec, null, 0, 1, indices, 0, new TreeMap<>());
+    Repository.Registration registration = repository.registerSnapshot(run, 1);
+    return run.withRegistration(registration.sequence(), registration.parents());
+  }
+
+  ShardOutcome uploadShard(BackupRun.Snapshot run) throws IOException {
+    return runTransfer(new ShardUpload(repository, run, SHARD, new Export(new TreeMap<>(seeds)), Ids.generateId(random), 1 << 30));
+  }
+
+  void commitSnapshot(BackupRun.Snapshot run, ShardOutcome outcome) throws IOException {
+    StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+    builder.applyChange(new StateChange.PutIndex(METADATA));
+    builder.applyChange(new StateChange.ChangeBackups(new BackupChange.PutOutcome(run.id(), SHARD, outcome)));
+    repository.commitSnapshot(run, builder.getState(), Ids.generateId(random), 0);
+  }
+
+  BackupRun.Snapshot takeSnapshot() throws IOException {
+    BackupRun.Snapshot run = registerSnapshot();
+    commitSnapshot(run, uploadShard(run));
+    return run;
+  }
+
+  /** Checks each value of a snapshot against its digest, and returns their number. */
+  int verifySnapshot(long runId) throws IOException {
+    String contentName = repository.readRoot().findRun(runId).findContentName();
+    Set<Long> ids = new HashSet<>();
+    StoreImport target =
+        new StoreImport() {
+          @Override
+          public void writeFile(StoreFile file, byte[] bytes, int length) {
+            throw new AssertionError("the export had no " + file);
+          }
+
+          @Override
+          public void writeValue(StoreExport.Value value, byte[] bytes, int offset) {
+            assertThat(ValueDigest.computeDigest(bytes, offset, value.length())).isEqualTo(value.digest());
+            ids.add(value.id());
+          }
+
+          @Override
+          public void installStore() {}
+
+          @Override
+          public void close() {}
+        };
+    runTransfer(new ShardDownload(repository, SHARD, repository.readIndex(contentName, SHARD.index()).shards().getFirst(), target));
+    return ids.size();
+  }
+
+  private static ShardOutcome runTransfer(ShardTransfer transfer) throws IOException {
+    try (transfer) {
+      while (transfer.findOutcome() == null) {
+        transfer.runStep();
+      }
+      return transfer.findOutcome();
+    }
+  }
+
+  private record Export(SortedMap<Long, Long> seeds) implements StoreExport {
+    @Override
+    public ShardStore.Commit getCommit() {
+      return new ShardStore.Commit(-1, new byte[0]);
+    }
+
+    @Override
+    public List<Value> listValues(int maxCount) {
+      return seeds.keySet().stream().map(id -> new Value(id, VALUE_BYTES, ValueDigest.computeDigest(createBytes(id), 0, VALUE_BYTES))).toList();
+    }
+
+    @Override
+    public void readValue(Value value, byte[] target, int offset) {
+      System.arraycopy(createBytes(value.id()), 0, target, offset, VALUE_BYTES);
+    }
+
+    @Override
+    public List<StoreFile> listFiles() {
+      return List.of();
+    }
+
+    @Override
+    public ByteChunk readFile(String name, long offset, int maxLength) throws IOException {
+      throw new NoSuchFileException(name);
+    }
+
+    @Override
+    public void close() {}
+
+    private byte[] createBytes(long id) {
+      byte[] bytes = new byte[VALUE_BYTES];
+      new SplittableRandom(seeds.get(id)).nextBytes(bytes);
+      return bytes;
+    }
+  }
+}

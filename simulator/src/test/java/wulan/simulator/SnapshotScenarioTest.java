@@ -1,0 +1,141 @@
+package wulan.simulator;
+
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulation.Simulation;
+import java.util.concurrent.atomic.AtomicReference;
+import wulan.state.backup.BackupRequest;
+import org.junit.jupiter.api.BeforeEach;
+import wulan.runtime.Callback;
+import wulan.simulator.cluster.ClusterShape;
+import java.time.Duration;
+import wulan.runtime.codec.FormatVersions;
+import java.io.IOException;
+import wulan.runtime.Json;
+import java.util.List;
+import wulan.state.MasterRequest;
+import wulan.runtime.Nanos;
+import wulan.state.NodeInfo;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.coordinator.repository.Repository;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.state.Settings;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.coordinator.repository.SnapshotEntry;
+import wulan.state.backup.SnapshotPolicy;
+import wulan.state.backup.SnapshotSpec;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Schedules, retention and the verification of repositories, in a whole cluster. */
+class SnapshotScenarioTest {
+  private static final RepositoryDefinition DEFINITION = new RepositoryDefinition("backups", "memory", Settings.EMPTY);
+  private static final long MINUTE_NANOS = Nanos.ofSeconds(60);
+
+  private final CheckedCluster checked = new CheckedCluster(new Simulation(1), ClusterShape.createShape(2, 1));
+
+  @BeforeEach
+  void startCluster() {
+    checked.supervisor.superviseNodes();
+    checked.waitUntilGreen(_ -> true);
+    checked.admin.createIndex(getClient(), checked.admin.describeIndex("listings", 2, 0, Settings.EMPTY), _ -> {});
+    submitRequest(new BackupRequest.PutRepository(1, DEFINITION.name(), DEFINITION));
+    checked.waitUntilGreen(_ -> true);
+  }
+
+  @Test
+  void keepsTheLatestSnapshotsOfAPolicyThroughElections() throws IOException {
+    putPolicy(3, Long.MAX_VALUE);
+
+    for (int minute = 0; minute < 6; minute++) {
+      checked.simulation.runFor(MINUTE_NANOS);
+      checked.cluster.findLeader().node().getMachine().killProcess();
+    }
+    checked.simulation.runFor(MINUTE_NANOS / 3);
+
+    List<SnapshotEntry> snapshots = listSnapshots();
+    assertThat(snapshots).hasSize(3).allMatch(entry -> entry.getState() == SnapshotEntry.State.SUCCESS);
+    assertThat(snapshots.getLast().startMillis() - snapshots.getFirst().startMillis()).isBetween(100_000L, 140_000L);
+    assertThat(checked.cluster.getRepository().listBlobNames().stream().filter(name -> name.endsWith("-started"))).hasSize(3);
+  }
+
+  @Test
+  void keepsItsSnapshotsAndItsScheduleWhenTheClockJumps() throws IOException {
+    putPolicy(100, Duration.ofDays(7).toMillis());
+    checked.simulation.runFor(6 * MINUTE_NANOS);
+    int countBefore = listSnapshots().size();
+
+    shiftClocks(Duration.ofDays(8));
+    checked.simulation.runFor(Nanos.ofSeconds(5));
+    shiftClocks(Duration.ofDays(-8));
+    checked.simulation.runFor(2 * MINUTE_NANOS + Nanos.ofSeconds(5));
+
+    // One snapshot at each jump and two on schedule are added.
+    assertThat(countBefore).isGreaterThanOrEqualTo(5);
+    assertThat(listSnapshots()).hasSizeGreaterThanOrEqualTo(countBefore + 4);
+  }
+
+  @Test
+  void deletesSnapshotsByAge() throws IOException {
+    putPolicy(100, 150_000);
+
+    checked.simulation.runFor(8 * MINUTE_NANOS);
+
+    assertThat(listSnapshots()).hasSize(4);
+  }
+
+  @Test
+  void reportsPartialSnapshotsAndKeepsTheLastWholeOne() throws IOException {
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(MINUTE_NANOS + Nanos.ofSeconds(5));
+    SimulatedNode lostNode = checked.cluster.listDataNodes().getFirst();
+    checked.supervisor.holdNode(lostNode);
+    lostNode.getMachine().losePower();
+
+    checked.simulation.runFor(5 * MINUTE_NANOS);
+
+    assertThat(listSnapshots()).extracting(SnapshotEntry::getState).startsWith(SnapshotEntry.State.SUCCESS, SnapshotEntry.State.PARTIAL);
+    assertThat(checked.checker.getLatestState().backups().policies().get("minutely").lastFailure()).contains("no primary");
+  }
+
+  @Test
+  void refusesStorageThatIgnoresConditions() {
+    assertThat(verifyRepository()).isEqualTo("verified");
+    checked.cluster.getRepository().ignoreConditions();
+    assertThat(verifyRepository()).contains("does not honour conditional writes");
+  }
+
+  private String verifyRepository() {
+    AtomicReference<String> outcome = new AtomicReference<>();
+    NodeProcess client = getClient();
+    checked.history.<List<NodeInfo>>sendRequest(
+        client,
+        "verification",
+        callback -> client.services().getSnapshotService().getVerifier().verifyRepository(client.getState(), DEFINITION, callback),
+        Callback.createCallback(_ -> outcome.set("verified"), failure -> outcome.set(failure.getMessage())));
+    checked.waitUntilAnswered();
+    return outcome.get();
+  }
+
+  private void putPolicy(int maxCount, long maxAgeMillis) {
+    SnapshotSpec spec = new SnapshotSpec(DEFINITION.name(), List.of(), false, false, true, Json.createObject());
+    SnapshotPolicy policy = new SnapshotPolicy("minutely", "", spec, "* * * * *", "UTC", 1, maxCount, maxAgeMillis, 0, null);
+    submitRequest(new BackupRequest.PutPolicy(2, policy.name(), policy, true));
+  }
+
+  private void shiftClocks(Duration shift) {
+    checked.cluster.listNodes().forEach(node -> node.getMachine().shiftWallClock(shift.toMillis()));
+  }
+
+  private void submitRequest(MasterRequest request) {
+    checked.admin.submitRequest(getClient(), request, _ -> {});
+    checked.waitUntilAnswered();
+  }
+
+  private List<SnapshotEntry> listSnapshots() throws IOException {
+    return new Repository(DEFINITION, checked.cluster.getRepository(), FormatVersions.BASE).readRoot().listSnapshots();
+  }
+
+  private NodeProcess getClient() {
+    return checked.cluster.listMasters().getFirst().getProcess();
+  }
+}
