@@ -1,32 +1,36 @@
 package wulan.repository;
 
-import java.util.Arrays;
-import wulan.coordinator.repository.BlobStore;
-import java.nio.ByteBuffer;
-import java.util.concurrent.Callable;
-import java.util.Collections;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.Random;
-import wulan.state.backup.RepositoryDefinition;
-import wulan.state.Settings;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import java.util.UUID;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import wulan.coordinator.repository.BlobStore;
+import wulan.state.Settings;
+import wulan.state.backup.RepositoryDefinition;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-/** The contract of {@link BlobStore}. The S3 cases run when {@code bin/test-s3} has started a server. */
+/**
+ * The contract of {@link BlobStore}. The S3 cases run when {@code bin/test-s3} has started a
+ * server.
+ */
 class BlobStoreTest {
   private static final String S3_ENDPOINT = System.getenv("WULAN_S3_ENDPOINT");
 
@@ -48,7 +52,8 @@ class BlobStoreTest {
     assertThat(range).isEqualTo(Arrays.copyOfRange(bytes, 7, 7 + range.length));
     assertThat(store.readBlob("shards/1/a")).isEqualTo(Arrays.copyOf(bytes, bytes.length - 1));
     assertThat(store.listBlobs("shards/1")).isEqualTo(Map.of("a", bytes.length - 1L, "empty", 0L));
-    assertThatThrownBy(() -> store.readRange("shards/10/other", 0, range, 2)).isInstanceOf(EOFException.class);
+    assertThatThrownBy(() -> store.readRange("shards/10/other", 0, range, 2))
+        .isInstanceOf(EOFException.class);
     store.deleteBlobs(List.of("shards/1/a", "shards/1/absent"));
     assertThat(store.listBlobs("shards/1")).containsOnlyKeys("empty");
     assertThat(store.listBlobs("absent")).isEmpty();
@@ -67,7 +72,10 @@ class BlobStoreTest {
             BlobStore.Register register = store.readRegister("counter");
             int next = register == null ? 1 : ByteBuffer.wrap(register.bytes()).getInt() + 1;
             byte[] bytes = ByteBuffer.allocate(Integer.BYTES).putInt(next).array();
-            done += store.replaceRegister("counter", register == null ? null : register.tag(), bytes) ? 1 : 0;
+            done +=
+                store.replaceRegister("counter", register == null ? null : register.tag(), bytes)
+                    ? 1
+                    : 0;
           }
           return null;
         };
@@ -78,7 +86,8 @@ class BlobStoreTest {
       }
     }
 
-    assertThat(ByteBuffer.wrap(store.readRegister("counter").bytes()).getInt()).isEqualTo(writerCount * incrementCount);
+    assertThat(ByteBuffer.wrap(store.readRegister("counter").bytes()).getInt())
+        .isEqualTo(writerCount * incrementCount);
     store.deleteRegister("counter");
     assertThat(store.readRegister("counter")).isNull();
   }
@@ -89,7 +98,8 @@ class BlobStoreTest {
 
     assertThatThrownBy(() -> store.readRegister("root"))
         .hasMessageContaining("NoSuchBucket")
-        .hasMessageNotContainingAny(System.getenv("AWS_ACCESS_KEY_ID"), System.getenv("AWS_SECRET_ACCESS_KEY"));
+        .hasMessageNotContainingAny(
+            System.getenv("AWS_ACCESS_KEY_ID"), System.getenv("AWS_SECRET_ACCESS_KEY"));
   }
 
   private BlobStore openStore(String type, String bucket) throws IOException {

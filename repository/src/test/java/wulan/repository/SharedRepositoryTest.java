@@ -1,31 +1,32 @@
 package wulan.repository;
 
-import wulan.state.backup.BackupRun;
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.nio.file.Files;
-import wulan.runtime.codec.FormatVersions;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.util.Random;
-import wulan.coordinator.repository.Repository;
-import wulan.state.backup.RepositoryDefinition;
-import wulan.coordinator.repository.RepositorySweep;
-import java.util.Set;
-import wulan.state.Settings;
-import wulan.state.backup.ShardOutcome;
-import wulan.coordinator.repository.SnapshotEntry;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.coordinator.repository.Repository;
+import wulan.coordinator.repository.RepositorySweep;
+import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.WulanException;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import wulan.runtime.codec.FormatVersions;
+import wulan.state.Settings;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.state.backup.ShardOutcome;
 
 /** Two clusters write to one repository, and delete each other's snapshots. */
 class SharedRepositoryTest {
@@ -39,7 +40,11 @@ class SharedRepositoryTest {
   @BeforeEach
   void openRepository(@TempDir Path temporaryDirectory) {
     directory = temporaryDirectory;
-    repository = new Repository(new RepositoryDefinition("backups", "fs", Settings.EMPTY), new FileBlobStore(directory), FormatVersions.BASE);
+    repository =
+        new Repository(
+            new RepositoryDefinition("backups", "fs", Settings.EMPTY),
+            new FileBlobStore(directory),
+            FormatVersions.BASE);
     first = new SnapshotWriter(repository, 1, VALUE_COUNT);
     second = new SnapshotWriter(repository, 2, VALUE_COUNT);
   }
@@ -78,7 +83,8 @@ class SharedRepositoryTest {
 
     deleteSnapshot(run.id());
 
-    assertThatThrownBy(() -> first.commitSnapshot(run, outcome)).hasMessageContaining("was deleted while it ran");
+    assertThatThrownBy(() -> first.commitSnapshot(run, outcome))
+        .hasMessageContaining("was deleted while it ran");
     assertThatThrownBy(() -> first.uploadShard(run)).hasMessageContaining("lacks the marker");
     assertThat(repository.readRoot().entries()).isEmpty();
   }
@@ -103,7 +109,8 @@ class SharedRepositoryTest {
       BackupRun.Snapshot run = writer.registerSnapshot();
       long bytesBefore = sumPackBytes();
       writer.commitSnapshot(run, writer.uploadShard(run));
-      assertThat(sumPackBytes() - bytesBefore).isLessThanOrEqualTo(changedCount * SnapshotWriter.VALUE_BYTES * 3 / 2);
+      assertThat(sumPackBytes() - bytesBefore)
+          .isLessThanOrEqualTo(changedCount * SnapshotWriter.VALUE_BYTES * 3 / 2);
       deleteSnapshot(previous.id());
       previous = run;
     }
@@ -115,7 +122,8 @@ class SharedRepositoryTest {
   @Test
   void keepsEveryListedSnapshotWholeUnderConcurrentWriters() throws Exception {
     try (ExecutorService executor = Executors.newFixedThreadPool(2)) {
-      List<Callable<Integer>> writers = List.of(() -> takeAndDeleteSnapshots(first, 1), () -> takeAndDeleteSnapshots(second, 2));
+      List<Callable<Integer>> writers =
+          List.of(() -> takeAndDeleteSnapshots(first, 1), () -> takeAndDeleteSnapshots(second, 2));
       for (Future<Integer> committedCount : executor.invokeAll(writers)) {
         assertThat(committedCount.get()).isPositive();
       }
@@ -164,7 +172,10 @@ class SharedRepositoryTest {
 
   private long sumPackBytes() throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.filter(path -> path.getFileName().toString().contains("-values-")).mapToLong(path -> path.toFile().length()).sum();
+      return paths
+          .filter(path -> path.getFileName().toString().contains("-values-"))
+          .mapToLong(path -> path.toFile().length())
+          .sum();
     }
   }
 }

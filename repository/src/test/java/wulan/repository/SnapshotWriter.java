@@ -1,48 +1,50 @@
 package wulan.repository;
 
-import wulan.state.backup.BackupChange;
-import wulan.state.backup.BackupRun;
-import wulan.runtime.ByteChunk;
-import wulan.state.ClusterState;
-import java.util.HashSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import wulan.runtime.Ids;
-import wulan.state.IndexMetadata;
-import wulan.runtime.IndexUuid;
-import wulan.runtime.Json;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import wulan.state.mapping.Mapping;
 import java.nio.file.NoSuchFileException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import wulan.coordinator.repository.Repository;
 import java.util.Set;
-import wulan.state.Settings;
-import wulan.coordinator.repository.ShardDownload;
-import wulan.runtime.ShardId;
-import wulan.state.backup.ShardOutcome;
-import wulan.replication.ShardStore;
-import wulan.coordinator.repository.ShardTransfer;
-import wulan.coordinator.repository.ShardUpload;
-import wulan.state.backup.SnapshotSpec;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import wulan.coordinator.repository.Repository;
+import wulan.coordinator.repository.ShardDownload;
+import wulan.coordinator.repository.ShardTransfer;
+import wulan.coordinator.repository.ShardUpload;
+import wulan.replication.ShardStore;
+import wulan.replication.StoreFile;
+import wulan.replication.backup.StoreExport;
+import wulan.replication.backup.StoreImport;
+import wulan.replication.source.ValueDigest;
+import wulan.runtime.ByteChunk;
+import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
-import wulan.replication.backup.StoreExport;
-import wulan.replication.StoreFile;
-import wulan.replication.backup.StoreImport;
-import java.util.TreeMap;
-import wulan.replication.source.ValueDigest;
-import static org.assertj.core.api.Assertions.assertThat;
+import wulan.state.backup.BackupChange;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.ShardOutcome;
+import wulan.state.backup.SnapshotSpec;
+import wulan.state.mapping.Mapping;
 
 /** One cluster with one shard of large values, which takes snapshots step by step. */
 final class SnapshotWriter {
   static final int VALUE_BYTES = 2000;
   private static final ShardId SHARD = new ShardId(new IndexUuid(7), 0);
   private static final IndexMetadata METADATA =
-      new IndexMetadata(SHARD.index(), "listings", 1, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>());
+      new IndexMetadata(
+          SHARD.index(), "listings", 1, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>());
 
   private final Repository repository;
   private final Random random;
@@ -69,22 +71,34 @@ final class SnapshotWriter {
 
   BackupRun.Snapshot registerSnapshot() throws IOException {
     long runId = Ids.generateId(random);
-    SnapshotSpec spec = new SnapshotSpec("backups", List.of(), false, false, false, Json.createObject());
+    SnapshotSpec spec =
+        new SnapshotSpec("backups", List.of(), false, false, false, Json.createObject());
     SortedMap<IndexUuid, BackupRun.SourceIndex> indices =
-        new TreeMap<>(Map.of(SHARD.index(), new BackupRun.SourceIndex(METADATA.name(), 1, new TreeMap<>())));
-    BackupRun.Snapshot run = new BackupRun.Snapshot(runId, "snapshot-" + runId, spec, null, 0, 1, indices, 0, new TreeMap<>());
+        new TreeMap<>(
+            Map.of(SHARD.index(), new BackupRun.SourceIndex(METADATA.name(), 1, new TreeMap<>())));
+    BackupRun.Snapshot run =
+        new BackupRun.Snapshot(
+            runId, "snapshot-" + runId, spec, null, 0, 1, indices, 0, new TreeMap<>());
     Repository.Registration registration = repository.registerSnapshot(run, 1);
     return run.withRegistration(registration.sequence(), registration.parents());
   }
 
   ShardOutcome uploadShard(BackupRun.Snapshot run) throws IOException {
-    return runTransfer(new ShardUpload(repository, run, SHARD, new Export(new TreeMap<>(seeds)), Ids.generateId(random), 1 << 30));
+    return runTransfer(
+        new ShardUpload(
+            repository,
+            run,
+            SHARD,
+            new Export(new TreeMap<>(seeds)),
+            Ids.generateId(random),
+            1 << 30));
   }
 
   void commitSnapshot(BackupRun.Snapshot run, ShardOutcome outcome) throws IOException {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     builder.applyChange(new StateChange.PutIndex(METADATA));
-    builder.applyChange(new StateChange.ChangeBackups(new BackupChange.PutOutcome(run.id(), SHARD, outcome)));
+    builder.applyChange(
+        new StateChange.ChangeBackups(new BackupChange.PutOutcome(run.id(), SHARD, outcome)));
     repository.commitSnapshot(run, builder.getState(), Ids.generateId(random), 0);
   }
 
@@ -107,7 +121,8 @@ final class SnapshotWriter {
 
           @Override
           public void writeValue(StoreExport.Value value, byte[] bytes, int offset) {
-            assertThat(ValueDigest.computeDigest(bytes, offset, value.length())).isEqualTo(value.digest());
+            assertThat(ValueDigest.computeDigest(bytes, offset, value.length()))
+                .isEqualTo(value.digest());
             ids.add(value.id());
           }
 
@@ -117,7 +132,12 @@ final class SnapshotWriter {
           @Override
           public void close() {}
         };
-    runTransfer(new ShardDownload(repository, SHARD, repository.readIndex(contentName, SHARD.index()).shards().getFirst(), target));
+    runTransfer(
+        new ShardDownload(
+            repository,
+            SHARD,
+            repository.readIndex(contentName, SHARD.index()).shards().getFirst(),
+            target));
     return ids.size();
   }
 
@@ -138,7 +158,12 @@ final class SnapshotWriter {
 
     @Override
     public List<Value> listValues(int maxCount) {
-      return seeds.keySet().stream().map(id -> new Value(id, VALUE_BYTES, ValueDigest.computeDigest(createBytes(id), 0, VALUE_BYTES))).toList();
+      return seeds.keySet().stream()
+          .map(
+              id ->
+                  new Value(
+                      id, VALUE_BYTES, ValueDigest.computeDigest(createBytes(id), 0, VALUE_BYTES)))
+          .toList();
     }
 
     @Override

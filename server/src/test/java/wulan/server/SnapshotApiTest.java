@@ -257,6 +257,7 @@ class SnapshotApiTest {
           .isEqualTo("IN_PROGRESS");
       assertThat(cluster.sendExpecting(400, "DELETE", "/slow", null).toString())
           .contains("snapshot_in_progress_exception");
+      assertThat(AdminCommandTest.runAdmin(cluster, "snapshots")).isZero();
       cluster.sendExpecting(400, "PUT", "/_snapshot/slow/first", null);
       cluster.sendExpecting(503, "DELETE", "/_snapshot/slow", null);
       cluster.sendExpecting(500, "POST", "/_snapshot/slow/first/_restore", null);
@@ -338,6 +339,18 @@ class SnapshotApiTest {
     cluster.sendExpecting(400, "DELETE", "/_snapshot/scheduled", null);
     cluster.sendExpecting(200, "DELETE", path, null);
     cluster.sendExpecting(404, "GET", path, null);
+  }
+
+  @Test
+  void backsUpAndRestoresAsTheManualSays() throws IOException {
+    createListings("listings", 2);
+
+    List<JsonNode> responses = ManualRequests.sendRequests(cluster, "snapshots.md");
+    cluster.sendExpecting(200, "DELETE", "/_plugins/_sm/policies/hourly", null);
+
+    assertThat(responses.get(1).at("/snapshot/state").asText()).isEqualTo("SUCCESS");
+    assertThat(readListings(cluster, "listings-monday"))
+        .isEqualTo(readListings(cluster, "listings"));
   }
 
   /** Returns the definition. */

@@ -1,43 +1,46 @@
 package wulan.simulator;
 
-import wulan.simulator.cluster.NodeProcess;
-import wulan.simulation.Simulation;
-import java.util.concurrent.atomic.AtomicReference;
-import wulan.state.backup.BackupRequest;
-import org.junit.jupiter.api.BeforeEach;
-import wulan.runtime.Callback;
-import wulan.simulator.cluster.ClusterShape;
-import java.time.Duration;
-import wulan.runtime.codec.FormatVersions;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import wulan.runtime.Json;
+import java.time.Duration;
 import java.util.List;
-import wulan.state.MasterRequest;
-import wulan.runtime.Nanos;
-import wulan.state.NodeInfo;
-import wulan.simulator.cluster.NodeProcess;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import wulan.coordinator.repository.Repository;
-import wulan.state.backup.RepositoryDefinition;
-import wulan.state.Settings;
-import wulan.simulator.cluster.SimulatedNode;
 import wulan.coordinator.repository.SnapshotEntry;
+import wulan.runtime.Callback;
+import wulan.runtime.Json;
+import wulan.runtime.Nanos;
+import wulan.runtime.codec.FormatVersions;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+import wulan.state.Settings;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Schedules, retention and the verification of repositories, in a whole cluster. */
 class SnapshotScenarioTest {
-  private static final RepositoryDefinition DEFINITION = new RepositoryDefinition("backups", "memory", Settings.EMPTY);
+  private static final RepositoryDefinition DEFINITION =
+      new RepositoryDefinition("backups", "memory", Settings.EMPTY);
   private static final long MINUTE_NANOS = Nanos.ofSeconds(60);
 
-  private final CheckedCluster checked = new CheckedCluster(new Simulation(1), ClusterShape.createShape(2, 1));
+  private final CheckedCluster checked =
+      new CheckedCluster(new Simulation(1), ClusterShape.createShape(2, 1));
 
   @BeforeEach
   void startCluster() {
     checked.supervisor.superviseNodes();
     checked.waitUntilGreen(_ -> true);
-    checked.admin.createIndex(getClient(), checked.admin.describeIndex("listings", 2, 0, Settings.EMPTY), _ -> {});
+    checked.admin.createIndex(
+        getClient(), checked.admin.describeIndex("listings", 2, 0, Settings.EMPTY), _ -> {});
     submitRequest(new BackupRequest.PutRepository(1, DEFINITION.name(), DEFINITION));
     checked.waitUntilGreen(_ -> true);
   }
@@ -53,9 +56,15 @@ class SnapshotScenarioTest {
     checked.simulation.runFor(MINUTE_NANOS / 3);
 
     List<SnapshotEntry> snapshots = listSnapshots();
-    assertThat(snapshots).hasSize(3).allMatch(entry -> entry.getState() == SnapshotEntry.State.SUCCESS);
-    assertThat(snapshots.getLast().startMillis() - snapshots.getFirst().startMillis()).isBetween(100_000L, 140_000L);
-    assertThat(checked.cluster.getRepository().listBlobNames().stream().filter(name -> name.endsWith("-started"))).hasSize(3);
+    assertThat(snapshots)
+        .hasSize(3)
+        .allMatch(entry -> entry.getState() == SnapshotEntry.State.SUCCESS);
+    assertThat(snapshots.getLast().startMillis() - snapshots.getFirst().startMillis())
+        .isBetween(100_000L, 140_000L);
+    assertThat(
+            checked.cluster.getRepository().listBlobNames().stream()
+                .filter(name -> name.endsWith("-started")))
+        .hasSize(3);
   }
 
   @Test
@@ -93,8 +102,11 @@ class SnapshotScenarioTest {
 
     checked.simulation.runFor(5 * MINUTE_NANOS);
 
-    assertThat(listSnapshots()).extracting(SnapshotEntry::getState).startsWith(SnapshotEntry.State.SUCCESS, SnapshotEntry.State.PARTIAL);
-    assertThat(checked.checker.getLatestState().backups().policies().get("minutely").lastFailure()).contains("no primary");
+    assertThat(listSnapshots())
+        .extracting(SnapshotEntry::getState)
+        .startsWith(SnapshotEntry.State.SUCCESS, SnapshotEntry.State.PARTIAL);
+    assertThat(checked.checker.getLatestState().backups().policies().get("minutely").lastFailure())
+        .contains("no primary");
   }
 
   @Test
@@ -110,15 +122,24 @@ class SnapshotScenarioTest {
     checked.history.<List<NodeInfo>>sendRequest(
         client,
         "verification",
-        callback -> client.services().getSnapshotService().getVerifier().verifyRepository(client.getState(), DEFINITION, callback),
-        Callback.createCallback(_ -> outcome.set("verified"), failure -> outcome.set(failure.getMessage())));
+        callback ->
+            client
+                .services()
+                .getSnapshotService()
+                .getVerifier()
+                .verifyRepository(client.getState(), DEFINITION, callback),
+        Callback.createCallback(
+            _ -> outcome.set("verified"), failure -> outcome.set(failure.getMessage())));
     checked.waitUntilAnswered();
     return outcome.get();
   }
 
   private void putPolicy(int maxCount, long maxAgeMillis) {
-    SnapshotSpec spec = new SnapshotSpec(DEFINITION.name(), List.of(), false, false, true, Json.createObject());
-    SnapshotPolicy policy = new SnapshotPolicy("minutely", "", spec, "* * * * *", "UTC", 1, maxCount, maxAgeMillis, 0, null);
+    SnapshotSpec spec =
+        new SnapshotSpec(DEFINITION.name(), List.of(), false, false, true, Json.createObject());
+    SnapshotPolicy policy =
+        new SnapshotPolicy(
+            "minutely", "", spec, "* * * * *", "UTC", 1, maxCount, maxAgeMillis, 0, null);
     submitRequest(new BackupRequest.PutPolicy(2, policy.name(), policy, true));
   }
 
@@ -132,7 +153,9 @@ class SnapshotScenarioTest {
   }
 
   private List<SnapshotEntry> listSnapshots() throws IOException {
-    return new Repository(DEFINITION, checked.cluster.getRepository(), FormatVersions.BASE).readRoot().listSnapshots();
+    return new Repository(DEFINITION, checked.cluster.getRepository(), FormatVersions.BASE)
+        .readRoot()
+        .listSnapshots();
   }
 
   private NodeProcess getClient() {

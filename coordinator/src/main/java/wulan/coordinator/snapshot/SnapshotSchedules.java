@@ -73,8 +73,9 @@ public final class SnapshotSchedules {
 
   /**
    * Returns the snapshots that the policies of {@code state} no longer retain. Only those before a
-   * policy's latest successful snapshot expire, so failures never replace the last good one. Their age
-   * counts up to the start of the snapshot before that one, so one wrong clock reading expires none.
+   * policy's latest successful snapshot expire, so failures never replace the last good one. Their
+   * age counts up to the start of the snapshot before that one, so one wrong clock reading expires
+   * none.
    */
   static Set<Long> listExpiredRuns(ClusterState state, String repository, RepositoryRoot root) {
     Set<Long> expired = new TreeSet<>();
@@ -88,7 +89,8 @@ public final class SnapshotSchedules {
               .dropWhile(entry -> entry.getState() != SnapshotEntry.State.SUCCESS)
               .filter(_ -> policy.spec().repository().equals(repository))
               .toList();
-      long referenceMillis = latestFirst.stream().limit(2).mapToLong(SnapshotEntry::startMillis).min().orElse(0);
+      long referenceMillis =
+          latestFirst.stream().limit(2).mapToLong(SnapshotEntry::startMillis).min().orElse(0);
       List<SnapshotEntry> aged = new ArrayList<>();
       int newerCount = 0;
       for (SnapshotEntry entry : latestFirst) {

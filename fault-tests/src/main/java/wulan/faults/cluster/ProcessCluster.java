@@ -80,7 +80,9 @@ public final class ProcessCluster implements AutoCloseable {
 
   /** Appends {@code arguments} to the command of each node. No node may have started. */
   public void addNodeArguments(List<String> arguments) {
-    nodes.replaceAll(node -> node.withCommand(Stream.concat(node.command().stream(), arguments.stream()).toList()));
+    nodes.replaceAll(
+        node ->
+            node.withCommand(Stream.concat(node.command().stream(), arguments.stream()).toList()));
   }
 
   public List<NodeProcess> getNodes() {

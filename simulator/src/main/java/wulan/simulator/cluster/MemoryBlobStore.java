@@ -96,7 +96,8 @@ public final class MemoryBlobStore implements BlobStore {
   public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes)
       throws IOException {
     Register current = readRegister(name);
-    if (!ignoresConditions && !Objects.equals(expectedTag, current == null ? null : current.tag())) {
+    if (!ignoresConditions
+        && !Objects.equals(expectedTag, current == null ? null : current.tag())) {
       return false;
     }
     registers.put(name, new Register(bytes, Long.toString(nextTag++)));
