@@ -1,5 +1,6 @@
 package wulan.coordinator;
 
+import wulan.coordinator.search.CountContexts;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -180,6 +181,8 @@ public final class NodeServices {
             dependencies.filterParser,
             replication == null ? _ -> {} : replication::recordSearchLatency);
     jobs = new JobService(runtime, view, masterClient, documents, searches);
+    runtime.getLane(Lane.Kind.SEARCH).rpc().registerHandler(CountContexts.class, (_, _, reply) ->
+        reply.onSuccess(new CountContexts.Response(searches.getContextCount(), shardSearches == null ? 0 : shardSearches.getContextCount())));
   }
 
   /**

@@ -1,5 +1,6 @@
 package wulan.rest;
 
+import wulan.rest.cluster.DrainStatusHandler;
 import java.util.List;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.NodeStats;
@@ -217,6 +218,7 @@ public final class AdminRoutes {
     router.registerRoute("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");
     router.registerRoute(
         "PUT,DELETE", Access.ADMIN, new DrainNodeHandler(context), "/_cluster/drain/{node}");
+    router.registerRoute("GET", Access.ADMIN, new DrainStatusHandler(context), "/_cluster/drain/{node}");
     router.registerRoute(
         "GET", Access.READ, new UpgradeStatusHandler(context), "/_cluster/upgrade");
     router.registerRoute(

@@ -103,6 +103,10 @@ final class SearchContexts {
                 .forEach(this::closeContext));
   }
 
+  int getCount() {
+    return contexts.size() + openingCount;
+  }
+
   static WulanException createMissingFailure(ContextId id) {
     return SearchFailures.createSearchFailure(
         List.of(new ShardFailure("", 0, null, SearchFailures.createContextMissing(id.formatId()))),

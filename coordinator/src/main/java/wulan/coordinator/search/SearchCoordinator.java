@@ -106,6 +106,11 @@ public final class SearchCoordinator {
     return new SearchCoordinator(this);
   }
 
+  /** Returns the number of scrolls and points in time opened through this node. Search loop only. */
+  public int getContextCount() {
+    return contexts.getCount();
+  }
+
   /** Returns the loop on which searches are coordinated. */
   public Scheduler getSearchLoop() {
     return lane.scheduler();

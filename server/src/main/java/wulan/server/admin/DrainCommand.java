@@ -18,7 +18,7 @@ import wulan.runtime.Json;
 /** Moves every shard copy off a data node. */
 @Command(
     name = "drain",
-    description = "Moves every shard copy off a data node and waits until it is empty.")
+    description = "Moves every shard copy off a data node, and waits until no copy, scroll or point in time needs it.")
 final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -40,14 +40,14 @@ final class DrainCommand implements Callable<Integer> {
     updateExcludedNames();
     String printedProgress = "";
     for (String progress;
-        (progress = describeRemainingCopies()) != null;
+        (progress = describeRemainingWork()) != null;
         Thread.sleep(POLL_INTERVAL)) {
       if (!progress.equals(printedProgress)) {
         System.out.println(progress);
         printedProgress = progress;
       }
     }
-    System.out.println(nodeName + " holds no shard copy");
+    System.out.println(nodeName + " holds no shard copy, scroll or point in time");
     return 0;
   }
 
@@ -63,7 +63,24 @@ final class DrainCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns what the drain waits for, or null once the node is empty. */
+  /** Returns what the drain waits for, or null once the node can be stopped. */
+  private @Nullable String describeRemainingWork() throws IOException, InterruptedException {
+    String copies = describeRemainingCopies();
+    if (copies != null) {
+      return copies;
+    }
+    JsonNode status = client.sendRequest("GET", formatDrainPath(), null);
+    int readerCount = status.path("reader_contexts").asInt();
+    int coordinatedCount = status.path("coordinated_contexts").asInt();
+    if (readerCount > 0) {
+      return readerCount + " scrolls or points in time still read from " + nodeName;
+    }
+    return coordinatedCount == 0
+        ? null
+        : coordinatedCount + " scrolls or points in time were opened through " + nodeName + "; send its clients to other nodes";
+  }
+
+  /** Returns null once the node has no copy. */
   private @Nullable String describeRemainingCopies() throws IOException, InterruptedException {
     JsonNode rows =
         client.sendRequest("GET", "/_cat/shards?format=json&h=index,shard,prirep,state,node", null);
@@ -110,11 +127,11 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   private void updateExcludedNames() throws IOException, InterruptedException {
-    client.sendRequest(
-        undo ? "DELETE" : "PUT",
-        "/_cluster/drain/"
-            + URLEncoder.encode(nodeName, StandardCharsets.UTF_8).replace("+", "%20"),
-        null);
+    client.sendRequest(undo ? "DELETE" : "PUT", formatDrainPath(), null);
+  }
+
+  private String formatDrainPath() {
+    return "/_cluster/drain/" + URLEncoder.encode(nodeName, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   private static boolean hasState(JsonNode row, String state) {
