@@ -1,6 +1,5 @@
 package wulan.coordinator;
 
-import wulan.coordinator.search.CountContexts;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -14,6 +13,7 @@ import wulan.coordinator.document.DrainingMasterClient;
 import wulan.coordinator.job.JobService;
 import wulan.coordinator.placement.SearchLoadReporter;
 import wulan.coordinator.repository.BlobStore;
+import wulan.coordinator.search.CountContexts;
 import wulan.coordinator.search.NodeSearcher;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.ShardSearchService;
@@ -181,8 +181,16 @@ public final class NodeServices {
             dependencies.filterParser,
             replication == null ? _ -> {} : replication::recordSearchLatency);
     jobs = new JobService(runtime, view, masterClient, documents, searches);
-    runtime.getLane(Lane.Kind.SEARCH).rpc().registerHandler(CountContexts.class, (_, _, reply) ->
-        reply.onSuccess(new CountContexts.Response(searches.getContextCount(), shardSearches == null ? 0 : shardSearches.getContextCount())));
+    runtime
+        .getLane(Lane.Kind.SEARCH)
+        .rpc()
+        .registerHandler(
+            CountContexts.class,
+            (_, _, reply) ->
+                reply.onSuccess(
+                    new CountContexts.Response(
+                        searches.getContextCount(),
+                        shardSearches == null ? 0 : shardSearches.getContextCount())));
   }
 
   /**

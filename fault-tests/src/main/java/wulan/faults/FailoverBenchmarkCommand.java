@@ -47,15 +47,27 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
   /** Includes the requests that are in flight when the fault begins. */
   private static final long LEAD_MICROS = 200_000;
 
-  /** The data node is the primary of shard 0, and the pair is that primary and its replica. */
+  /**
+   * The data node is the primary of shard 0, and the pair is that primary and its replica. {@code
+   * STOP_DATA_NODE} is SIGTERM. {@code CUT_MASTER_PAIR} separates only the elected master from the
+   * pair. The zone is the elected master and the data node. {@code KILL_MASTERS_DATA} kills all
+   * masters and the data node, and {@code RESTART_WITHOUT_TWO} kills all nodes and starts all but
+   * the zone's.
+   */
   enum Fault {
     KILL_DATA_NODE,
     PAUSE_DATA_NODE,
     ISOLATE_DATA_NODE,
     SEPARATE_PAIR,
+    STOP_DATA_NODE,
+    BLOCK_PORT,
+    CUT_MASTER_PAIR,
+    ISOLATE_ZONE,
     KILL_MASTER,
     PAUSE_MASTER,
-    KILL_ALL_MASTERS
+    KILL_ALL_MASTERS,
+    KILL_MASTERS_DATA,
+    RESTART_WITHOUT_TWO
   }
 
   private record Trial(
@@ -110,7 +122,7 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
     }
     PrintWriter output = new PrintWriter(System.out, true, UTF_8);
     output.println(
-        "fault              longest_write_ms  longest_refresh_ms  search_p99_ms  requests  failed  partial  new_master_ms  next_metadata_change_ms  load_average");
+        "fault                longest_write_ms  longest_refresh_ms  search_p99_ms  requests  failed  partial  new_master_ms  next_metadata_change_ms  load_average");
     trials.stream()
         .sorted(Comparator.comparing(Trial::fault))
         .forEach(trial -> printTrial(output, trial, history));
@@ -125,17 +137,30 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
     List<NodeProcess> holders = load.fetchCopyHolders(0);
     List<NodeProcess> targets =
         switch (fault) {
-          case KILL_DATA_NODE, PAUSE_DATA_NODE, ISOLATE_DATA_NODE -> holders.subList(0, 1);
-          case SEPARATE_PAIR -> holders.subList(0, 2);
+          case KILL_DATA_NODE, PAUSE_DATA_NODE, ISOLATE_DATA_NODE, STOP_DATA_NODE, BLOCK_PORT ->
+              holders.subList(0, 1);
+          case SEPARATE_PAIR, CUT_MASTER_PAIR -> holders.subList(0, 2);
+          case ISOLATE_ZONE, RESTART_WITHOUT_TWO ->
+              List.of(load.fetchElectedMaster(), holders.getFirst());
+          case KILL_MASTERS_DATA ->
+              Stream.concat(cluster.getMasters().stream(), Stream.of(holders.getFirst())).toList();
           case KILL_MASTER, PAUSE_MASTER -> List.of(load.fetchElectedMaster());
           case KILL_ALL_MASTERS -> cluster.getMasters();
         };
     load.logStep(fault + " " + targets.stream().map(NodeProcess::name).toList());
     long startMicros = load.getTimeMicros();
     switch (fault) {
-      case KILL_DATA_NODE, KILL_MASTER, KILL_ALL_MASTERS -> cluster.killNodes(targets);
+      case KILL_DATA_NODE, KILL_MASTER, KILL_ALL_MASTERS, KILL_MASTERS_DATA ->
+          cluster.killNodes(targets);
       case PAUSE_DATA_NODE, PAUSE_MASTER -> cluster.pauseNodes(targets);
-      case ISOLATE_DATA_NODE -> cluster.isolateNodes(targets);
+      case ISOLATE_DATA_NODE, ISOLATE_ZONE -> cluster.isolateNodes(targets);
+      case STOP_DATA_NODE -> cluster.terminateNode(targets.getFirst());
+      case BLOCK_PORT -> cluster.blockTransportPort(targets.getFirst());
+      case CUT_MASTER_PAIR -> cluster.blockBothWays(List.of(load.fetchElectedMaster()), targets);
+      case RESTART_WITHOUT_TWO -> {
+        cluster.killNodes(cluster.getNodes());
+        cluster.startNodes(cluster.getNodesExcept(targets));
+      }
       case SEPARATE_PAIR -> cluster.blockBothWays(targets.subList(0, 1), targets.subList(1, 2));
     }
     load.runLoad(FAULT_DURATION);
@@ -165,7 +190,7 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
             .masterId();
     History duringFault = measured.sliceHistory(trial.startMicros, trial.endMicros);
     output.printf(
-        "%-17s  %16d  %18d  %13d  %8d  %6d  %7d  %13s  %23s  %12.0f%n",
+        "%-19s  %16d  %18d  %13d  %8d  %6d  %7d  %13s  %23s  %12.0f%n",
         trial.fault,
         statistics.longestWriteMicros() / 1000,
         statistics.longestRefreshMicros() / 1000,

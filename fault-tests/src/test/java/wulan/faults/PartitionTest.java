@@ -35,6 +35,35 @@ class PartitionTest extends FaultScenario {
   }
 
   @Test
+  void failsOverFromAPrimaryWhoseTransportPortIsBlocked() throws Exception {
+    startCluster(3);
+    List<NodeProcess> primary = load.fetchCopyHolders(0).subList(0, 1);
+    cluster.blockTransportPort(primary.getFirst());
+    runLoadAndRecover(cluster.getNodesExcept(primary));
+  }
+
+  @Test
+  void acceptsWritesWhenOnlyTheElectedMasterCannotReachBothCopies() throws Exception {
+    startCluster(3);
+    NodeProcess master = load.fetchElectedMaster();
+    List<NodeProcess> pair = load.fetchCopyHolders(0);
+    cluster.blockBothWays(List.of(master), pair);
+    load.waitUntil(() -> hasOtherMaster(master), () -> "the hand-over of the mastership");
+    runLoadAndRecover(cluster.getDataNodes());
+  }
+
+  private boolean hasOtherMaster(NodeProcess master) {
+    String name =
+        load.openSession(master)
+            .sendGet("/_cat/cluster_manager?format=json&local=true")
+            .json()
+            .path(0)
+            .path("node")
+            .asText();
+    return !name.isEmpty() && !name.equals(master.name());
+  }
+
+  @Test
   void replacesAMasterThatCanOnlySendOrOnlyReceive() throws Exception {
     startCluster(3);
     blockEachDirection(() -> load.fetchElectedMaster());

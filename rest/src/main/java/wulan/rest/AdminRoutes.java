@@ -1,6 +1,5 @@
 package wulan.rest;
 
-import wulan.rest.cluster.DrainStatusHandler;
 import java.util.List;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.NodeStats;
@@ -8,6 +7,7 @@ import wulan.rest.cluster.AllocationExplainHandler;
 import wulan.rest.cluster.ClusterStateHandler;
 import wulan.rest.cluster.DanglingIndexRoutes;
 import wulan.rest.cluster.DrainNodeHandler;
+import wulan.rest.cluster.DrainStatusHandler;
 import wulan.rest.cluster.ForgetNodeHandler;
 import wulan.rest.cluster.GetClusterSettingsHandler;
 import wulan.rest.cluster.HealthHandler;
@@ -218,7 +218,8 @@ public final class AdminRoutes {
     router.registerRoute("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");
     router.registerRoute(
         "PUT,DELETE", Access.ADMIN, new DrainNodeHandler(context), "/_cluster/drain/{node}");
-    router.registerRoute("GET", Access.ADMIN, new DrainStatusHandler(context), "/_cluster/drain/{node}");
+    router.registerRoute(
+        "GET", Access.ADMIN, new DrainStatusHandler(context), "/_cluster/drain/{node}");
     router.registerRoute(
         "GET", Access.READ, new UpgradeStatusHandler(context), "/_cluster/upgrade");
     router.registerRoute(

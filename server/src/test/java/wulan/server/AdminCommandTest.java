@@ -1,9 +1,7 @@
 package wulan.server;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,16 +69,24 @@ class AdminCommandTest {
   @Test
   void drainWaitsForAScrollThatReadsFromTheNode() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 2)) {
-      cluster.sendOk("PUT", "/listings", "{\"settings\":{\"number_of_shards\":2,\"number_of_replicas\":0}}");
+      cluster.sendOk(
+          "PUT", "/listings", "{\"settings\":{\"number_of_shards\":2,\"number_of_replicas\":0}}");
       writeListings(cluster, 0, 20);
       String scrollPath =
-          "/_search/scroll/" + cluster.sendOk("GET", "/listings/_search?scroll=5m&size=10", null).path("_scroll_id").asText();
+          "/_search/scroll/"
+              + cluster
+                  .sendOk("GET", "/listings/_search?scroll=5m&size=10", null)
+                  .path("_scroll_id")
+                  .asText();
       CompletableFuture<Integer> drain =
-          CompletableFuture.supplyAsync(() -> runAdmin(cluster, "drain", "node-1"), Thread::startVirtualThread);
-      TestCluster.waitUntil(() -> !cluster.sendRequest("GET", "/_cat/shards", null).body().contains("node-1"));
+          CompletableFuture.supplyAsync(
+              () -> runAdmin(cluster, "drain", "node-1"), Thread::startVirtualThread);
+      TestCluster.waitUntil(
+          () -> !cluster.sendRequest("GET", "/_cat/shards", null).body().contains("node-1"));
 
       assertThatThrownBy(() -> drain.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-      assertThat(cluster.sendOk("GET", scrollPath + "?scroll=5m", null).at("/hits/hits")).hasSize(10);
+      assertThat(cluster.sendOk("GET", scrollPath + "?scroll=5m", null).at("/hits/hits"))
+          .hasSize(10);
       cluster.sendOk("DELETE", scrollPath, null);
       assertThat(drain.get()).isZero();
     }

@@ -1,8 +1,9 @@
 package wulan.coordinator.search;
 
-import wulan.runtime.codec.TypeId;
-import wulan.runtime.Request;
 import wulan.runtime.Message;
+import wulan.runtime.Request;
+import wulan.runtime.codec.TypeId;
+
 /** Asks a node, on the search lane, how many scrolls and points in time would end with it. */
 @TypeId(28422)
 public record CountContexts() implements Request<CountContexts.Response> {

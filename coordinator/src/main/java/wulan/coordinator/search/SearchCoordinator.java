@@ -106,7 +106,9 @@ public final class SearchCoordinator {
     return new SearchCoordinator(this);
   }
 
-  /** Returns the number of scrolls and points in time opened through this node. Search loop only. */
+  /**
+   * Returns the number of scrolls and points in time opened through this node. Search loop only.
+   */
   public int getContextCount() {
     return contexts.getCount();
   }

@@ -43,6 +43,7 @@ final class PartitionProxy implements AutoCloseable {
   private final List<ServerSocket> listeners = new CopyOnWriteArrayList<>();
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private final Set<Direction> blockedDirections = new HashSet<>();
+  private final Set<Integer> blockedPorts = new HashSet<>();
 
   void addNode(int advertisedPort, int boundPort) throws IOException {
     ServerSocket listener =
@@ -61,7 +62,13 @@ final class PartitionProxy implements AutoCloseable {
     blockedDirections.add(new Direction(sourcePort, destinationPort));
   }
 
+  /** Blocks both directions of the connections that other nodes have opened to {@code port}. */
+  synchronized void blockPort(int port) {
+    blockedPorts.add(port);
+  }
+
   synchronized void unblockAll() {
+    blockedPorts.clear();
     blockedDirections.clear();
     notifyAll();
   }
@@ -88,7 +95,7 @@ final class PartitionProxy implements AutoCloseable {
       byte[] identity = new byte[input.readInt()];
       input.readFully(identity);
       int sourcePort = IDENTITY_CODEC.decodeValue(identity).address().port();
-      waitUntilUnblocked(new Direction(sourcePort, advertisedPort));
+      waitUntilUnblocked(new Direction(sourcePort, advertisedPort), advertisedPort);
       destination.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), boundPort));
       source.setTcpNoDelay(true);
       destination.setTcpNoDelay(true);
@@ -102,8 +109,13 @@ final class PartitionProxy implements AutoCloseable {
                   .array());
       var reverse =
           executor.submit(
-              () -> forwardBytes(destination, source, new Direction(advertisedPort, sourcePort)));
-      forwardBytes(source, destination, new Direction(sourcePort, advertisedPort));
+              () ->
+                  forwardBytes(
+                      destination,
+                      source,
+                      new Direction(advertisedPort, sourcePort),
+                      advertisedPort));
+      forwardBytes(source, destination, new Direction(sourcePort, advertisedPort), advertisedPort);
       reverse.get();
     } catch (IOException
         | InterruptedException
@@ -115,24 +127,26 @@ final class PartitionProxy implements AutoCloseable {
     }
   }
 
-  private void forwardBytes(Socket source, Socket destination, Direction direction) {
+  private void forwardBytes(
+      Socket source, Socket destination, Direction direction, int listeningPort) {
     byte[] buffer = new byte[BUFFER_SIZE];
     try (destination) {
       try {
         for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
-          waitUntilUnblocked(direction);
+          waitUntilUnblocked(direction, listeningPort);
           destination.getOutputStream().write(buffer, 0, length);
         }
       } finally {
-        waitUntilUnblocked(direction);
+        waitUntilUnblocked(direction, listeningPort);
       }
     } catch (IOException | InterruptedException _) {
       // Closing the destination passes the failure on.
     }
   }
 
-  private synchronized void waitUntilUnblocked(Direction direction) throws InterruptedException {
-    while (blockedDirections.contains(direction)) {
+  private synchronized void waitUntilUnblocked(Direction direction, int listeningPort)
+      throws InterruptedException {
+    while (blockedDirections.contains(direction) || blockedPorts.contains(listeningPort)) {
       wait();
     }
   }

@@ -163,6 +163,11 @@ public final class ProcessCluster implements AutoCloseable {
     blockBothWays(targets, getNodesExcept(targets));
   }
 
+  /** Blocks the transport port of {@code node}. The connections that it opens keep working. */
+  public void blockTransportPort(NodeProcess node) {
+    proxy.blockPort(getAdvertisedPort(node));
+  }
+
   /** Closes every transport connection, losing the messages in flight. */
   public void resetConnections() {
     proxy.resetConnections();

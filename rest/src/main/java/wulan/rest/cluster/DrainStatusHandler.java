@@ -1,15 +1,16 @@
 package wulan.rest.cluster;
 
-import wulan.rest.http.RestResponse;
-import wulan.rest.http.RestRequest;
-import wulan.rest.http.RestHandler;
-import wulan.rest.admin.Nodes;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.Lane;
-import wulan.runtime.Json;
 import wulan.coordinator.search.CountContexts;
-import wulan.runtime.Callback;
 import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.Nodes;
+import wulan.rest.http.RestHandler;
+import wulan.rest.http.RestRequest;
+import wulan.rest.http.RestResponse;
+import wulan.runtime.Callback;
+import wulan.runtime.Json;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeAddress;
+
 /** {@code GET /_cluster/drain/{node}}: counts the search contexts that still need a node. */
 public record DrainStatusHandler(AdminContext context) implements RestHandler {
   @Override
@@ -34,7 +35,11 @@ public record DrainStatusHandler(AdminContext context) implements RestHandler {
               .executeTask(
                   () ->
                       lane.rpc()
-                          .callNode(address, new CountContexts(), timeoutNanos, respond.dispatchOn(context.getScheduler())));
+                          .callNode(
+                              address,
+                              new CountContexts(),
+                              timeoutNanos,
+                              respond.dispatchOn(context.getScheduler())));
         });
   }
 }

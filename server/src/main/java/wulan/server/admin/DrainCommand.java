@@ -18,7 +18,8 @@ import wulan.runtime.Json;
 /** Moves every shard copy off a data node. */
 @Command(
     name = "drain",
-    description = "Moves every shard copy off a data node, and waits until no copy, scroll or point in time needs it.")
+    description =
+        "Moves every shard copy off a data node, and waits until no copy, scroll or point in time needs it.")
 final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
@@ -77,7 +78,10 @@ final class DrainCommand implements Callable<Integer> {
     }
     return coordinatedCount == 0
         ? null
-        : coordinatedCount + " scrolls or points in time were opened through " + nodeName + "; send its clients to other nodes";
+        : coordinatedCount
+            + " scrolls or points in time were opened through "
+            + nodeName
+            + "; send its clients to other nodes";
   }
 
   /** Returns null once the node has no copy. */
@@ -131,7 +135,8 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   private String formatDrainPath() {
-    return "/_cluster/drain/" + URLEncoder.encode(nodeName, StandardCharsets.UTF_8).replace("+", "%20");
+    return "/_cluster/drain/"
+        + URLEncoder.encode(nodeName, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
   private static boolean hasState(JsonNode row, String state) {

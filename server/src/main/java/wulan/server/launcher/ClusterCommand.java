@@ -11,7 +11,8 @@ import picocli.CommandLine.Option;
 /** The {@code wulan cluster} commands. */
 @Command(
     name = "cluster",
-    description = "Starts, stops and inspects the node processes of this machine.")
+    description = "Starts, restarts, stops and inspects the node processes of this machine.",
+    subcommands = RestartCommand.class)
 public final class ClusterCommand {
   @Command(
       name = "start",

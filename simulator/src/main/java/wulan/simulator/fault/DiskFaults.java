@@ -21,8 +21,13 @@ final class DiskFaults {
     faults.put(
         "slow disk",
         node -> {
-          node.getMachine().setSyncNanos(random.nextLong(Nanos.ofSeconds(2)));
-          return () -> node.getMachine().setSyncNanos(0);
+          long syncNanos = random.nextLong(Nanos.ofSeconds(2));
+          node.getMachine().setSyncNanos(syncNanos);
+          return () -> {
+            node.getMachine().setSyncNanos(0);
+            // A running task, such as the reading of the free space, still takes its time.
+            supervisor.recordLateEffect(syncNanos + NodeSupervisor.FLOOD_STAGE_DELAY_NANOS);
+          };
         });
     faults.put(
         "full disk",

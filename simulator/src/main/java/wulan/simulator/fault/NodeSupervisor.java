@@ -17,7 +17,7 @@ import wulan.simulator.cluster.SimulatedNode;
  */
 public final class NodeSupervisor {
   /** Writes resume this soon after a full disk has space again. */
-  private static final long FLOOD_STAGE_DELAY_NANOS = Nanos.ofSeconds(1);
+  static final long FLOOD_STAGE_DELAY_NANOS = Nanos.ofSeconds(1);
 
   private final SimulatedCluster cluster;
   private final List<SimulatedNode> heldNodes = new ArrayList<>();
