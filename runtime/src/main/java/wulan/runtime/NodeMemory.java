@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>Request bodies, responses, aggregations, updates and tail segments each have a limit of their
  * own, but reserve from one shared part of the heap, {@link Limit#RESERVED_MEMORY}. The rest is for
- * the writes on the node's primaries, and for recently read records. The verified blocks of the
+ * the writes on the node's primaries. The verified blocks and the recently read records of the
  * stores are outside the heap.
  *
  * @param heapBytes the maximum size of the heap
@@ -78,9 +78,9 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
     return heapBytes / 8;
   }
 
-  /** Returns the most heap that recently read records of the stores can take. */
-  public long getRecordCacheBytes() {
-    return heapBytes / 32;
+  /** Returns the memory outside the heap for recently read records of the stores. */
+public long getRecordCacheBytes() {
+return Math.min(heapBytes / 8, blockCacheBytes / 4);
   }
 
   /** Returns the most heap that the uploads of snapshots take for their lists of large values. */

@@ -1,5 +1,7 @@
 package wulan.server;
 
+import wulan.replication.source.ValueSelector;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -198,10 +200,8 @@ final class StoreBenchmark {
         (kind == 0 ? searcher.search(query, 20) : searcher.search(query, 20, newestFirst))
             .scoreDocs;
     finishStep(List.of("text", "browse", "geo").get(kind));
-    List<LeafReaderContext> leaves = snapshot.getReader().leaves();
     for (ScoreDoc hit : hits) {
-      LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex(hit.doc, leaves));
-      requireNonNull(snapshot.getSource(leaf, hit.doc - leaf.docBase));
+      requireNonNull(snapshot.readDocument(hit.doc, ValueSelector.ALL).source());
     }
     finishStep("fetch");
   }

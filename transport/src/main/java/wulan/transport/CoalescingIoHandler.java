@@ -26,11 +26,15 @@ final class CoalescingIoHandler implements IoHandler {
   private static final double MIN_WAIT_SHARE = 0.04;
   private static final double MAX_WAIT_SHARE = 0.16;
 
+  /** After a pause in which nothing arrived, the loop polls at once for this many iterations. */
+  private static final int ITERATIONS_AFTER_EMPTY_PAUSE = 8;
+
   private final IoHandler delegate;
   private long intervalNanos;
   private long lastPollNanos = System.nanoTime();
   private long lastSampleNanos = lastPollNanos;
   private long sampledWaitNanos;
+private int unpausedIterationCount;
 
   CoalescingIoHandler(IoHandler delegate) {
     this.delegate = delegate;
@@ -38,15 +42,47 @@ final class CoalescingIoHandler implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    if (context.canBlock()) {
-      long nowNanos = System.nanoTime();
-      if (nowNanos - lastSampleNanos >= SAMPLE_NANOS) {
-        updateInterval(nowNanos);
-      }
-      LockSupport.parkNanos(lastPollNanos + intervalNanos - nowNanos);
-      lastPollNanos = System.nanoTime();
+    if (!context.canBlock()) {
+      return delegate.run(context);
     }
-    return delegate.run(context);
+    long nowNanos = System.nanoTime();
+    if (nowNanos - lastSampleNanos >= SAMPLE_NANOS) {
+      updateInterval(nowNanos);
+    }
+    long pauseNanos = lastPollNanos + intervalNanos - nowNanos;
+    if (unpausedIterationCount > 0 || pauseNanos <= 0) {
+      unpausedIterationCount = Math.max(0, unpausedIterationCount - 1);
+      lastPollNanos = nowNanos;
+      return delegate.run(context);
+    }
+    LockSupport.parkNanos(pauseNanos);
+    lastPollNanos = System.nanoTime();
+    int eventCount = delegate.run(NonBlockingContext.INSTANCE);
+    if (eventCount == 0 && context.canBlock()) {
+      // The thread now sleeps a second time, so with so few events a pause only adds a wake-up.
+      unpausedIterationCount = ITERATIONS_AFTER_EMPTY_PAUSE;
+    }
+    return eventCount;
+  }
+
+  /** Makes a handler poll without waiting. */
+  private enum NonBlockingContext implements IoHandlerContext {
+    INSTANCE;
+
+    @Override
+    public boolean canBlock() {
+      return false;
+    }
+
+    @Override
+    public long delayNanos(long currentTimeNanos) {
+      return 0;
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return -1;
+    }
   }
 
   private void updateInterval(long nowNanos) {

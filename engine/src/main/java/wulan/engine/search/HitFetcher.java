@@ -1,5 +1,9 @@
 package wulan.engine.search;
 
+import wulan.replication.Operation;
+
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -62,7 +66,10 @@ public final class HitFetcher {
   /** The large values that the hits return, highlight or extract. No other one is read. */
   private final ValueSelector requiredValues;
 
-  /** {@code query} is the one to highlight. An unusable field or format is a 400. */
+  /** Whether a hit can have more than its source and the metadata of its record. */
+private boolean hasExtras;
+
+/** {@code query} is the one to highlight. An unusable field or format is a 400. */
   public HitFetcher(
       HitRanker ranker,
       wulan.api.query.Query query,
@@ -102,6 +109,10 @@ public final class HitFetcher {
       SearchLimits.checkDocValueFieldCount(schema, docValueReaders.size());
     }
     requiredValues = selectRequiredValues();
+    hasExtras |= nestedPath != null || listsIgnoredFields || parsesSource() || !options.storedFields().isEmpty();
+    for (SortColumn column : columns) {
+      hasExtras |= column instanceof KeywordSortColumn keyword && keyword.isAddress();
+    }
   }
 
   static LeafReaderContext findLeaf(ShardSnapshot snapshot, int doc) {
@@ -117,7 +128,8 @@ public final class HitFetcher {
   }
 
   void addDocValueFields(IndexSchema schema, FetchOptions.FormattedField requested) {
-    if (META_FIELDS.contains(requested.pattern())) {
+hasExtras = true;
+if (META_FIELDS.contains(requested.pattern())) {
       metaFields.add(requested.pattern());
     }
     boolean pattern = Wildcards.isPattern(requested.pattern());
@@ -132,7 +144,25 @@ public final class HitFetcher {
 
   /** Returns {@code hit}, which was found in {@code snapshot}, with its content. */
   public Hit fetchHit(ShardSnapshot snapshot, Hit hit) throws IOException {
-    return fetchHit(snapshot, hit, Json.createObject());
+    if (hasExtras) {
+      return fetchHit(snapshot, hit, Json.createObject());
+    }
+    ShardSnapshot.StoredDocument document = snapshot.readDocument(hit.doc(), options.source().enabled() ? requiredValues : null);
+    byte[] source = document.source();
+    return addContent(hit, document.header(), source == null ? null : options.source().filterSource(source), null);
+  }
+
+  private Hit addContent(Hit hit, Operation header, byte @Nullable [] source, @Nullable ObjectNode extras) {
+    return hit.withContent(
+        new HitContent(
+            indexName,
+            header.id(),
+            nestedPath == null ? header.routing() : null,
+            options.includeVersion() ? header.version() : 0,
+            options.includeVersion() ? header.externalVersion() : 0,
+            options.includeSeqNo() ? header.primaryTerm() : 0,
+            source,
+            extras));
   }
 
   /** As {@link #fetchHit(ShardSnapshot, Hit)}, adding to the given further fields of the hit. */
@@ -141,10 +171,12 @@ public final class HitFetcher {
     int doc = hit.doc() - leaf.docBase;
 
     int rootDoc = nestedPath == null ? doc : findRootDoc(snapshot, leaf, doc);
+    boolean readsSource = nestedPath != null || options.source().enabled() || parsesSource() || !options.storedFields().isEmpty();
+    ShardSnapshot.StoredDocument document = snapshot.readDocument(leaf.docBase + rootDoc, readsSource ? requiredValues : null);
     if (!options.storedFields().isEmpty() && nestedPath == null) {
       ObjectNode storedFields =
           StoredFields.extractFields(
-              mapping, options.storedFields(), snapshot.getSource(leaf, doc, requiredValues));
+              mapping, options.storedFields(), requireNonNull(document.source()));
       if (!storedFields.isEmpty()) {
         extras.set("fields", storedFields);
       }
@@ -156,7 +188,7 @@ public final class HitFetcher {
       }
     }
     if (!metaFields.isEmpty()) {
-      addMetaFields(snapshot, leaf, rootDoc, extras.withObjectProperty("fields"));
+      addMetaFields(document.header(), snapshot.getSeqNo(leaf, rootDoc), extras.withObjectProperty("fields"));
     }
     if (listsIgnoredFields) {
       addIgnoredFields(leaf.reader(), doc, extras);
@@ -170,7 +202,7 @@ public final class HitFetcher {
               nestedPath,
               leaf,
               doc,
-              Json.parseJson(snapshot.getSource(leaf, rootDoc, requiredValues)));
+              Json.parseJson(requireNonNull(document.source())));
       extras.set("_nested", object.identity());
       addSourceExtras(object.source(), extras);
       if (options.source().enabled()) {
@@ -179,22 +211,13 @@ public final class HitFetcher {
         source = Json.toBytes(filtered.has(nestedPath) ? filtered.get(nestedPath) : filtered);
       }
     } else if (options.source().enabled() || parsesSource()) {
-      byte[] storedSource = snapshot.getSource(leaf, doc, requiredValues);
+      byte[] storedSource = requireNonNull(document.source());
       source = options.source().enabled() ? options.source().filterSource(storedSource) : null;
       if (parsesSource()) {
         addSourceExtras(Json.parseJson(storedSource), extras);
       }
     }
-    return hit.withContent(
-        new HitContent(
-            indexName,
-            snapshot.getId(leaf, rootDoc),
-            nestedPath == null ? snapshot.getRouting(leaf, doc) : null,
-            options.includeVersion() ? snapshot.getVersion(leaf, rootDoc) : 0,
-            options.includeVersion() ? snapshot.getExternalVersion(leaf, rootDoc) : 0,
-            options.includeSeqNo() ? snapshot.getPrimaryTerm(leaf, rootDoc) : 0,
-            source,
-            extras.isEmpty() ? null : extras));
+    return addContent(hit, document.header(), source, extras.isEmpty() ? null : extras);
   }
 
   private static void addIgnoredFields(LeafReader reader, int doc, ObjectNode extras)
@@ -247,14 +270,13 @@ public final class HitFetcher {
   }
 
   private void addMetaFields(
-      ShardSnapshot snapshot, LeafReaderContext leaf, int doc, ObjectNode fields)
-      throws IOException {
+      Operation header, long seqNo, ObjectNode fields) {
     for (String name : metaFields) {
       ArrayNode values = fields.putArray(name);
       switch (name) {
-        case MetaFields.ID -> values.add(snapshot.getId(leaf, doc));
-        case MetaFields.SEQ_NO -> values.add(snapshot.getSeqNo(leaf, doc));
-        case MetaFields.VERSION -> values.add(snapshot.getVersion(leaf, doc));
+        case MetaFields.ID -> values.add(header.id());
+        case MetaFields.SEQ_NO -> values.add(seqNo);
+        case MetaFields.VERSION -> values.add(header.version());
         default -> values.add(indexName);
       }
     }

@@ -1,5 +1,8 @@
 package wulan.engine.store;
 
+import wulan.replication.Operation;
+
+
 import java.io.IOException;
 import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
@@ -17,6 +20,21 @@ import wulan.replication.source.ValueSelector;
  * interrupt a thread that uses a snapshot.
  */
 public interface ShardSnapshot extends AutoCloseable {
+  /**
+   * What is stored of a top-level document.
+   *
+   * @param header has the ID, the routing and the versions, but no source
+   * @param source null if it was not requested
+   */
+  record StoredDocument(Operation header, byte @Nullable [] source) {}
+
+  /**
+   * Reads a top-level document by its ID in {@link #getReader}, with one read of its record.
+   *
+   * @param selector the large values to read, or null for no source. Another large value can be an empty string, array or object in the result.
+   */
+  StoredDocument readDocument(int doc, @Nullable ValueSelector selector) throws IOException;
+
   /** Returns the reader, which holds no tombstones. The caller does not close it. */
   IndexReader getReader();
 
@@ -32,29 +50,10 @@ public interface ShardSnapshot extends AutoCloseable {
    */
   @Nullable FixedBitSet getRootDocuments(LeafReaderContext leaf) throws IOException;
 
-  /** Like the accessors below, takes a top-level document's leaf-relative ID, in any order. */
+  /** Like {@link #getSeqNo}, takes a top-level document's leaf-relative ID, in any order. */
   String getId(LeafReaderContext leaf, int doc) throws IOException;
 
-  default byte[] getSource(LeafReaderContext leaf, int doc) throws IOException {
-    return getSource(leaf, doc, ValueSelector.ALL);
-  }
-
-  /**
-   * Reads only the large values that {@code selector} selects. Another large value can be an empty
-   * string, array or object in the result.
-   */
-  byte[] getSource(LeafReaderContext leaf, int doc, ValueSelector selector) throws IOException;
-
-  @Nullable String getRouting(LeafReaderContext leaf, int doc) throws IOException;
-
   long getSeqNo(LeafReaderContext leaf, int doc) throws IOException;
-
-  long getPrimaryTerm(LeafReaderContext leaf, int doc) throws IOException;
-
-  long getVersion(LeafReaderContext leaf, int doc) throws IOException;
-
-  /** Returns {@link wulan.replication.Operation#externalVersion}. */
-  long getExternalVersion(LeafReaderContext leaf, int doc) throws IOException;
 
   /**
    * Returns the one object that the search layer keeps with this snapshot, creating it on first

@@ -1,5 +1,8 @@
 package wulan.engine.store;
 
+import org.apache.lucene.index.ReaderUtil;
+import wulan.replication.StoredDocument;
+
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -27,13 +30,16 @@ import wulan.runtime.Invariants;
 
 /** The views of a store's segments at one refresh. Its references are those of the segment list. */
 final class StoreSnapshot implements ShardSnapshot {
-  /** A hit's ID, routing and version are requested one after the other, and after its source. */
-  private record RecentHeader(int leafIndex, int doc, Operation header) {}
+  
 
   private final SegmentList segments;
   private final List<SegmentView> views;
   private final List<SegmentView> leafViews;
-  private final long visibleSeqNo;
+  
+/** The first document of each of {@link #leafViews}. */
+private final int[] docBases;
+
+private final long visibleSeqNo;
   private final int maxDoc;
 
   /** Created on first use, so that a refresh that nobody searches costs no readers. */
@@ -41,22 +47,24 @@ final class StoreSnapshot implements ShardSnapshot {
 
   private volatile @Nullable Object attachment;
 
-  /** Immutable, so a data race only repeats a read. */
-  private @Nullable RecentHeader recentHeader;
+  
 
   StoreSnapshot(SegmentList segments, List<SegmentView> views, long visibleSeqNo) {
     this.segments = segments;
     this.views = views;
     this.visibleSeqNo = visibleSeqNo;
     leafViews = new ArrayList<>(views.size());
-    int docCount = 0;
+    int[] bases = new int[views.size()];
+int docCount = 0;
     for (SegmentView view : views) {
       if (view.getLiveDocCount() > 0) {
-        leafViews.add(view);
+        bases[leafViews.size()] = docCount;
+leafViews.add(view);
         docCount += view.content().docCount();
       }
     }
     maxDoc = docCount;
+docBases = Arrays.copyOf(bases, leafViews.size());
   }
 
   List<SegmentView> getViews() {
@@ -124,19 +132,10 @@ final class StoreSnapshot implements ShardSnapshot {
 
   @Override
   public String getId(LeafReaderContext leaf, int doc) throws IOException {
-    return readHeader(leaf, doc).id();
+    return readDocument(leaf.docBase + doc, null).header().id();
   }
 
-  @Override
-  public byte[] getSource(LeafReaderContext leaf, int doc, ValueSelector selector)
-      throws IOException {
-    return readRecord(leaf, doc, true).readSource(segments.getValues(), selector).json();
-  }
 
-  @Override
-  public @Nullable String getRouting(LeafReaderContext leaf, int doc) throws IOException {
-    return readHeader(leaf, doc).routing();
-  }
 
   @Override
   public long getSeqNo(LeafReaderContext leaf, int doc) throws IOException {
@@ -145,38 +144,21 @@ final class StoreSnapshot implements ShardSnapshot {
         .readValue(Objects.checkIndex(doc, view.content().docCount()));
   }
 
-  @Override
-  public long getPrimaryTerm(LeafReaderContext leaf, int doc) throws IOException {
-    return readHeader(leaf, doc).primaryTerm();
-  }
+
+
+
+  
 
   @Override
-  public long getExternalVersion(LeafReaderContext leaf, int doc) throws IOException {
-    return readHeader(leaf, doc).externalVersion();
-  }
-
-  @Override
-  public long getVersion(LeafReaderContext leaf, int doc) throws IOException {
-    return readHeader(leaf, doc).version();
-  }
-
-  private Operation readHeader(LeafReaderContext leaf, int doc) throws IOException {
-    RecentHeader recent = recentHeader;
-    return recent != null && recent.leafIndex() == leaf.ord && recent.doc() == doc
-        ? recent.header()
-        : readRecord(leaf, doc, false).getHeader();
-  }
-
-  private StoredRecord readRecord(LeafReaderContext leaf, int doc, boolean includeHead)
-      throws IOException {
-    SegmentView view = leafViews.get(leaf.ord);
-    int record = view.segment().getRecord(Objects.checkIndex(doc, view.content().docCount()));
-    if (record == Segment.NONE) {
-      throw new IllegalArgumentException("doc " + doc + " is not a top-level document");
+  public StoredDocument readDocument(int doc, @Nullable ValueSelector selector) throws IOException {
+    int leafIndex = ReaderUtil.subIndex(Objects.checkIndex(doc, maxDoc), docBases);
+    Segment segment = leafViews.get(leafIndex).segment();
+    int segmentDoc = doc - docBases[leafIndex];
+    if (selector == null) {
+      return new StoredDocument(segment.readRecord(segment.getRootRecord(segmentDoc), false).getHeader(), null);
     }
-    StoredRecord stored = view.segment().readRecord(record, includeHead);
-    recentHeader = new RecentHeader(leaf.ord, doc, stored.getHeader());
-    return stored;
+    StoredRecord record = segment.readDocument(segmentDoc);
+    return new StoredDocument(record.getHeader(), record.readSource(segments.getValues(), selector).json());
   }
 
   @Override

@@ -90,10 +90,10 @@ class LargeValueTest {
   void fetchReadsOnlyTheSelectedValues() throws IOException {
     try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
       LeafReaderContext leaf = snapshot.getReader().leaves().getFirst();
-      byte[] head = snapshot.getSource(leaf, 0, ValueSelector.NONE);
+      byte[] head = snapshot.readDocument(leaf.docBase, ValueSelector.NONE).source();
       assertThat(directory.getReadBytes(VALUES)).isZero();
       byte[] withSpecs =
-          snapshot.getSource(leaf, 0, (keys, _) -> keys.equals(List.of("details", "specs")));
+          snapshot.readDocument(leaf.docBase, (keys, _) -> keys.equals(List.of("details", "specs"))).source();
 
       assertThat(directory.getReadBytes(VALUES)).isBetween(1L, 1000L);
       assertThat(Json.parseJson(head).at("/details/specs")).isEmpty();

@@ -1,5 +1,7 @@
 package wulan.engine.store;
 
+import wulan.replication.source.ValueSelector;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -125,7 +127,7 @@ final class ListingHistory {
       Bits liveDocs = leaf.reader().getLiveDocs();
       for (int doc = 0; doc < leaf.reader().maxDoc(); doc++) {
         if (liveDocs == null || liveDocs.get(doc)) {
-          assertThat(snapshot.getSource(leaf, doc))
+          assertThat(snapshot.readDocument(leaf.docBase + doc, ValueSelector.ALL).source())
               .isEqualTo(live.get(snapshot.getId(leaf, doc)).source());
         }
       }

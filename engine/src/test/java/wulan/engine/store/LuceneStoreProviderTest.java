@@ -1,5 +1,7 @@
 package wulan.engine.store;
 
+import wulan.replication.source.ValueSelector;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -153,7 +155,7 @@ class LuceneStoreProviderTest {
               new IndexSearcher(snapshot.getReader())
                   .count(TestIndices.createIdsQuery(List.of("a"))))
           .isEqualTo(1);
-      assertThat(snapshot.getSource(snapshot.getReader().leaves().getFirst(), 0))
+      assertThat(snapshot.readDocument(0, ValueSelector.ALL).source())
           .asString(UTF_8)
           .isEqualTo("{\"price\":1}");
     }

@@ -1,5 +1,7 @@
 package wulan.engine.store;
 
+import wulan.replication.source.ValueSelector;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -94,12 +96,12 @@ final class ReferenceIndex {
         presentSeqNos.add(seqNos.longValue());
         if (roots == null || roots.get(doc)) {
           Operation expected = history.get((int) seqNos.longValue());
-          assertThat(snapshot.getSource(leaf, doc))
+          assertThat(snapshot.readDocument(leaf.docBase + doc, ValueSelector.ALL).source())
               .asString(UTF_8)
               .isEqualTo(new String(expected.source(), UTF_8));
           assertThat(snapshot.getSeqNo(leaf, doc)).isEqualTo(expected.seqNo());
-          assertThat(snapshot.getRouting(leaf, doc)).isEqualTo(expected.routing());
-          assertThat(snapshot.getVersion(leaf, doc)).isEqualTo(expected.version());
+          assertThat(snapshot.readDocument(leaf.docBase + doc, null).header().routing()).isEqualTo(expected.routing());
+          assertThat(snapshot.readDocument(leaf.docBase + doc, null).header().version()).isEqualTo(expected.version());
         }
       }
     }

@@ -17,8 +17,7 @@ import wulan.runtime.WulanException;
 /**
  * The threads of shard searches. A task that runs longer than a time slice becomes a <em>long
  * task</em>: the pool gains a thread in its place, and the long tasks share a fixed number of
- * permits in round-robin order. So a short task never waits for a long one to end, and long tasks
- * alone still use every processor. See journal/search-isolation.md.
+ * permits in round-robin order. So a short task never waits for a long one to end. Long tasks use half of the processors beside short ones, and all of them alone. See journal/search-isolation.md.
  */
 final class SearchPool implements PriorityExecutor {
   static final long SLICE_NANOS = Nanos.ofMillis(20);
@@ -29,7 +28,10 @@ final class SearchPool implements PriorityExecutor {
   /** A waiting task can hold a lock that a running one needs, so the wait for a permit ends. */
   private static final long MAX_PERMIT_WAIT_NANOS = Nanos.ofSeconds(2);
 
-  private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>();
+  /** For this long after a short task, long tasks take two permits each. */
+private static final long SHORT_TASK_MEMORY_NANOS = Nanos.ofMillis(200);
+
+private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>();
 
   private final ThreadPoolExecutor threads;
   private final Scheduler callbackLoop;
@@ -37,6 +39,7 @@ final class SearchPool implements PriorityExecutor {
   private final int maxLongTaskCount;
   private final Semaphore permits;
   private int longTaskCount;
+private volatile long lastShortTaskNanos = System.nanoTime() - SHORT_TASK_MEMORY_NANOS;
 
   SearchPool(int threadCount, int maxLongTaskCount, ThreadFactory factory, Scheduler callbackLoop) {
     this.threadCount = threadCount;
@@ -100,7 +103,7 @@ final class SearchPool implements PriorityExecutor {
     private final Runnable work;
     private long sliceStartNanos;
     private boolean longRunning;
-    private boolean holdsPermit;
+    private int heldPermitCount;
 
     Job(long rank, Runnable work) {
       this.rank = rank;
@@ -120,12 +123,14 @@ final class SearchPool implements PriorityExecutor {
         work.run();
       } finally {
         CURRENT_JOB.set(null);
-        releasePermit();
+        releasePermits();
         if (longRunning) {
           removeLongTask();
-        }
-      }
-    }
+} else if (sliceStartNanos - lastShortTaskNanos > SLICE_NANOS) {
+lastShortTaskNanos = sliceStartNanos;
+}
+}
+}
 
     long yieldIfSliceEnded() {
       long nowNanos = System.nanoTime();
@@ -141,9 +146,10 @@ final class SearchPool implements PriorityExecutor {
             "the search has run for over %d ms, and this node already runs %d long searches"
                 .formatted(Nanos.toMillis(MAX_UNSHARED_NANOS), maxLongTaskCount));
       }
-      releasePermit();
+      releasePermits();
       try {
-        holdsPermit = permits.tryAcquire(MAX_PERMIT_WAIT_NANOS, TimeUnit.NANOSECONDS);
+        int permitCount = nowNanos - lastShortTaskNanos < SHORT_TASK_MEMORY_NANOS ? Math.min(2, threadCount) : 1;
+heldPermitCount = permits.tryAcquire(permitCount, MAX_PERMIT_WAIT_NANOS, TimeUnit.NANOSECONDS) ? permitCount : 0;
       } catch (InterruptedException exception) {
         throw new IllegalStateException("a search thread must not be interrupted", exception);
       }
@@ -151,11 +157,9 @@ final class SearchPool implements PriorityExecutor {
       return sliceStartNanos - nowNanos;
     }
 
-    private void releasePermit() {
-      if (holdsPermit) {
-        holdsPermit = false;
-        permits.release();
-      }
+    private void releasePermits() {
+      permits.release(heldPermitCount);
+heldPermitCount = 0;
     }
   }
 }

@@ -76,6 +76,11 @@ final class PrivateMemory {
     adviseLinux(memory, length, MADV_COLLAPSE);
   }
 
+  /** Backs a result of {@link #reserveMemory} with huge pages as it is written, if there are any. */
+  static void requestHugePages(MemorySegment memory) {
+    adviseLinux(memory, memory.byteSize() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES, MADV_HUGEPAGE);
+  }
+
   /** Frees the physical pages of a result of {@link #reserveMemory} that nobody reads any more. */
   static void discardPages(MemorySegment memory) {
     callFunction(MADVISE, memory, memory.byteSize(), MADV_DONTNEED);

@@ -105,7 +105,7 @@ public final class DiskSegment extends Segment {
       IOUtils.closeWhileHandlingException(resources);
       throw exception;
     }
-    recordCache = new RecordCache(layout.recordCount());
+    recordCache = new RecordCache(layout.docCount());
     references = files.retainOpenFile(name, resources);
     reportsFailures = true;
   }
@@ -200,17 +200,24 @@ public final class DiskSegment extends Segment {
 
   @Override
   public StoredRecord readRecord(int record, boolean includeHead) throws IOException {
-    StoredRecord stored = recordCache.findRecord(record);
-    if (stored != null) {
-      return stored;
-    }
-    ByteSource cached = cachedRecords.findSource();
-    stored = readRecord(cached != null ? cached : file, record, includeHead);
-    if (includeHead) {
+    int doc = includeHead ? tables.getDoc(record) : NONE;
+    return doc == NONE ? readUncached(record, includeHead) : readDocument(doc);
+  }
+
+  @Override
+  public StoredRecord readDocument(int doc) throws IOException {
+    StoredRecord stored = recordCache.findRecord(doc);
+    if (stored == null) {
+      stored = readUncached(getRootRecord(doc), true);
       stored = stored.hasCompressedHead() ? stored.decompressHead() : stored;
-      recordCache.putRecord(record, stored);
+      recordCache.putRecord(doc, stored);
     }
     return stored;
+  }
+
+  private StoredRecord readUncached(int record, boolean includeHead) throws IOException {
+    ByteSource cached = cachedRecords.findSource();
+    return readRecord(cached != null ? cached : file, record, includeHead);
   }
 
   @Override

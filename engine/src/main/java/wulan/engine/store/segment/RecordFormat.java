@@ -1,5 +1,8 @@
 package wulan.engine.store.segment;
 
+import org.apache.lucene.util.UnicodeUtil;
+
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -36,6 +39,15 @@ final class RecordFormat {
   private static final int MAX_VALUE_ENTRY_LENGTH = 56;
 
   private RecordFormat() {}
+
+  /** Returns a bound on what {@link #writeRecord} writes. */
+  static int computeMaxLength(StoredRecord record) {
+    Operation operation = record.getHeader();
+    Head head = record.getHead();
+    int charCount = operation.id().length() + (operation.routing() == null ? 0 : operation.routing().length());
+    return PREFIX_LENGTH + MAX_FIXED_HEADER_LENGTH + UnicodeUtil.maxUTF8Length(charCount)
+        + MAX_VALUE_ENTRY_LENGTH * record.getValues().size() + (head == null ? 0 : head.storedBytes().length);
+  }
 
   static void writeRecord(DataOutput output, StoredRecord record) throws IOException {
     Operation operation = record.getHeader();

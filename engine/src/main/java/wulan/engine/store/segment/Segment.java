@@ -31,6 +31,20 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
 
   public abstract StoredRecord readRecord(int record, boolean includeHead) throws IOException;
 
+  /** Returns the record of a top-level document, with its head. */
+  public StoredRecord readDocument(int doc) throws IOException {
+    return readRecord(getRootRecord(doc), true);
+  }
+
+  /** As {@link #getRecord}, but throws unless {@code doc} is a top-level document. */
+  public final int getRootRecord(int doc) throws IOException {
+    int record = getRecord(doc);
+    if (record == NONE) {
+      throw new IllegalArgumentException("doc " + doc + " is not a top-level document");
+    }
+    return record;
+  }
+
   /** Returns a reader for one thread, which is fastest for records in ascending order. */
   public abstract RecordReader openScanner();
 
