@@ -1,5 +1,7 @@
 package wulan.coordinator.search;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import wulan.runtime.Nanos;
 
 /**
@@ -7,7 +9,7 @@ import wulan.runtime.Nanos;
  *
  * <p>The signal is a round's <em>delay</em>: the longest time that one of its requests spent in
  * queues and on the network. Expensive searches alone, or one slow node, do not lower the limit.
- * Search loop only.
+ * Search loop only, unless noted.
  */
 final class ConcurrencyLimit {
   /** Half of the node's limit, so that one index cannot take all of that. */
@@ -23,8 +25,11 @@ final class ConcurrencyLimit {
   /** Most searches are delayed for this many windows before the limit falls, unlike in a pause. */
   private static final int OVERLOADED_WINDOW_COUNT = 5;
 
-  private int runningCount;
-  private int limit = MAX_LIMIT;
+  /** The searches that {@link #tryPassPrecheck} has passed since a permit was last requested. */
+private final AtomicInteger precheckedCount = new AtomicInteger();
+
+private volatile int runningCount;
+private volatile int limit = MAX_LIMIT;
   private long windowEndNanos;
   private int roundCount;
   private int delayedRoundCount;
@@ -35,16 +40,25 @@ final class ConcurrencyLimit {
     return limit;
   }
 
+  /** Returns whether a search that arrives now can expect a permit. Callable from any thread. */
+  boolean tryPassPrecheck() {
+    int count = runningCount;
+    return count == 0 || count + precheckedCount.incrementAndGet() <= limit;
+  }
+
   boolean tryAcquirePermit() {
-    if (runningCount >= limit) {
+    precheckedCount.set(0);
+    int count = runningCount;
+    if (count >= limit) {
       return false;
     }
-    runningCount++;
+    runningCount = count + 1;
     return true;
   }
 
   void releasePermit() {
-    runningCount--;
+    int count = runningCount;
+runningCount = count - 1;
   }
 
   /** Records a completed round that had {@code nodeCount} answers. */
@@ -57,11 +71,13 @@ final class ConcurrencyLimit {
     }
     if (2 * delayedRoundCount <= roundCount) {
       overloadedWindowCount = limit == MAX_LIMIT ? 0 : overloadedWindowCount;
-      limit = Math.min(MAX_LIMIT, limit + limit / 4);
+      int current = limit;
+limit = Math.min(MAX_LIMIT, current + current / 4);
     } else if (++overloadedWindowCount >= OVERLOADED_WINDOW_COUNT) {
       int minLimit =
           Math.max(MIN_LIMIT, MIN_REQUEST_LIMIT * roundCount / Math.max(roundCount, requestCount));
-      limit = Math.max(minLimit, Math.min(limit, runningCount) * 3 / 4);
+      int usedCount = Math.min(limit, runningCount);
+limit = Math.max(minLimit, usedCount * 3 / 4);
     }
     windowEndNanos = nowNanos + WINDOW_NANOS;
     roundCount = 0;

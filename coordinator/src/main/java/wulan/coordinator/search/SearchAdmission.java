@@ -1,5 +1,7 @@
 package wulan.coordinator.search;
 
+import java.util.concurrent.ConcurrentHashMap;
+
 import java.util.HashMap;
 import java.util.Map;
 import wulan.runtime.Callback;
@@ -13,17 +15,34 @@ import wulan.state.IndexMetadata;
  * Limits the searches that one coordinator has in progress. Under lasting overload it refuses whole
  * searches at the start, before the data nodes' queues fill and waste the other nodes' work. Each
  * index has its own {@link ConcurrencyLimit}; a search of several counts toward the first one's.
- * Search loop only.
+ * Search loop only, unless noted.
  */
 final class SearchAdmission {
   static final int MAX_RUNNING_COUNT = 2_000;
 
-  private final Scheduler scheduler;
+  private static final int MAX_REACHED_LIMIT_COUNT = 256;
+
+private final Scheduler scheduler;
   private final Map<IndexUuid, ConcurrencyLimit> limitsByIndex = new HashMap<>();
+  
+  /** The limits that have refused searches, by the index expressions of those searches. */
+  private final Map<String, ConcurrencyLimit> reachedLimits = new ConcurrentHashMap<>();
+
   private int runningCount;
 
   SearchAdmission(Scheduler scheduler) {
     this.scheduler = scheduler;
+  }
+
+  /**
+   * Throws a 429 if a search of {@code indexExpression} would be refused anyway, which saves parsing
+   * it. Callable from any thread.
+   */
+  void precheckSearch(String indexExpression) {
+    ConcurrencyLimit limit = reachedLimits.get(indexExpression);
+    if (limit != null && !limit.tryPassPrecheck()) {
+      throw createRejection(indexExpression, limit);
+    }
   }
 
   /** Counts a search until the returned callback is called, or throws a 429. */
@@ -37,7 +56,7 @@ final class SearchAdmission {
   }
 
   /** As {@link #admitToNode}, for the index of {@code targets}. */
-  <T> Callback<T> admitToIndex(SearchTargets targets, Callback<T> callback) {
+  <T> Callback<T> admitToIndex(SearchScope scope, SearchTargets targets, Callback<T> callback) {
     if (targets.indices().isEmpty()) {
       return callback;
     }
@@ -45,12 +64,11 @@ final class SearchAdmission {
     ConcurrencyLimit limit =
         limitsByIndex.computeIfAbsent(index.uuid(), _ -> new ConcurrencyLimit());
     if (!limit.tryAcquirePermit()) {
-      throw WulanException.createRejection(
-          "the index ["
-              + index.name()
-              + "] is overloaded: this node currently coordinates at most "
-              + limit.getLimit()
-              + " of its searches at once");
+      if (reachedLimits.size() >= MAX_REACHED_LIMIT_COUNT) {
+        reachedLimits.clear();
+      }
+      reachedLimits.put(scope.toIndexExpression(), limit);
+      throw createRejection(scope.toIndexExpression(), limit);
     }
     return callback.runBefore(limit::releasePermit);
   }
@@ -68,5 +86,9 @@ final class SearchAdmission {
 
   void removeDeletedIndices(ClusterState state) {
     limitsByIndex.keySet().removeIf(index -> state.getIndex(index) == null);
+  }
+
+  private static WulanException createRejection(String indexExpression, ConcurrencyLimit limit) {
+    return WulanException.createRejection("[" + indexExpression + "] is overloaded: this node currently coordinates at most " + limit.getLimit() + " of its searches at once");
   }
 }

@@ -118,6 +118,11 @@ public final class SearchCoordinator {
     return lane.scheduler();
   }
 
+  /** Throws a 429 if a search of {@code indexExpression} is not worth parsing now. */
+  public void precheckSearch(String indexExpression) {
+    services.admission().precheckSearch(indexExpression);
+  }
+
   public void executeSearch(SearchRequest request, Callback<SearchResponse> callback) {
     executeSearch(request, () -> false, callback);
   }
@@ -309,7 +314,7 @@ public final class SearchCoordinator {
           SearchTargets targets =
               SearchTargets.resolveTargets(state, request.scope(), filterParser);
           targets.checkResultWindow(request.body().hits(), scroll);
-          Callback<SearchResponse> admitted = services.admission().admitToIndex(targets, done);
+          Callback<SearchResponse> admitted = services.admission().admitToIndex(request.scope(), targets, done);
           SearchTask task = new SearchTask();
           action.runSearch(
               task,

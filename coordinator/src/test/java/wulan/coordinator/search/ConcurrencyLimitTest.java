@@ -30,6 +30,16 @@ class ConcurrencyLimitTest {
   }
 
   @Test
+  void precheckPassesAsManySearchesAsHavePermitsAndAllWhileNoneRuns() {
+    runWindows(10, 34, 10);
+    assertThat(IntStream.range(0, 20)).allMatch(_ -> limit.tryPassPrecheck());
+
+    IntStream.range(0, 5).forEach(_ -> limit.tryAcquirePermit());
+
+    assertThat(IntStream.range(0, 20).filter(_ -> limit.tryPassPrecheck())).hasSize(3);
+  }
+
+  @Test
   void keepsTheLimitThroughAPauseAndWithOneSlowNode() {
     runWindows(3, 2, 10);
     runWindows(50, 2, 3);

@@ -25,6 +25,10 @@ final class SearchHandler implements RestHandler {
 
   @Override
   public Action prepareAction(RestRequest request) {
+    String indexExpression = request.getString("index");
+    if (indexExpression != null) {
+      coordinator.precheckSearch(indexExpression);
+    }
     ObjectNode json = SearchParameters.parseBodyWithParameters(request);
     return lookups.prepareSearch(request, List.of(json), () -> prepareSearch(request, json));
   }

@@ -1,5 +1,9 @@
 package wulan.server.runtime;
 
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+
+
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
@@ -15,15 +19,20 @@ import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
 /**
- * The threads of shard searches. A task that runs longer than a time slice becomes a <em>long
+ * The threads of shard searches. A task that uses more CPU time than a slice becomes a <em>long
  * task</em>: the pool gains a thread in its place, and the long tasks share a fixed number of
  * permits in round-robin order. So a short task never waits for a long one to end. Long tasks use half of the processors beside short ones, and all of them alone. See journal/search-isolation.md.
  */
 final class SearchPool implements PriorityExecutor {
-  static final long SLICE_NANOS = Nanos.ofMillis(20);
+  private static final long SLICE_NANOS = Nanos.ofMillis(20);
 
-  /** Beyond the limit of long tasks, a task keeps its thread for this long, and then fails. */
-  static final long MAX_UNSHARED_NANOS = Nanos.ofMillis(100);
+  /** The CPU clock takes a system call, so it is read only for a task that has run this long. */
+  private static final long MIN_MEASURED_NANOS = Nanos.ofMillis(2);
+
+  private static final ThreadMXBean THREAD_CLOCK = ManagementFactory.getThreadMXBean();
+
+  /** A task is long after this time, whatever its CPU time, or fails if too many are long. */
+private static final long MAX_UNSHARED_NANOS = Nanos.ofMillis(100);
 
   /** A waiting task can hold a lock that a running one needs, so the wait for a permit ends. */
   private static final long MAX_PERMIT_WAIT_NANOS = Nanos.ofSeconds(2);
@@ -102,7 +111,8 @@ private volatile long lastShortTaskNanos = System.nanoTime() - SHORT_TASK_MEMORY
     private final long rank;
     private final Runnable work;
     private long sliceStartNanos;
-    private boolean longRunning;
+    private long startCpuNanos = -1;
+private boolean longRunning;
     private int heldPermitCount;
 
     Job(long rank, Runnable work) {
@@ -134,9 +144,9 @@ lastShortTaskNanos = sliceStartNanos;
 
     long yieldIfSliceEnded() {
       long nowNanos = System.nanoTime();
-      if (nowNanos - sliceStartNanos < SLICE_NANOS) {
-        return 0;
-      }
+      if (longRunning ? nowNanos - sliceStartNanos < SLICE_NANOS : !hasRunLong(nowNanos)) {
+return 0;
+}
       longRunning = longRunning || tryAddLongTask();
       if (!longRunning) {
         if (nowNanos - sliceStartNanos < MAX_UNSHARED_NANOS) {
@@ -155,6 +165,16 @@ heldPermitCount = permits.tryAcquire(permitCount, MAX_PERMIT_WAIT_NANOS, TimeUni
       }
       sliceStartNanos = System.nanoTime();
       return sliceStartNanos - nowNanos;
+    }
+
+    /** On a busy machine, a short task can wait for a processor for longer than a slice. */
+    private boolean hasRunLong(long nowNanos) {
+      long elapsedNanos = nowNanos - sliceStartNanos;
+      if (startCpuNanos < 0 && elapsedNanos >= MIN_MEASURED_NANOS) {
+        startCpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
+      }
+      return elapsedNanos >= MAX_UNSHARED_NANOS
+          || (elapsedNanos >= SLICE_NANOS && THREAD_CLOCK.getCurrentThreadCpuTime() - startCpuNanos >= SLICE_NANOS - MIN_MEASURED_NANOS);
     }
 
     private void releasePermits() {
