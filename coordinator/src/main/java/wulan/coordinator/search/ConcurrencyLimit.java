@@ -18,7 +18,7 @@ final class ConcurrencyLimit {
   /** The limit always allows this many searches, and this many requests to nodes. */
   private static final int MIN_LIMIT = 8;
 
-  private static final int MIN_REQUEST_LIMIT = 192;
+  private static final int MIN_REQUEST_LIMIT = 96;
   private static final long TARGET_DELAY_NANOS = Nanos.ofMillis(40);
   private static final long WINDOW_NANOS = Nanos.ofMillis(100);
 

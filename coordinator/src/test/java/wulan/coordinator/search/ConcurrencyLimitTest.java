@@ -49,7 +49,7 @@ class ConcurrencyLimitTest {
   @Test
   void lowersTheLimitByFanOutUnderOverloadAndRestoresIt() {
     runWindows(10, 2, 10);
-    assertThat(measureLimit()).isEqualTo(96);
+    assertThat(measureLimit()).isEqualTo(48);
     runWindows(10, 34, 10);
     assertThat(measureLimit()).isEqualTo(8);
     runWindows(40, 34, 0);

@@ -40,6 +40,8 @@ private static final long MAX_UNSHARED_NANOS = Nanos.ofMillis(100);
   /** For this long after a short task, long tasks take two permits each. */
 private static final long SHORT_TASK_MEMORY_NANOS = Nanos.ofMillis(200);
 
+private static final long SPARE_THREAD_HALF_LIFE_NANOS = Nanos.ofSeconds(2);
+
 private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>();
 
   private final ThreadPoolExecutor threads;
@@ -48,6 +50,8 @@ private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>(
   private final int maxLongTaskCount;
   private final Semaphore permits;
   private int longTaskCount;
+private int extraThreadCount;
+private long lastResizeNanos;
 private volatile long lastShortTaskNanos = System.nanoTime() - SHORT_TASK_MEMORY_NANOS;
 
   SearchPool(int threadCount, int maxLongTaskCount, ThreadFactory factory, Scheduler callbackLoop) {
@@ -96,15 +100,27 @@ private volatile long lastShortTaskNanos = System.nanoTime() - SHORT_TASK_MEMORY
       return false;
     }
     longTaskCount++;
-    threads.setMaximumPoolSize(threadCount + longTaskCount);
-    threads.setCorePoolSize(threadCount + longTaskCount);
+    if (longTaskCount >= extraThreadCount) {
+      extraThreadCount = longTaskCount;
+      lastResizeNanos = System.nanoTime();
+      threads.setMaximumPoolSize(threadCount + longTaskCount);
+      threads.setCorePoolSize(threadCount + longTaskCount);
+    }
     return true;
   }
 
   private synchronized void removeLongTask() {
     longTaskCount--;
-    threads.setCorePoolSize(threadCount + longTaskCount);
-    threads.setMaximumPoolSize(threadCount + longTaskCount);
+  }
+
+  /** A thread has large buffers of its own, so the next long task reuses one instead of starting it. */
+  private synchronized void removeSpareThreads(long nowNanos) {
+    if (extraThreadCount > longTaskCount && nowNanos - lastResizeNanos > SPARE_THREAD_HALF_LIFE_NANOS) {
+      extraThreadCount = (extraThreadCount + longTaskCount) / 2;
+      lastResizeNanos = nowNanos;
+      threads.setCorePoolSize(threadCount + extraThreadCount);
+      threads.setMaximumPoolSize(threadCount + extraThreadCount);
+    }
   }
 
   private final class Job implements Runnable, Comparable<Job> {
@@ -138,6 +154,7 @@ private boolean longRunning;
           removeLongTask();
 } else if (sliceStartNanos - lastShortTaskNanos > SLICE_NANOS) {
 lastShortTaskNanos = sliceStartNanos;
+removeSpareThreads(sliceStartNanos);
 }
 }
 }

@@ -17,7 +17,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
 import wulan.transport.LoopScheduler;
 
-@Timeout(120)
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SearchPoolTest {
   private static final int MAX_LONG_TASK_COUNT = 4;
 
@@ -61,8 +61,10 @@ class SearchPoolTest {
 
     stopped.set(true);
     longTasks.forEach(CompletableFuture::join);
-    pool.getThreads().close();
-    assertThat(pool.getThreads().getMaximumPoolSize()).isEqualTo(1);
+    while (pool.getThreads().getPoolSize() > 1) {
+      submitTask(0, () -> Unit.INSTANCE).join();
+      LockSupport.parkNanos(Nanos.ofMillis(50));
+    }
   }
 
   @Test
