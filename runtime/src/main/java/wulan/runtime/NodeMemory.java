@@ -79,8 +79,8 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
   }
 
   /** Returns the memory outside the heap for recently read records of the stores. */
-public long getRecordCacheBytes() {
-return Math.min(heapBytes / 8, blockCacheBytes / 4);
+  public long getRecordCacheBytes() {
+    return Math.min(heapBytes / 8, blockCacheBytes / 4);
   }
 
   /** Returns the most heap that the uploads of snapshots take for their lists of large values. */

@@ -16,11 +16,11 @@ class NodeMemoryTest {
     assertThat(
             Limit.RESERVED_MEMORY.getValue()
                 + memory.getInFlightWriteBytes()
-                + memory.getBacklogBytes()
-                )
+                + memory.getBacklogBytes())
         .isLessThan(heapBytes);
-    assertThat(memory.blockCacheBytes() + memory.getRecordCacheBytes()).isLessThan(GIBIBYTE / 2 * 3);
-assertThat(memory.blockCacheBytes()).isBetween(GIBIBYTE, GIBIBYTE / 4 * 5);
+    assertThat(memory.blockCacheBytes() + memory.getRecordCacheBytes())
+        .isLessThan(GIBIBYTE / 2 * 3);
+    assertThat(memory.blockCacheBytes()).isBetween(GIBIBYTE, GIBIBYTE / 4 * 5);
     assertThat(NodeMemory.divideMemory(heapBytes, heapBytes).blockCacheBytes())
         .isEqualTo(NodeMemory.MIN_BLOCK_CACHE_BYTES);
   }

@@ -1,7 +1,5 @@
 package wulan.server;
 
-import wulan.replication.source.ValueSelector;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -21,8 +19,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.document.LatLonPoint;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -43,6 +39,7 @@ import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.ShardSnapshot;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
+import wulan.replication.source.ValueSelector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.state.IndexMetadata;

@@ -34,7 +34,7 @@ final class CoalescingIoHandler implements IoHandler {
   private long lastPollNanos = System.nanoTime();
   private long lastSampleNanos = lastPollNanos;
   private long sampledWaitNanos;
-private int unpausedIterationCount;
+  private int unpausedIterationCount;
 
   CoalescingIoHandler(IoHandler delegate) {
     this.delegate = delegate;

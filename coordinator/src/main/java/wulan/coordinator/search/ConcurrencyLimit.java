@@ -1,7 +1,6 @@
 package wulan.coordinator.search;
 
 import java.util.concurrent.atomic.AtomicInteger;
-
 import wulan.runtime.Nanos;
 
 /**
@@ -26,10 +25,10 @@ final class ConcurrencyLimit {
   private static final int OVERLOADED_WINDOW_COUNT = 5;
 
   /** The searches that {@link #tryPassPrecheck} has passed since a permit was last requested. */
-private final AtomicInteger precheckedCount = new AtomicInteger();
+  private final AtomicInteger precheckedCount = new AtomicInteger();
 
-private volatile int runningCount;
-private volatile int limit = MAX_LIMIT;
+  private volatile int runningCount;
+  private volatile int limit = MAX_LIMIT;
   private long windowEndNanos;
   private int roundCount;
   private int delayedRoundCount;
@@ -58,7 +57,7 @@ private volatile int limit = MAX_LIMIT;
 
   void releasePermit() {
     int count = runningCount;
-runningCount = count - 1;
+    runningCount = count - 1;
   }
 
   /** Records a completed round that had {@code nodeCount} answers. */
@@ -72,12 +71,12 @@ runningCount = count - 1;
     if (2 * delayedRoundCount <= roundCount) {
       overloadedWindowCount = limit == MAX_LIMIT ? 0 : overloadedWindowCount;
       int current = limit;
-limit = Math.min(MAX_LIMIT, current + current / 4);
+      limit = Math.min(MAX_LIMIT, current + current / 4);
     } else if (++overloadedWindowCount >= OVERLOADED_WINDOW_COUNT) {
       int minLimit =
           Math.max(MIN_LIMIT, MIN_REQUEST_LIMIT * roundCount / Math.max(roundCount, requestCount));
       int usedCount = Math.min(limit, runningCount);
-limit = Math.max(minLimit, usedCount * 3 / 4);
+      limit = Math.max(minLimit, usedCount * 3 / 4);
     }
     windowEndNanos = nowNanos + WINDOW_NANOS;
     roundCount = 0;

@@ -19,7 +19,7 @@ public record HitQuota(int limit, int countLimit, int fetchStart, int fetchEnd) 
   private static final double COUNT_MARGIN = 6;
 
   /** In standard deviations. A hit costs about 4% of a request, so it is fetched if that likely. */
-private static final double FETCH_MARGIN = 1.8;
+  private static final double FETCH_MARGIN = 1.8;
 
   /** In standard deviations. A repeated search costs about as much as 500 ranked hits. */
   private static final double LIMIT_MARGIN = 3;

@@ -1,9 +1,8 @@
 package wulan.coordinator.search;
 
-import java.util.concurrent.ConcurrentHashMap;
-
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Scheduler;
@@ -22,9 +21,9 @@ final class SearchAdmission {
 
   private static final int MAX_REACHED_LIMIT_COUNT = 256;
 
-private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final Map<IndexUuid, ConcurrencyLimit> limitsByIndex = new HashMap<>();
-  
+
   /** The limits that have refused searches, by the index expressions of those searches. */
   private final Map<String, ConcurrencyLimit> reachedLimits = new ConcurrentHashMap<>();
 
@@ -35,8 +34,8 @@ private final Scheduler scheduler;
   }
 
   /**
-   * Throws a 429 if a search of {@code indexExpression} would be refused anyway, which saves parsing
-   * it. Callable from any thread.
+   * Throws a 429 if a search of {@code indexExpression} would be refused anyway, which saves
+   * parsing it. Callable from any thread.
    */
   void precheckSearch(String indexExpression) {
     ConcurrencyLimit limit = reachedLimits.get(indexExpression);
@@ -89,6 +88,11 @@ private final Scheduler scheduler;
   }
 
   private static WulanException createRejection(String indexExpression, ConcurrencyLimit limit) {
-    return WulanException.createRejection("[" + indexExpression + "] is overloaded: this node currently coordinates at most " + limit.getLimit() + " of its searches at once");
+    return WulanException.createRejection(
+        "["
+            + indexExpression
+            + "] is overloaded: this node currently coordinates at most "
+            + limit.getLimit()
+            + " of its searches at once");
   }
 }

@@ -314,7 +314,8 @@ public final class SearchCoordinator {
           SearchTargets targets =
               SearchTargets.resolveTargets(state, request.scope(), filterParser);
           targets.checkResultWindow(request.body().hits(), scroll);
-          Callback<SearchResponse> admitted = services.admission().admitToIndex(request.scope(), targets, done);
+          Callback<SearchResponse> admitted =
+              services.admission().admitToIndex(request.scope(), targets, done);
           SearchTask task = new SearchTask();
           action.runSearch(
               task,

@@ -1,7 +1,5 @@
 package wulan.engine.search;
 
-import wulan.replication.Operation;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -35,6 +33,7 @@ import wulan.engine.highlight.Highlighter;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
+import wulan.replication.Operation;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
@@ -67,9 +66,9 @@ public final class HitFetcher {
   private final ValueSelector requiredValues;
 
   /** Whether a hit can have more than its source and the metadata of its record. */
-private boolean hasExtras;
+  private boolean hasExtras;
 
-/** {@code query} is the one to highlight. An unusable field or format is a 400. */
+  /** {@code query} is the one to highlight. An unusable field or format is a 400. */
   public HitFetcher(
       HitRanker ranker,
       wulan.api.query.Query query,
@@ -109,7 +108,11 @@ private boolean hasExtras;
       SearchLimits.checkDocValueFieldCount(schema, docValueReaders.size());
     }
     requiredValues = selectRequiredValues();
-    hasExtras |= nestedPath != null || listsIgnoredFields || parsesSource() || !options.storedFields().isEmpty();
+    hasExtras |=
+        nestedPath != null
+            || listsIgnoredFields
+            || parsesSource()
+            || !options.storedFields().isEmpty();
     for (SortColumn column : columns) {
       hasExtras |= column instanceof KeywordSortColumn keyword && keyword.isAddress();
     }
@@ -128,8 +131,8 @@ private boolean hasExtras;
   }
 
   void addDocValueFields(IndexSchema schema, FetchOptions.FormattedField requested) {
-hasExtras = true;
-if (META_FIELDS.contains(requested.pattern())) {
+    hasExtras = true;
+    if (META_FIELDS.contains(requested.pattern())) {
       metaFields.add(requested.pattern());
     }
     boolean pattern = Wildcards.isPattern(requested.pattern());
@@ -147,12 +150,18 @@ if (META_FIELDS.contains(requested.pattern())) {
     if (hasExtras) {
       return fetchHit(snapshot, hit, Json.createObject());
     }
-    ShardSnapshot.StoredDocument document = snapshot.readDocument(hit.doc(), options.source().enabled() ? requiredValues : null);
+    ShardSnapshot.StoredDocument document =
+        snapshot.readDocument(hit.doc(), options.source().enabled() ? requiredValues : null);
     byte[] source = document.source();
-    return addContent(hit, document.header(), source == null ? null : options.source().filterSource(source), null);
+    return addContent(
+        hit,
+        document.header(),
+        source == null ? null : options.source().filterSource(source),
+        null);
   }
 
-  private Hit addContent(Hit hit, Operation header, byte @Nullable [] source, @Nullable ObjectNode extras) {
+  private Hit addContent(
+      Hit hit, Operation header, byte @Nullable [] source, @Nullable ObjectNode extras) {
     return hit.withContent(
         new HitContent(
             indexName,
@@ -171,8 +180,13 @@ if (META_FIELDS.contains(requested.pattern())) {
     int doc = hit.doc() - leaf.docBase;
 
     int rootDoc = nestedPath == null ? doc : findRootDoc(snapshot, leaf, doc);
-    boolean readsSource = nestedPath != null || options.source().enabled() || parsesSource() || !options.storedFields().isEmpty();
-    ShardSnapshot.StoredDocument document = snapshot.readDocument(leaf.docBase + rootDoc, readsSource ? requiredValues : null);
+    boolean readsSource =
+        nestedPath != null
+            || options.source().enabled()
+            || parsesSource()
+            || !options.storedFields().isEmpty();
+    ShardSnapshot.StoredDocument document =
+        snapshot.readDocument(leaf.docBase + rootDoc, readsSource ? requiredValues : null);
     if (!options.storedFields().isEmpty() && nestedPath == null) {
       ObjectNode storedFields =
           StoredFields.extractFields(
@@ -188,7 +202,8 @@ if (META_FIELDS.contains(requested.pattern())) {
       }
     }
     if (!metaFields.isEmpty()) {
-      addMetaFields(document.header(), snapshot.getSeqNo(leaf, rootDoc), extras.withObjectProperty("fields"));
+      addMetaFields(
+          document.header(), snapshot.getSeqNo(leaf, rootDoc), extras.withObjectProperty("fields"));
     }
     if (listsIgnoredFields) {
       addIgnoredFields(leaf.reader(), doc, extras);
@@ -198,11 +213,7 @@ if (META_FIELDS.contains(requested.pattern())) {
     if (nestedPath != null) {
       NestedObject object =
           NestedObject.findObject(
-              mapping,
-              nestedPath,
-              leaf,
-              doc,
-              Json.parseJson(requireNonNull(document.source())));
+              mapping, nestedPath, leaf, doc, Json.parseJson(requireNonNull(document.source())));
       extras.set("_nested", object.identity());
       addSourceExtras(object.source(), extras);
       if (options.source().enabled()) {
@@ -269,8 +280,7 @@ if (META_FIELDS.contains(requested.pattern())) {
     }
   }
 
-  private void addMetaFields(
-      Operation header, long seqNo, ObjectNode fields) {
+  private void addMetaFields(Operation header, long seqNo, ObjectNode fields) {
     for (String name : metaFields) {
       ArrayNode values = fields.putArray(name);
       switch (name) {

@@ -1,14 +1,12 @@
 package wulan.engine.store;
 
-import wulan.replication.Operation;
-
-
 import java.io.IOException;
 import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.Operation;
 import wulan.replication.source.ValueSelector;
 
 /**
@@ -31,7 +29,8 @@ public interface ShardSnapshot extends AutoCloseable {
   /**
    * Reads a top-level document by its ID in {@link #getReader}, with one read of its record.
    *
-   * @param selector the large values to read, or null for no source. Another large value can be an empty string, array or object in the result.
+   * @param selector the large values to read, or null for no source. Another large value can be an
+   *     empty string, array or object in the result.
    */
   StoredDocument readDocument(int doc, @Nullable ValueSelector selector) throws IOException;
 

@@ -1,8 +1,5 @@
 package wulan.engine.store;
 
-import org.apache.lucene.index.ReaderUtil;
-import wulan.replication.StoredDocument;
-
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -15,6 +12,7 @@ import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.segment.Segment;
@@ -23,23 +21,22 @@ import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.StoredRecord;
 import wulan.engine.store.segment.TailSegment;
 import wulan.engine.store.value.ValueFileSet;
-import wulan.replication.Operation;
 import wulan.replication.ShardStore;
+import wulan.replication.StoredDocument;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.Invariants;
 
 /** The views of a store's segments at one refresh. Its references are those of the segment list. */
 final class StoreSnapshot implements ShardSnapshot {
-  
 
   private final SegmentList segments;
   private final List<SegmentView> views;
   private final List<SegmentView> leafViews;
-  
-/** The first document of each of {@link #leafViews}. */
-private final int[] docBases;
 
-private final long visibleSeqNo;
+  /** The first document of each of {@link #leafViews}. */
+  private final int[] docBases;
+
+  private final long visibleSeqNo;
   private final int maxDoc;
 
   /** Created on first use, so that a refresh that nobody searches costs no readers. */
@@ -47,24 +44,22 @@ private final long visibleSeqNo;
 
   private volatile @Nullable Object attachment;
 
-  
-
   StoreSnapshot(SegmentList segments, List<SegmentView> views, long visibleSeqNo) {
     this.segments = segments;
     this.views = views;
     this.visibleSeqNo = visibleSeqNo;
     leafViews = new ArrayList<>(views.size());
     int[] bases = new int[views.size()];
-int docCount = 0;
+    int docCount = 0;
     for (SegmentView view : views) {
       if (view.getLiveDocCount() > 0) {
         bases[leafViews.size()] = docCount;
-leafViews.add(view);
+        leafViews.add(view);
         docCount += view.content().docCount();
       }
     }
     maxDoc = docCount;
-docBases = Arrays.copyOf(bases, leafViews.size());
+    docBases = Arrays.copyOf(bases, leafViews.size());
   }
 
   List<SegmentView> getViews() {
@@ -135,8 +130,6 @@ docBases = Arrays.copyOf(bases, leafViews.size());
     return readDocument(leaf.docBase + doc, null).header().id();
   }
 
-
-
   @Override
   public long getSeqNo(LeafReaderContext leaf, int doc) throws IOException {
     SegmentView view = leafViews.get(leaf.ord);
@@ -144,21 +137,18 @@ docBases = Arrays.copyOf(bases, leafViews.size());
         .readValue(Objects.checkIndex(doc, view.content().docCount()));
   }
 
-
-
-
-  
-
   @Override
   public StoredDocument readDocument(int doc, @Nullable ValueSelector selector) throws IOException {
     int leafIndex = ReaderUtil.subIndex(Objects.checkIndex(doc, maxDoc), docBases);
     Segment segment = leafViews.get(leafIndex).segment();
     int segmentDoc = doc - docBases[leafIndex];
     if (selector == null) {
-      return new StoredDocument(segment.readRecord(segment.getRootRecord(segmentDoc), false).getHeader(), null);
+      return new StoredDocument(
+          segment.readRecord(segment.getRootRecord(segmentDoc), false).getHeader(), null);
     }
     StoredRecord record = segment.readDocument(segmentDoc);
-    return new StoredDocument(record.getHeader(), record.readSource(segments.getValues(), selector).json());
+    return new StoredDocument(
+        record.getHeader(), record.readSource(segments.getValues(), selector).json());
   }
 
   @Override

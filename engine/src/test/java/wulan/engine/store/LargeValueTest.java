@@ -93,7 +93,9 @@ class LargeValueTest {
       byte[] head = snapshot.readDocument(leaf.docBase, ValueSelector.NONE).source();
       assertThat(directory.getReadBytes(VALUES)).isZero();
       byte[] withSpecs =
-          snapshot.readDocument(leaf.docBase, (keys, _) -> keys.equals(List.of("details", "specs"))).source();
+          snapshot
+              .readDocument(leaf.docBase, (keys, _) -> keys.equals(List.of("details", "specs")))
+              .source();
 
       assertThat(directory.getReadBytes(VALUES)).isBetween(1L, 1000L);
       assertThat(Json.parseJson(head).at("/details/specs")).isEmpty();

@@ -1,7 +1,5 @@
 package wulan.engine.store;
 
-import wulan.replication.source.ValueSelector;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,6 +21,7 @@ import org.apache.lucene.util.Bits;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.StoredDocument;
+import wulan.replication.source.ValueSelector;
 import wulan.state.IndexMetadata;
 
 /**

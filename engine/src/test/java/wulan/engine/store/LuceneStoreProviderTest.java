@@ -1,7 +1,5 @@
 package wulan.engine.store;
 
-import wulan.replication.source.ValueSelector;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,6 +26,7 @@ import wulan.replication.ShardStore.PinnedCommit;
 import wulan.replication.ShardStoreProvider.FileReceiver;
 import wulan.replication.StoreFile;
 import wulan.replication.StoredDocument;
+import wulan.replication.source.ValueSelector;
 import wulan.runtime.CorruptDataException;
 import wulan.state.IndexMetadata;
 

@@ -1,7 +1,5 @@
 package wulan.engine.store;
 
-import wulan.replication.source.ValueSelector;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +56,7 @@ import org.apache.lucene.util.BytesRef;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.replication.Operation;
+import wulan.replication.source.ValueSelector;
 
 /** Compares a snapshot with a plain Lucene index of the same operations. */
 final class ReferenceIndex {
@@ -100,8 +99,10 @@ final class ReferenceIndex {
               .asString(UTF_8)
               .isEqualTo(new String(expected.source(), UTF_8));
           assertThat(snapshot.getSeqNo(leaf, doc)).isEqualTo(expected.seqNo());
-          assertThat(snapshot.readDocument(leaf.docBase + doc, null).header().routing()).isEqualTo(expected.routing());
-          assertThat(snapshot.readDocument(leaf.docBase + doc, null).header().version()).isEqualTo(expected.version());
+          assertThat(snapshot.readDocument(leaf.docBase + doc, null).header().routing())
+              .isEqualTo(expected.routing());
+          assertThat(snapshot.readDocument(leaf.docBase + doc, null).header().version())
+              .isEqualTo(expected.version());
         }
       }
     }

@@ -1,9 +1,7 @@
 package wulan.server.runtime;
 
-import java.lang.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-
-
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
@@ -21,7 +19,8 @@ import wulan.runtime.WulanException;
 /**
  * The threads of shard searches. A task that uses more CPU time than a slice becomes a <em>long
  * task</em>: the pool gains a thread in its place, and the long tasks share a fixed number of
- * permits in round-robin order. So a short task never waits for a long one to end. Long tasks use half of the processors beside short ones, and all of them alone. See journal/search-isolation.md.
+ * permits in round-robin order. So a short task never waits for a long one to end. Long tasks use
+ * half of the processors beside short ones, and all of them alone. See journal/search-isolation.md.
  */
 final class SearchPool implements PriorityExecutor {
   private static final long SLICE_NANOS = Nanos.ofMillis(20);
@@ -32,17 +31,17 @@ final class SearchPool implements PriorityExecutor {
   private static final ThreadMXBean THREAD_CLOCK = ManagementFactory.getThreadMXBean();
 
   /** A task is long after this time, whatever its CPU time, or fails if too many are long. */
-private static final long MAX_UNSHARED_NANOS = Nanos.ofMillis(100);
+  private static final long MAX_UNSHARED_NANOS = Nanos.ofMillis(100);
 
   /** A waiting task can hold a lock that a running one needs, so the wait for a permit ends. */
   private static final long MAX_PERMIT_WAIT_NANOS = Nanos.ofSeconds(2);
 
   /** For this long after a short task, long tasks take two permits each. */
-private static final long SHORT_TASK_MEMORY_NANOS = Nanos.ofMillis(200);
+  private static final long SHORT_TASK_MEMORY_NANOS = Nanos.ofMillis(200);
 
-private static final long SPARE_THREAD_HALF_LIFE_NANOS = Nanos.ofSeconds(2);
+  private static final long SPARE_THREAD_HALF_LIFE_NANOS = Nanos.ofSeconds(2);
 
-private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>();
 
   private final ThreadPoolExecutor threads;
   private final Scheduler callbackLoop;
@@ -50,9 +49,9 @@ private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>(
   private final int maxLongTaskCount;
   private final Semaphore permits;
   private int longTaskCount;
-private int extraThreadCount;
-private long lastResizeNanos;
-private volatile long lastShortTaskNanos = System.nanoTime() - SHORT_TASK_MEMORY_NANOS;
+  private int extraThreadCount;
+  private long lastResizeNanos;
+  private volatile long lastShortTaskNanos = System.nanoTime() - SHORT_TASK_MEMORY_NANOS;
 
   SearchPool(int threadCount, int maxLongTaskCount, ThreadFactory factory, Scheduler callbackLoop) {
     this.threadCount = threadCount;
@@ -113,9 +112,12 @@ private volatile long lastShortTaskNanos = System.nanoTime() - SHORT_TASK_MEMORY
     longTaskCount--;
   }
 
-  /** A thread has large buffers of its own, so the next long task reuses one instead of starting it. */
+  /**
+   * A thread has large buffers of its own, so the next long task reuses one instead of starting it.
+   */
   private synchronized void removeSpareThreads(long nowNanos) {
-    if (extraThreadCount > longTaskCount && nowNanos - lastResizeNanos > SPARE_THREAD_HALF_LIFE_NANOS) {
+    if (extraThreadCount > longTaskCount
+        && nowNanos - lastResizeNanos > SPARE_THREAD_HALF_LIFE_NANOS) {
       extraThreadCount = (extraThreadCount + longTaskCount) / 2;
       lastResizeNanos = nowNanos;
       threads.setCorePoolSize(threadCount + extraThreadCount);
@@ -128,7 +130,7 @@ private volatile long lastShortTaskNanos = System.nanoTime() - SHORT_TASK_MEMORY
     private final Runnable work;
     private long sliceStartNanos;
     private long startCpuNanos = -1;
-private boolean longRunning;
+    private boolean longRunning;
     private int heldPermitCount;
 
     Job(long rank, Runnable work) {
@@ -152,18 +154,18 @@ private boolean longRunning;
         releasePermits();
         if (longRunning) {
           removeLongTask();
-} else if (sliceStartNanos - lastShortTaskNanos > SLICE_NANOS) {
-lastShortTaskNanos = sliceStartNanos;
-removeSpareThreads(sliceStartNanos);
-}
-}
-}
+        } else if (sliceStartNanos - lastShortTaskNanos > SLICE_NANOS) {
+          lastShortTaskNanos = sliceStartNanos;
+          removeSpareThreads(sliceStartNanos);
+        }
+      }
+    }
 
     long yieldIfSliceEnded() {
       long nowNanos = System.nanoTime();
       if (longRunning ? nowNanos - sliceStartNanos < SLICE_NANOS : !hasRunLong(nowNanos)) {
-return 0;
-}
+        return 0;
+      }
       longRunning = longRunning || tryAddLongTask();
       if (!longRunning) {
         if (nowNanos - sliceStartNanos < MAX_UNSHARED_NANOS) {
@@ -175,8 +177,12 @@ return 0;
       }
       releasePermits();
       try {
-        int permitCount = nowNanos - lastShortTaskNanos < SHORT_TASK_MEMORY_NANOS ? Math.min(2, threadCount) : 1;
-heldPermitCount = permits.tryAcquire(permitCount, MAX_PERMIT_WAIT_NANOS, TimeUnit.NANOSECONDS) ? permitCount : 0;
+        int permitCount =
+            nowNanos - lastShortTaskNanos < SHORT_TASK_MEMORY_NANOS ? Math.min(2, threadCount) : 1;
+        heldPermitCount =
+            permits.tryAcquire(permitCount, MAX_PERMIT_WAIT_NANOS, TimeUnit.NANOSECONDS)
+                ? permitCount
+                : 0;
       } catch (InterruptedException exception) {
         throw new IllegalStateException("a search thread must not be interrupted", exception);
       }
@@ -191,12 +197,14 @@ heldPermitCount = permits.tryAcquire(permitCount, MAX_PERMIT_WAIT_NANOS, TimeUni
         startCpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
       }
       return elapsedNanos >= MAX_UNSHARED_NANOS
-          || (elapsedNanos >= SLICE_NANOS && THREAD_CLOCK.getCurrentThreadCpuTime() - startCpuNanos >= SLICE_NANOS - MIN_MEASURED_NANOS);
+          || (elapsedNanos >= SLICE_NANOS
+              && THREAD_CLOCK.getCurrentThreadCpuTime() - startCpuNanos
+                  >= SLICE_NANOS - MIN_MEASURED_NANOS);
     }
 
     private void releasePermits() {
       permits.release(heldPermitCount);
-heldPermitCount = 0;
+      heldPermitCount = 0;
     }
   }
 }

@@ -76,7 +76,9 @@ final class PrivateMemory {
     adviseLinux(memory, length, MADV_COLLAPSE);
   }
 
-  /** Backs a result of {@link #reserveMemory} with huge pages as it is written, if there are any. */
+  /**
+   * Backs a result of {@link #reserveMemory} with huge pages as it is written, if there are any.
+   */
   static void requestHugePages(MemorySegment memory) {
     adviseLinux(memory, memory.byteSize() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES, MADV_HUGEPAGE);
   }

@@ -1,18 +1,19 @@
 package wulan.engine.store.file;
 
-import java.lang.foreign.ValueLayout;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cache of short byte strings outside the heap, in which the newest entries overwrite the oldest.
- * A lookup reads one slot and one contiguous entry, and an entry costs the garbage collector nothing.
+ * A lookup reads one slot and one contiguous entry, and an entry costs the garbage collector
+ * nothing.
  *
  * <p>Thread-safe without locks: an entry is its key, its length, a checksum and its value, and one
- * that is being overwritten fails the comparison of its key or its checksum. The value of a key must
- * never change.
+ * that is being overwritten fails the comparison of its key or its checksum. The value of a key
+ * must never change.
  */
 public final class RingCache {
   public static final int MAX_VALUE_BYTES = 16 << 10;
@@ -27,7 +28,8 @@ public final class RingCache {
   private static final int TAG_BITS = 4;
 
   private static final int TAG_MASK = (1 << TAG_BITS) - 1;
-  private static final long MAX_RING_BYTES = (long) ALIGNMENT_BYTES << (Integer.SIZE - TAG_BITS - 1);
+  private static final long MAX_RING_BYTES =
+      (long) ALIGNMENT_BYTES << (Integer.SIZE - TAG_BITS - 1);
 
   private final MemorySegment slots;
   private final MemorySegment ring;
@@ -37,7 +39,9 @@ public final class RingCache {
 
   /** Reserves about {@code capacityBytes}, which become physical memory as entries are added. */
   public RingCache(long capacityBytes) throws IOException {
-    ringBytes = Math.clamp(capacityBytes, ALIGNMENT_BYTES * BYTES_PER_SLOT, MAX_RING_BYTES) & -ALIGNMENT_BYTES;
+    ringBytes =
+        Math.clamp(capacityBytes, ALIGNMENT_BYTES * BYTES_PER_SLOT, MAX_RING_BYTES)
+            & -ALIGNMENT_BYTES;
     slotCount = ringBytes / BYTES_PER_SLOT;
     slots = PrivateMemory.reserveMemory(slotCount * Integer.BYTES, () -> {});
     // An entry that starts before the end of the ring continues past it.
@@ -67,12 +71,17 @@ public final class RingCache {
   /** Keeps the first {@code length} bytes of {@code value}, at most {@link #MAX_VALUE_BYTES}. */
   public void putValue(long key, byte[] value, int length) {
     long hash = computeHash(key);
-    long offset = writtenBytes.getAndAdd((HEADER_BYTES + length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES) % ringBytes;
+    long offset =
+        writtenBytes.getAndAdd((HEADER_BYTES + length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES)
+            % ringBytes;
     MemorySegment.copy(value, 0, ring, ValueLayout.JAVA_BYTE, offset + HEADER_BYTES, length);
     ring.set(ValueLayout.JAVA_INT, offset + LENGTH_OFFSET, length);
     ring.set(ValueLayout.JAVA_INT, offset + CHECKSUM_OFFSET, computeChecksum(hash, value, length));
     ring.set(ValueLayout.JAVA_LONG, offset, key);
-    slots.setAtIndex(ValueLayout.JAVA_INT, Math.unsignedMultiplyHigh(hash, slotCount), (int) (offset / ALIGNMENT_BYTES) << TAG_BITS | computeTag(hash));
+    slots.setAtIndex(
+        ValueLayout.JAVA_INT,
+        Math.unsignedMultiplyHigh(hash, slotCount),
+        (int) (offset / ALIGNMENT_BYTES) << TAG_BITS | computeTag(hash));
   }
 
   private static long computeHash(long key) {

@@ -1,12 +1,11 @@
 package wulan.engine.store.segment;
 
 import java.io.IOException;
-import org.apache.lucene.store.ByteArrayDataOutput;
-import wulan.engine.store.file.RingCache;
 import java.io.UncheckedIOException;
-
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.store.ByteArrayDataOutput;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.store.file.RingCache;
 import wulan.runtime.NodeMemory;
 
 /**
@@ -27,7 +26,9 @@ final class RecordCache {
 
   @Nullable StoredRecord findRecord(int doc) throws IOException {
     byte[] bytes = ENTRIES.findValue(firstKey + doc);
-    return bytes == null ? null : RecordFormat.readRecord((_, _) -> bytes, 0, bytes.length, true, null);
+    return bytes == null
+        ? null
+        : RecordFormat.readRecord((_, _) -> bytes, 0, bytes.length, true, null);
   }
 
   /** Keeps the write {@code stored}, whose head is not compressed, unless it is large. */

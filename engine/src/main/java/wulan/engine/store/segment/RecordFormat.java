@@ -1,8 +1,5 @@
 package wulan.engine.store.segment;
 
-import org.apache.lucene.util.UnicodeUtil;
-
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -13,6 +10,7 @@ import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.ReadableFile;
@@ -44,9 +42,13 @@ final class RecordFormat {
   static int computeMaxLength(StoredRecord record) {
     Operation operation = record.getHeader();
     Head head = record.getHead();
-    int charCount = operation.id().length() + (operation.routing() == null ? 0 : operation.routing().length());
-    return PREFIX_LENGTH + MAX_FIXED_HEADER_LENGTH + UnicodeUtil.maxUTF8Length(charCount)
-        + MAX_VALUE_ENTRY_LENGTH * record.getValues().size() + (head == null ? 0 : head.storedBytes().length);
+    int charCount =
+        operation.id().length() + (operation.routing() == null ? 0 : operation.routing().length());
+    return PREFIX_LENGTH
+        + MAX_FIXED_HEADER_LENGTH
+        + UnicodeUtil.maxUTF8Length(charCount)
+        + MAX_VALUE_ENTRY_LENGTH * record.getValues().size()
+        + (head == null ? 0 : head.storedBytes().length);
   }
 
   static void writeRecord(DataOutput output, StoredRecord record) throws IOException {

@@ -1,18 +1,19 @@
 package wulan.engine.store.file;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Callable;
-import java.util.stream.LongStream;
-import java.util.Collections;
-import java.util.concurrent.Executors;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.SplittableRandom;
-import java.util.List;
-import java.util.Arrays;
-import java.util.concurrent.ExecutorService;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class RingCacheTest {
   private static byte[] createValue(long key) {
@@ -32,13 +33,15 @@ class RingCacheTest {
     }
 
     assertThat(LongStream.rangeClosed(1, 5_000).mapToObj(cache::findValue)).containsOnlyNulls();
-    assertThat(LongStream.rangeClosed(9_001, 10_000).mapToObj(cache::findValue)).doesNotContainNull();
+    assertThat(LongStream.rangeClosed(9_001, 10_000).mapToObj(cache::findValue))
+        .doesNotContainNull();
   }
 
   @Test
   void neverReturnsAnEntryThatIsBeingOverwritten() throws Exception {
     RingCache cache = new RingCache(32 << 10);
-    List<byte[]> values = LongStream.rangeClosed(0, 200).mapToObj(RingCacheTest::createValue).toList();
+    List<byte[]> values =
+        LongStream.rangeClosed(0, 200).mapToObj(RingCacheTest::createValue).toList();
     Callable<Integer> worker =
         () -> {
           int hitCount = 0;
