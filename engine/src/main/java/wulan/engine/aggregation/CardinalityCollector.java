@@ -1,17 +1,50 @@
 package wulan.engine.aggregation;
 
+import wulan.state.mapping.FieldType;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocSet;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Column;
+import java.io.IOException;
+import wulan.engine.document.SchemaField;
+import static java.util.Objects.requireNonNull;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.DistinctCounter;
 
 /** Computes {@code cardinality}. */
 final class CardinalityCollector extends MetricCollector<DistinctCounter> {
+  /** With fewer matches than this for each term, hashing each match costs less than counting. */
+  private static final int MIN_MATCHES_PER_TERM = 4;
+
   private final int threshold;
+  private @Nullable OrdinalCounts ordinalCounts;
 
   CardinalityCollector(AggregationContext context, AggregationType.Cardinality type) {
     super(
         context, new ValueReader(context, type.source(), "cardinality", ValueReader.Usage.HASHES));
     threshold = type.precisionThreshold();
+  }
+
+  /** Hashes each distinct keyword of the segment once. */
+  @Override
+  public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
+    SchemaField field = reader.findPlainField();
+    if (field == null || field.getType() != FieldType.KEYWORD) {
+      return false;
+    }
+    Column column = segment.getIndex().findColumn(field.getPath());
+    int termCount = column == null ? 0 : requireNonNull(column.getTerms()).getTermCount();
+    if (column == null || termCount > matchCount / MIN_MATCHES_PER_TERM) {
+      return column == null;
+    } else if (ordinalCounts == null) {
+      ordinalCounts = new OrdinalCounts(context, field);
+    }
+    int[] counts =
+        requireNonNull(ordinalCounts.countDocs(segment.getIndex(), column, docs, matchCount));
+    int valueCount = reader.readCountedTerms(counts, termCount);
+    addValues(getState(0), reader.getValues(), 0, valueCount);
+    return true;
   }
 
   @Override

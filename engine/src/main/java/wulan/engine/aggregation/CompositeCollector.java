@@ -70,25 +70,21 @@ final class CompositeCollector implements BucketCollector {
     children.beginSegment(segment);
   }
 
-  /**
-   * Filters the matches by the range that the first source's value must be in. The range narrows as
-   * keys are found, so it is applied to windows of the segment that double in length.
-   */
+  /** Filters the matches by the range that the first source's value must be in. */
   @Override
   public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
-    DocSet window = context.workspace.acquireSet();
-    long length = ordinalCount == 0 ? 1 : 1 + (docs.getEnd() - docs.getStart()) / 8;
-    for (long start = docs.getStart(); start < docs.getEnd(); start += length, length *= 2) {
-      window.copyBlocks(docs, (int) start, (int) Math.min(docs.getEnd(), start + length));
-      NavigableMap<List<@Nullable Object>, Integer> ordinals = getOrdinals(0);
-      sources[0].retainBetween(
-          segment.getIndex(),
-          window,
-          afterKey.isEmpty() ? null : afterKey.getFirst(),
-          ordinals.size() < type.size() ? null : ordinals.lastKey().getFirst());
-      setBatch.passSet(context, window, 0, List.of(this));
-    }
-    context.workspace.returnSet(window);
+    NavigableMap<List<@Nullable Object>, Integer> ordinals = getOrdinals(0);
+    setBatch.passFilteredSet(
+        context,
+        docs,
+        ordinals.size() == type.size(),
+        window ->
+            sources[0].retainBetween(
+                segment.getIndex(),
+                window,
+                afterKey.isEmpty() ? null : afterKey.getFirst(),
+                ordinals.size() < type.size() ? null : ordinals.lastKey().getFirst()),
+        this);
     return true;
   }
 

@@ -1,5 +1,6 @@
 package wulan.engine.aggregation;
 
+import org.apache.lucene.util.IOConsumer;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -64,6 +65,27 @@ final class DocumentBatch {
     }
     context.workspace.returnBatch(scratch);
     superset = null;
+  }
+
+  /**
+   * As {@link #passSet} for bucket 0, without the documents that {@code filter} removes. The filter
+   * gets stricter with what {@code collector} sees, so it is applied to windows that double in
+   * length.
+   */
+  void passFilteredSet(
+      AggregationContext context,
+      DocSet set,
+      boolean hasStrictFilter,
+      IOConsumer<DocSet> filter,
+      BucketCollector collector)
+      throws IOException {
+    DocSet window = context.workspace.acquireSet();
+    long length = hasStrictFilter ? 1 + (set.getEnd() - set.getStart()) / 8 : 1;
+    for (long start = set.getStart(); start < set.getEnd(); start += length, length *= 2) {
+      filter.accept(window.copyBlocks(set, (int) start, (int) Math.min(set.getEnd(), start + length)));
+      passSet(context, window, 0, List.of(collector));
+    }
+    context.workspace.returnSet(window);
   }
 
   /** Returns the bucket of all entries, or {@link #MIXED}. */

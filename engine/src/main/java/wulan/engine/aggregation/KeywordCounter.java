@@ -16,15 +16,6 @@ import wulan.engine.index.TermTable;
 
 /** Counts the terms of whole document sets: the fast path of a terms facet on a keyword field. */
 final class KeywordCounter {
-  /** With more terms than this for each match, counting by ordinal first saves nothing. */
-  private static final int MAX_TERMS_PER_MATCH = 4;
-
-  /** Reading a document's several values costs as much as intersecting this many blocks. */
-  private static final int BLOCKS_PER_DOCUMENT = 12;
-
-  /** Finding a term's postings costs as much as intersecting this many blocks. */
-  private static final int BLOCKS_PER_LOOKUP = 150;
-
   /** The counts of a segment with more terms go to {@link #countsById} instead of the table. */
   private static final int MAX_TABLE_TERM_COUNT = 2048;
 
@@ -44,8 +35,7 @@ final class KeywordCounter {
   private final boolean allowsCountsById;
   private int[] countsById = {};
 
-  /** By the current segment's ordinal; all zero between calls. */
-  private int[] ordinalCounts = {};
+  private final OrdinalCounts counter;
 
   /** Adds the counts to the buckets of {@code table} under parent 0, by ID of {@code termIds}. */
   KeywordCounter(
@@ -61,6 +51,7 @@ final class KeywordCounter {
     isDescending = keepsFirstKeys && !type.order().getFirst().ascending();
     this.context = context;
     this.field = field;
+    counter = new OrdinalCounts(context, field);
     this.termIds = termIds;
     this.table = table;
   }
@@ -94,41 +85,24 @@ final class KeywordCounter {
     if (column == null) {
       return true;
     }
-    TermTable terms = requireNonNull(column.getTerms());
-    int termCount = terms.getTermCount();
-    if (termCount > (long) MAX_TERMS_PER_MATCH * matchCount + DocSet.BLOCK_SIZE) {
+    int[] counts = counter.countDocs(index, column, docs, matchCount);
+    if (counts == null) {
       return false;
     }
-    ordinalCounts = context.growArray(ordinalCounts, termCount);
-    DocSet copy = context.workspace.acquireSet();
-    if (!column.isSingleValued()
-        && field.isIndexed()
-        && (long) termCount * (docs.getEnd() - docs.getStart() + BLOCKS_PER_LOOKUP)
-            < (long) BLOCKS_PER_DOCUMENT * matchCount) {
-      BytesRefBuilder buffer = new BytesRefBuilder();
-      for (int ordinal = 0; ordinal < termCount; ordinal++) {
-        requireNonNull(index.findPostings(field.getPath(), terms.readTerm(ordinal, buffer)))
-            .retainIn(copy.copyFrom(docs));
-        ordinalCounts[ordinal] = copy.countDocs();
-      }
-    } else {
-      column.retainPresent(copy.copyFrom(docs));
-      column.countOrdinals(copy, ordinalCounts);
-    }
-    context.workspace.returnSet(copy);
+    TermTable terms = requireNonNull(column.getTerms());
+    int termCount = terms.getTermCount();
     termIds.bindTable(terms);
     if (allowsCountsById
         && termCount > MAX_TABLE_TERM_COUNT
         && (countsById.length > 0 || termIds.getIdCount() / MAX_IDS_PER_MATCH < matchCount)) {
-      addCountsById(termCount);
+      addCountsById(counts, termCount);
     } else {
-      addCountsToTable(termCount);
+      addCountsToTable(counts, termCount);
     }
-    Arrays.fill(ordinalCounts, 0, termCount, 0);
     return true;
   }
 
-  private void addCountsById(int termCount) {
+  private void addCountsById(int[] ordinalCounts, int termCount) {
     countsById = context.growArray(countsById, termIds.getIdCount());
     for (int ordinal = 0; ordinal < termCount; ordinal++) {
       // Adding 0 to a known ID costs less than a mispredicted branch.
@@ -144,7 +118,7 @@ final class KeywordCounter {
     }
   }
 
-  private void addCountsToTable(int termCount) {
+  private void addCountsToTable(int[] ordinalCounts, int termCount) {
     for (int step = 0, bucketCount = 0; step < termCount; step++) {
       int ordinal = isDescending ? termCount - 1 - step : step;
       if (bucketCount == maxBucketCount) {

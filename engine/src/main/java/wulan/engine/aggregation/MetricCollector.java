@@ -25,6 +25,15 @@ abstract class MetricCollector<S> implements BucketCollector {
 
   abstract AggregationResult toResult(S state);
 
+  /** Returns the state of {@code bucket}, and creates those of all buckets up to it. */
+  final S getState(int bucket) {
+    while (states.size() <= bucket) {
+      context.reserveBytes(BYTES_PER_STATE);
+      states.add(createState());
+    }
+    return states.get(bucket);
+  }
+
   @Override
   public final void beginSegment(Segment segment) {
     reader.beginSegment(segment);
@@ -32,19 +41,15 @@ abstract class MetricCollector<S> implements BucketCollector {
 
   @Override
   public final void collectBatch(DocumentBatch batch) throws IOException {
-    while (states.size() < batch.bucketCount) {
-      context.reserveBytes(BYTES_PER_STATE);
-      states.add(createState());
-    }
     int valueCount = reader.readValues(batch);
     long[] values = reader.getValues();
     if (batch.findCommonBucket() >= 0) {
-      addValues(states.get(batch.findCommonBucket()), values, 0, valueCount);
+      addValues(getState(batch.findCommonBucket()), values, 0, valueCount);
       return;
     }
     int[] entries = reader.getEntries();
     for (int i = 0; i < valueCount; i++) {
-      addValues(states.get(batch.buckets[entries[i]]), values, i, i + 1);
+      addValues(getState(batch.buckets[entries[i]]), values, i, i + 1);
     }
   }
 

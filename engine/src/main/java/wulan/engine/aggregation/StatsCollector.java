@@ -1,13 +1,17 @@
 package wulan.engine.aggregation;
 
+import wulan.engine.column.SearchSegment;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Column;
 import java.io.IOException;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.ValueSource;
 
 /**
  * Computes {@code min}, {@code max}, {@code sum}, {@code avg}, {@code stats}, {@code
- * extended_stats} and {@code value_count}. A result has 0 for the numbers that its aggregation does
- * not return.
+ * extended_stats} and {@code value_count}. A result is only right in the numbers that its
+ * aggregation returns, and in whether its count is 0.
  */
 final class StatsCollector implements BucketCollector {
   // The offsets of one bucket's numbers in the state array. A sum is followed by its rounding
@@ -22,6 +26,8 @@ final class StatsCollector implements BucketCollector {
   private final boolean needsExtremes;
   private final boolean needsSum;
   private final boolean needsSquares;
+  private final boolean isMax;
+  private final DocumentBatch setBatch = new DocumentBatch();
 
   /** The offset of the minimum, which the maximum follows. */
   private final int minOffset;
@@ -33,7 +39,8 @@ final class StatsCollector implements BucketCollector {
     this.context = context;
     onlyCounts = typeName.equals("value_count");
     needsExtremes = !onlyCounts && !typeName.equals("sum") && !typeName.equals("avg");
-    needsSum = !typeName.equals("min") && !typeName.equals("max");
+    isMax = typeName.equals("max");
+    needsSum = !typeName.equals("min") && !isMax;
     needsSquares = typeName.equals("extended_stats");
     minOffset = needsSum ? SUM + 2 : SUM;
     stride = needsSquares ? SUM_OF_SQUARES + 2 : minOffset + (needsExtremes ? 2 : 0);
@@ -48,6 +55,37 @@ final class StatsCollector implements BucketCollector {
   @Override
   public void beginSegment(Segment segment) throws IOException {
     reader.beginSegment(segment);
+  }
+
+  /** Counts values without reading them, or reads only those beyond the minimum or maximum. */
+  @Override
+  public boolean collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
+    SchemaField field = reader.findPlainField();
+    Column column = field == null ? null : segment.getIndex().findColumn(field.getPath());
+    if (column == null) {
+      return field != null;
+    }
+    state = context.growArray(state, stride);
+    if (onlyCounts && column.isSingleValued()) {
+      DocSet presentDocs = context.workspace.acquireCopy(docs);
+      column.retainPresent(presentDocs);
+      state[COUNT] += presentDocs.countDocs();
+      context.workspace.returnSet(presentDocs);
+      return true;
+    } else if (needsSum || matchCount < DocumentBatch.TARGET_SIZE) {
+      return false;
+    }
+    setBatch.passFilteredSet(
+        context, docs, state[COUNT] > 0, window -> retainBeyondExtreme(column, window), this);
+    return true;
+  }
+
+  private void retainBeyondExtreme(Column column, DocSet docs) {
+    if (state[COUNT] > 0) {
+      double extreme = state[minOffset + (isMax ? 1 : 0)];
+      long bound = reader.hasIntegerValues() ? (long) extreme : reader.encodeBound(extreme);
+      column.retainRange(docs, isMax ? bound : Long.MIN_VALUE, isMax ? Long.MAX_VALUE : bound);
+    }
   }
 
   @Override

@@ -19,6 +19,15 @@ final class TermsSelection {
   /** A bucket. A higher {@code rank} is better, and keys decide between equal ranks. */
   record Candidate(long value, long sortPrefix, long count, int ordinal, double rank) {}
 
+  /** A node that is asked for more buckets may be in the last round, and returns them all. */
+  private static final int MAX_TRIMMED_NODE_SIZE = 1024;
+
+  /** This few buckets cost too little to risk a second round. */
+  private static final int MIN_TRIMMED_COUNT = 24;
+
+  /** By how many standard deviations a node's count of a top term may fall short. */
+  private static final int DEVIATIONS = 4;
+
   private final AggregationType.Terms type;
   private final ValueReader reader;
   private final int keySign;
@@ -89,6 +98,7 @@ final class TermsSelection {
     if (bufferedCount > type.nodeSize()) {
       cutBuffer();
     }
+    omitRareBuckets();
     List<Candidate> selected = new ArrayList<>(Arrays.asList(buffer).subList(0, bufferedCount));
     selected.addAll(required);
     selected.sort(this::compareKeys);
@@ -117,6 +127,29 @@ final class TermsSelection {
     return getCountError() == 0
         ? null
         : new AggregationResult.Omission(1, omittedCount, bestOmittedRank);
+  }
+
+  /**
+   * Documents are spread evenly over the nodes, so a term that is far rarer here than the last top
+   * bucket is almost never needed to prove the result. If it is, a refinement asks for it.
+   */
+  private void omitRareBuckets() {
+    if (!TermsRefinement.isOrderedByCount(type)
+        || !type.requiredKeys().isEmpty()
+        || type.minDocCount() > 1
+        || type.nodeSize() > MAX_TRIMMED_NODE_SIZE
+        || bufferedCount <= Math.max(type.size(), MIN_TRIMMED_COUNT)) {
+      return;
+    }
+    ArrayUtil.select(buffer, 0, bufferedCount, type.size() - 1, bestFirst);
+    double entryCount = (double) buffer[type.size() - 1].count();
+    double minCount = Math.min(entryCount / 2, entryCount - DEVIATIONS * Math.sqrt(entryCount));
+    for (int i = bufferedCount - 1; i >= type.size(); i--) {
+      if ((double) buffer[i].count() < minCount) {
+        omitCandidate(buffer[i]);
+        buffer[i] = buffer[--bufferedCount];
+      }
+    }
   }
 
   private int compareKeys(Candidate left, Candidate right) {

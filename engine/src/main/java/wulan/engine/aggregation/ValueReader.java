@@ -196,6 +196,19 @@ final class ValueReader {
         : length;
   }
 
+  /** Fills {@link #getValues} with the segment's terms that have a count; returns their number. */
+  int readCountedTerms(int[] countsByOrdinal, int termCount) throws IOException {
+    openColumn();
+    columnReader.ensureCapacity(termCount);
+    int length = 0;
+    for (int ordinal = 0; ordinal < termCount; ordinal++) {
+      columnReader.values[length] = ordinal;
+      length += Integer.signum(countsByOrdinal[ordinal]);
+    }
+    convertValues(columnReader.values, length);
+    return length;
+  }
+
   /** Returns whether {@link #readValues} has returned at most one value for each entry. */
   boolean isSingleValued() {
     return column == null || column.isSingleValued();

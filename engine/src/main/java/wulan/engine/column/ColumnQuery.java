@@ -1,5 +1,6 @@
 package wulan.engine.column;
 
+import org.apache.lucene.geo.Polygon;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
@@ -32,6 +33,9 @@ public final class ColumnQuery extends Query {
       boolean includeLower,
       boolean includeUpper)
       implements Condition {}
+
+  /** The encoded points in a polygon. */
+  public record Area(Polygon polygon) implements Condition {}
 
   /** The encoded points within a distance. */
   public record Circle(double latitude, double longitude, double meters) implements Condition {}

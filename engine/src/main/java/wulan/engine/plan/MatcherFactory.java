@@ -112,6 +112,7 @@ final class MatcherFactory {
       case ColumnQuery.TermRange range -> new TermRangeFilter(column.getField(), range);
       case ColumnQuery.ValueSet set -> new ValueSetFilter(column.getField(), set);
       case ColumnQuery.Box box -> new BoxFilter(column.getField(), box);
+      case ColumnQuery.Area area -> new PolygonFilter(column.getField(), area);
       case ColumnQuery.Circle circle -> new DistanceFilter(column.getField(), circle);
     };
   }

@@ -28,21 +28,10 @@ record GeoQueries(Compilation compilation) {
             request.field(),
             request.ignoreUnmapped(),
             name -> LatLonDocValuesField.newSlowPolygonQuery(name, polygon));
-    // The box skips whole blocks, so that few points are tested against the polygon.
-    Query box =
-        compileBox(
-            new GeoBoundingBox(
-                request.field(),
-                polygon.maxLat,
-                polygon.minLon,
-                polygon.minLat,
-                polygon.maxLon,
-                request.ignoreUnmapped()));
-    return new ConstantScoreQuery(
-        new BooleanQuery.Builder()
-            .add(box, BooleanClause.Occur.FILTER)
-            .add(query, BooleanClause.Occur.FILTER)
-            .build());
+    SchemaField field = compilation.findLeafField(request.field());
+    return field == null
+        ? query
+        : new ColumnQuery(field.getPath(), new ColumnQuery.Area(polygon), () -> query);
   }
 
   Query compileDistance(GeoDistance geo) {

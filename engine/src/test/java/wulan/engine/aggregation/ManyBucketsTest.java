@@ -1,5 +1,6 @@
 package wulan.engine.aggregation;
 
+import java.util.Collections;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.groupingBy;
@@ -150,6 +151,58 @@ class ManyBucketsTest {
     }
   }
 
+  /** The seller that is second overall is rare in one index, which omits it at first. */
+  @Test
+  void unevenlySpreadTermIsCountedEverywhere(@TempDir Path directory) throws IOException {
+    List<Scenario.Index> unevenIndices = new ArrayList<>();
+    for (String counts : List.of("a400 b300 c5", "a400 d290 c299")) {
+      List<ObjectNode> documents = new ArrayList<>();
+      List<String> sellers = new ArrayList<>(IntStream.range(0, 50).mapToObj(i -> "s" + i).toList());
+      for (String count : counts.split(" ", -1)) {
+        sellers.addAll(
+            Collections.nCopies(Integer.parseInt(count.substring(1)), count.substring(0, 1)));
+      }
+      for (String seller : sellers) {
+        documents.add(Json.createObject().put("id", "d" + documents.size()).put("seller", seller));
+      }
+      unevenIndices.add(
+          new Scenario.Index("uneven" + unevenIndices.size(), createDefinition(1), documents));
+    }
+    try (LocalIndices uneven = new LocalIndices(directory, unevenIndices)) {
+      JsonNode terms = runAggregation(uneven, "{\"terms\": {\"field\": \"seller\", \"size\": 2}}");
+      assertThat(terms.get("buckets"))
+          .map(bucket -> bucket.get("key").asText() + bucket.get("doc_count"))
+          .containsExactly("a800", "c304");
+      assertThat(terms.get("doc_count_error_upper_bound").asLong()).isZero();
+    }
+  }
+
+  @Test
+  void metricsOfWholeSegmentsEqualThoseOfAScan() throws IOException {
+    LongSummaryStatistics prices = LISTINGS.stream().mapToLong(Listing::price).summaryStatistics();
+    JsonNode bucket =
+        runAggregation(
+            """
+            {"global": {}, "aggs": {
+              "min": {"min": {"field": "price"}}, "max": {"max": {"field": "price"}},
+              "count": {"value_count": {"field": "price"}}, "cities": {"cardinality": {"field": "city"}},
+              "weeks": {"date_histogram": {"field": "day", "fixed_interval": "7d"}}}}
+            """);
+    assertThat(Stream.of("min", "max", "count", "cities"))
+        .map(name -> bucket.at("/" + name + "/value").asLong())
+        .containsExactly(prices.getMin(), prices.getMax(), prices.getCount(), 7L);
+    assertThat(bucket.at("/weeks/buckets"))
+        .map(week -> Map.entry(week.get("key").asLong(), week.get("doc_count").asLong()))
+        .containsExactlyElementsOf(
+            LISTINGS.stream()
+                .collect(
+                    groupingBy(
+                        listing -> listing.day - listing.day % (7 * DAY_MILLIS),
+                        TreeMap::new,
+                        Collectors.counting()))
+                .entrySet());
+  }
+
   /** Most sellers are first seen after their children have begun to be deferred. */
   @Test
   void deferredChildrenSeeEveryDocumentOfTheirBucket() throws IOException {
@@ -295,7 +348,12 @@ class ManyBucketsTest {
 
   private static LocalIndices createIndex(Path directory, String name, int shardCount)
       throws IOException {
-    JsonNode definition =
+    return new LocalIndices(
+        directory, List.of(new Scenario.Index(name, createDefinition(shardCount), List.of())));
+  }
+
+  private static ObjectNode createDefinition(int shardCount) {
+    return (ObjectNode)
         Json.parseJson(
             """
             {"settings": {"number_of_shards": %d}, "mappings": {"properties": {
@@ -303,8 +361,6 @@ class ManyBucketsTest {
               "price": {"type": "long"}, "day": {"type": "date"}}}}
             """
                 .formatted(shardCount));
-    return new LocalIndices(
-        directory, List.of(new Scenario.Index(name, (ObjectNode) definition, List.of())));
   }
 
   private static JsonNode runAggregation(String aggregation) throws IOException {
