@@ -1,17 +1,18 @@
 package wulan.bench.feature;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.api.Test;
-import java.util.HashSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Set;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.List;
-import java.io.IOException;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class FeatureTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -19,7 +20,8 @@ class FeatureTest {
   @Test
   void everyBodyIsJsonAndNoSearchRepeats() throws IOException {
     FeatureIndex index = new FeatureIndex("listings", 2000);
-    List<JsonNode> responses = List.of(MAPPER.readTree("{\"_scroll_id\": \"s\", \"pit_id\": \"p\"}"));
+    List<JsonNode> responses =
+        List.of(MAPPER.readTree("{\"_scroll_id\": \"s\", \"pit_id\": \"p\"}"));
     List<Feature> features = Feature.readFeatures();
     assertThat(features).hasSizeGreaterThan(100).map(Feature::name).doesNotHaveDuplicates();
     for (Feature feature : features) {

@@ -1,16 +1,17 @@
 package wulan.engine.aggregation;
 
-import wulan.state.mapping.FieldType;
-import wulan.engine.column.SearchSegment;
-import wulan.engine.index.DocSet;
-import org.jspecify.annotations.Nullable;
-import wulan.engine.index.Column;
-import java.io.IOException;
-import wulan.engine.document.SchemaField;
 import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.DistinctCounter;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.state.mapping.FieldType;
 
 /** Computes {@code cardinality}. */
 final class CardinalityCollector extends MetricCollector<DistinctCounter> {

@@ -1,9 +1,9 @@
 package wulan.engine.aggregation;
 
-import org.apache.lucene.util.IOConsumer;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
@@ -82,7 +82,8 @@ final class DocumentBatch {
     DocSet window = context.workspace.acquireSet();
     long length = hasStrictFilter ? 1 + (set.getEnd() - set.getStart()) / 8 : 1;
     for (long start = set.getStart(); start < set.getEnd(); start += length, length *= 2) {
-      filter.accept(window.copyBlocks(set, (int) start, (int) Math.min(set.getEnd(), start + length)));
+      filter.accept(
+          window.copyBlocks(set, (int) start, (int) Math.min(set.getEnd(), start + length)));
       passSet(context, window, 0, List.of(collector));
     }
     context.workspace.returnSet(window);

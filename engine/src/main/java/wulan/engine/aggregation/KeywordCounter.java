@@ -3,8 +3,6 @@ package wulan.engine.aggregation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.Arrays;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.TermsRefinement;

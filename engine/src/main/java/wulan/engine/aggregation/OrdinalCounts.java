@@ -1,15 +1,17 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.index.SegmentIndex;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
-import wulan.engine.index.Column;
-import org.apache.lucene.util.BytesRefBuilder;
-import java.io.IOException;
-import wulan.engine.index.TermTable;
-import wulan.engine.document.SchemaField;
-import wulan.engine.index.DocSet;
 import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.TermTable;
+
 /** Counts a set of documents by the ordinals of a keyword field, one segment at a time. */
 final class OrdinalCounts {
   /** With more terms than this for each match, counting by ordinal first saves nothing. */
@@ -31,8 +33,8 @@ final class OrdinalCounts {
   }
 
   /**
-   * Returns the counts by ordinal of {@code column}, which are valid until the next call, or null if
-   * reading the documents in batches costs less.
+   * Returns the counts by ordinal of {@code column}, which are valid until the next call, or null
+   * if reading the documents in batches costs less.
    */
   int @Nullable [] countDocs(SegmentIndex index, Column column, DocSet docs, int matchCount)
       throws IOException {

@@ -1,12 +1,12 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.column.SearchSegment;
-import wulan.engine.document.SchemaField;
-import wulan.engine.index.DocSet;
-import wulan.engine.index.Column;
 import java.io.IOException;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.ValueSource;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
 
 /**
  * Computes {@code min}, {@code max}, {@code sum}, {@code avg}, {@code stats}, {@code

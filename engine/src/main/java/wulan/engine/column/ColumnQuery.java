@@ -1,9 +1,9 @@
 package wulan.engine.column;
 
-import org.apache.lucene.geo.Polygon;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
+import org.apache.lucene.geo.Polygon;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;

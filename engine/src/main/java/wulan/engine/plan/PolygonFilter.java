@@ -1,10 +1,10 @@
 package wulan.engine.plan;
 
-import wulan.engine.column.EncodedPoints;
-import wulan.engine.column.ColumnQuery;
 import org.apache.lucene.geo.Component2D;
 import org.apache.lucene.geo.LatLonGeometry;
 import org.apache.lucene.index.PointValues.Relation;
+import wulan.engine.column.ColumnQuery;
+import wulan.engine.column.EncodedPoints;
 
 /** Matches the points in a polygon. */
 final class PolygonFilter extends PointFilter {
@@ -26,6 +26,7 @@ final class PolygonFilter extends PointFilter {
 
   @Override
   boolean containsPoint(long point) {
-    return shape.contains(EncodedPoints.decodeLongitude(point), EncodedPoints.decodeLatitude(point));
+    return shape.contains(
+        EncodedPoints.decodeLongitude(point), EncodedPoints.decodeLatitude(point));
   }
 }

@@ -1,6 +1,5 @@
 package wulan.engine.aggregation;
 
-import java.util.Collections;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.groupingBy;
@@ -11,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -157,7 +157,8 @@ class ManyBucketsTest {
     List<Scenario.Index> unevenIndices = new ArrayList<>();
     for (String counts : List.of("a400 b300 c5", "a400 d290 c299")) {
       List<ObjectNode> documents = new ArrayList<>();
-      List<String> sellers = new ArrayList<>(IntStream.range(0, 50).mapToObj(i -> "s" + i).toList());
+      List<String> sellers =
+          new ArrayList<>(IntStream.range(0, 50).mapToObj(i -> "s" + i).toList());
       for (String count : counts.split(" ", -1)) {
         sellers.addAll(
             Collections.nCopies(Integer.parseInt(count.substring(1)), count.substring(0, 1)));

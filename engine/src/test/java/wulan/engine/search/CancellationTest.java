@@ -52,7 +52,7 @@ class CancellationTest {
         "{'sort':[{'price':{'mode':'avg'}}]}",
         "{'size':0,'aggs':{'a':{'terms':{'field':'code'}}}}",
         "{'size':0,'aggs':{'a':{'percentiles':{'field':'price'}}}}",
-        "{'query':{'match_none':{}},'aggs':{'a':{'global':{},'aggs':{'b':{'max':{'field':'price'}}}}}}",
+        "{'query':{'match_none':{}},'aggs':{'a':{'global':{},'aggs':{'b':{'avg':{'field':'price'}}}}}}",
         "{'query':{'match_none':{}},'aggs':{'a':{'terms':{'field':'code','min_doc_count':0}}}}"
       })
   void stopsInsideASegment(String quotedJson) throws IOException {
