@@ -256,15 +256,11 @@ final class JobPlanner {
     }
     List<JobStream> streams = new ArrayList<>();
     int partCount = hasWork ? computePartCount() : 0;
-    for (ShardId shardId : sources.keySet()) {
-      long quota = parameters.selectsBySort() ? quotas.getOrDefault(shardId, 0L) : Long.MAX_VALUE;
-      for (int part = 0; part < partCount; part++) {
-        streams.add(
-            new JobStream(
-                shardId,
-                new Query.Slice(part, partCount),
-                quota,
-                startSeqNos.getOrDefault(shardId, -1L)));
+    // A shard indexes on one thread, so the streams that run together are of different shards.
+    for (int part = 0; part < partCount; part++) {
+      for (ShardId shardId : sources.keySet()) {
+        long quota = parameters.selectsBySort() ? quotas.getOrDefault(shardId, 0L) : Long.MAX_VALUE;
+        streams.add(new JobStream(shardId, new Query.Slice(part, partCount), quota, startSeqNos.getOrDefault(shardId, -1L)));
       }
     }
     callback.onSuccess(

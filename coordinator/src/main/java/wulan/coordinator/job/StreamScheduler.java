@@ -31,7 +31,7 @@ import wulan.state.job.Job;
 final class StreamScheduler {
   /** What a pass over the streams reads, and how many batches it runs on one node at a time. */
   enum Pass {
-    DOCUMENTS(4),
+    DOCUMENTS(8),
     TOMBSTONES(4),
     /** The few operations of a live reindex since its last pass. */
     TAIL(32),
