@@ -119,9 +119,22 @@ class JavaClientTest {
       assertThat(client.tasks().get(get -> get.taskId(taskId).waitForCompletion(true)).completed())
           .isTrue();
       String throttledId =
-          client.updateByQuery(update -> update.index(INDEX).requestsPerSecond(0.01f).scrollSize(1).waitForCompletion(false)).task();
+          client
+              .updateByQuery(
+                  update ->
+                      update
+                          .index(INDEX)
+                          .requestsPerSecond(0.01f)
+                          .scrollSize(1)
+                          .waitForCompletion(false))
+              .task();
       assertThat(client.tasks().list(list -> list.actions("*byquery")).nodes()).hasSize(1);
-      assertThat(client.updateByQueryRethrottle(change -> change.taskId(throttledId).requestsPerSecond(0.02f)).nodes()).hasSize(1);
+      assertThat(
+              client
+                  .updateByQueryRethrottle(
+                      change -> change.taskId(throttledId).requestsPerSecond(0.02f))
+                  .nodes())
+          .hasSize(1);
       assertThat(client.tasks().cancel(cancel -> cancel.taskId(throttledId)).nodes()).hasSize(1);
 
       assertThat(client.indices().close(close -> close.index("copy")).indices())

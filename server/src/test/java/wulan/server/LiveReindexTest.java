@@ -66,6 +66,8 @@ class LiveReindexTest {
     assertThat(countMatches("listings", "{'term':{'city':'Kota Bogor'}}"))
         .isEqualTo(feed.countLiveListings());
     cluster.sendExpecting(403, "PUT", "/listings-1/_doc/1", "{}");
+    cluster.sendExpecting(200, "PUT", "/listings-1/_settings", "{'index.blocks.write':null}");
+    cluster.sendExpecting(201, "PUT", "/listings-1/_doc/new", "{}");
     cluster.sendExpecting(200, "DELETE", "/listings-1", null);
   }
 

@@ -1,15 +1,14 @@
 package wulan.server;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -79,19 +78,31 @@ class TaskApiTest {
     cluster.sendOk("POST", "/places/_bulk?refresh", "{\"index\":{}}\n{\"price\":5}\n".repeat(5000));
     String function = "{\"gauss\":{\"price\":{\"origin\":%d,\"scale\":1000}}}";
     String body =
-        IntStream.range(0, 500).mapToObj(function::formatted).collect(Collectors.joining(",", "{\"query\":{\"function_score\":{\"functions\":[", "]}}}"));
+        IntStream.range(0, 500)
+            .mapToObj(function::formatted)
+            .collect(
+                Collectors.joining(",", "{\"query\":{\"function_score\":{\"functions\":[", "]}}}"));
     CompletableFuture<TestCluster.Response> cancelled =
         CompletableFuture.supplyAsync(
-            () -> Stream.generate(() -> cluster.sendRequest(0, "POST", "/places/_search", body)).filter(response -> response.status() != 200).findFirst().orElseThrow(),
+            () ->
+                Stream.generate(() -> cluster.sendRequest(0, "POST", "/places/_search", body))
+                    .filter(response -> response.status() != 200)
+                    .findFirst()
+                    .orElseThrow(),
             task -> new Thread(task).start());
 
     TestCluster.waitUntil(
         () -> {
-          JsonNode tasks = cluster.sendOk(1, "GET", "/_tasks?actions=*search&group_by=parents", null).path("tasks");
+          JsonNode tasks =
+              cluster
+                  .sendOk(1, "GET", "/_tasks?actions=*search&group_by=parents", null)
+                  .path("tasks");
           tasks.forEachEntry(
               (id, task) -> {
                 assertThat(task.path("description").asText()).isEqualTo("indices[places]");
-                assertThat(cluster.sendRequest(1, "POST", "/_tasks/" + id + "/_cancel", null).status()).isIn(200, 404);
+                assertThat(
+                        cluster.sendRequest(1, "POST", "/_tasks/" + id + "/_cancel", null).status())
+                    .isIn(200, 404);
               });
           return cancelled.isDone();
         });

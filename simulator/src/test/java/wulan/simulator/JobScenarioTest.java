@@ -1,13 +1,15 @@
 package wulan.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.EnumSource;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
@@ -24,8 +26,6 @@ import wulan.coordinator.job.JobParameters;
 import wulan.coordinator.job.JobService;
 import wulan.coordinator.job.JobSummary;
 import wulan.coordinator.search.SearchScope;
-import wulan.replication.protocol.GetResponse;
-import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Json;
@@ -34,6 +34,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.MessageKinds;
 import wulan.state.Alias;
@@ -45,12 +46,9 @@ import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
 import wulan.state.Settings;
 import wulan.state.job.IndexSwap;
+import wulan.state.job.IndexSwap.Phase;
 import wulan.state.job.Job;
 import wulan.state.job.JobRequest;
-
-import wulan.simulator.cluster.NodeProcess;
-import org.junit.jupiter.params.provider.EnumSource;
-import wulan.state.job.IndexSwap.Phase;
 
 /** The schedules in which a simpler protocol for jobs loses a write or applies one twice. */
 class JobScenarioTest {
@@ -59,7 +57,8 @@ class JobScenarioTest {
   private static final List<String> IDS = List.of("a", "b", "c", "d", "e", "f");
   private static final JobAction SWAP = new JobAction.Mirror("new", SourceFilter.ALL, "listings");
 
-  private final CheckedCluster checked = new CheckedCluster(new Simulation(1), ClusterShape.createShape(4, 1));
+  private final CheckedCluster checked =
+      new CheckedCluster(new Simulation(1), ClusterShape.createShape(4, 1));
   private final Simulation simulation = checked.simulation;
 
   @BeforeEach
@@ -67,7 +66,13 @@ class JobScenarioTest {
     checked.supervisor.superviseNodes();
     checked.waitUntilGreen(_ -> true);
     CreateIndexRequest old = checked.admin.describeIndex("old", 1, 1, Settings.EMPTY);
-    submitRequest(new CreateIndexRequest(old.uuid(), "old", old.settings(), old.mapping(), List.of(new Alias("listings", null, null, null, null, null))));
+    submitRequest(
+        new CreateIndexRequest(
+            old.uuid(),
+            "old",
+            old.settings(),
+            old.mapping(),
+            List.of(new Alias("listings", null, null, null, null, null))));
     submitRequest(checked.admin.describeIndex("new", 2, 1, Settings.EMPTY));
     checked.waitUntilGreen(_ -> true);
     IDS.forEach(id -> assertThat(writeDocument(id)).isOne());
@@ -90,7 +95,16 @@ class JobScenarioTest {
   void retryOfAWriteThatTheSourceExecutedIsNotSentToTheDestination() {
     Cancellable loss = dropMessages("WriteResponse", getClient().getIdentity().address());
     List<Long> versions = new ArrayList<>();
-    getClient().executeTask(() -> sendWrite("a", Callback.createCallback(versions::add, failure -> { throw failure; })));
+    getClient()
+        .executeTask(
+            () ->
+                sendWrite(
+                    "a",
+                    Callback.createCallback(
+                        versions::add,
+                        failure -> {
+                          throw failure;
+                        })));
 
     waitForOutcome(startJob(SWAP, Double.POSITIVE_INFINITY));
     loss.cancelTask();
@@ -102,17 +116,27 @@ class JobScenarioTest {
 
   @Test
   void nodeThatMissesTheSwapAnswersNoGetFromTheSourceAfterALaterWrite() {
-    NodeProcess stale = checked.cluster.listMasters().stream().map(SimulatedNode::getProcess)
-        .filter(process -> !process.equals(getClient())).findFirst().orElseThrow();
+    NodeProcess stale =
+        checked.cluster.listMasters().stream()
+            .map(SimulatedNode::getProcess)
+            .filter(process -> !process.equals(getClient()))
+            .findFirst()
+            .orElseThrow();
     startJob(SWAP, Double.POSITIVE_INFINITY);
     waitForPhase("old", Phase.HELD);
-    simulation.getNetwork().addFilter(
-        (_, destination, message) -> !destination.equals(stale.getIdentity().address()) || hasKind(message, "GetResponse"));
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, destination, message) ->
+                !destination.equals(stale.getIdentity().address())
+                    || hasKind(message, "GetResponse"));
 
     assertThat(writeDocument("a")).isEqualTo(2);
 
-    assertThat(stale.getState().getAliasedIndices("listings").getFirst().metadata().name()).isEqualTo("old");
-    assertThatThrownBy(() -> readVersion(stale, "listings", "a")).hasMessageContaining("cluster_block_exception");
+    assertThat(stale.getState().getAliasedIndices("listings").getFirst().metadata().name())
+        .isEqualTo("old");
+    assertThatThrownBy(() -> readVersion(stale, "listings", "a"))
+        .hasMessageContaining("cluster_block_exception");
   }
 
   @Test
@@ -134,12 +158,32 @@ class JobScenarioTest {
   void delayedBatchOverwritesNeitherALaterBatchNorAClient() {
     Job job = startPausedJob(SWAP);
     IndexMetadata destination = getState().getIndex("new").metadata();
-    WriteItem outdated = new WriteItem("a", null, new WriteItem.Delete(), new WriteItem.Copied(9, -1, WriteItem.CopyMode.MIRROR));
+    WriteItem outdated =
+        new WriteItem(
+            "a",
+            null,
+            new WriteItem.Delete(),
+            new WriteItem.Copied(9, -1, WriteItem.CopyMode.MIRROR));
     JobWrite batch =
         new JobWrite(
-            destination, job.getId(), 0, JobPosition.START, List.of(new JobWrite.Item(DocumentRouting.computeShardNumber(destination, "a"), 0, outdated)), null, 1);
+            destination,
+            job.getId(),
+            0,
+            JobPosition.START,
+            List.of(
+                new JobWrite.Item(
+                    DocumentRouting.computeShardNumber(destination, "a"), 0, outdated)),
+            null,
+            1);
     Runnable sendBatch =
-        () -> this.<JobWrite.Result>awaitResult(getClient(), done -> getClient().services().getDocumentCoordinator().writeJobBatch(batch, TIMEOUT_NANOS, done));
+        () ->
+            this.<JobWrite.Result>awaitResult(
+                getClient(),
+                done ->
+                    getClient()
+                        .services()
+                        .getDocumentCoordinator()
+                        .writeJobBatch(batch, TIMEOUT_NANOS, done));
 
     sendBatch.run();
     assertThat(readVersion("new", "a")).isOne();
@@ -156,7 +200,8 @@ class JobScenarioTest {
     Cancellable loss = dropMessages("BatchResult", getClient().getIdentity().address());
     submitRequest(new JobRequest.Rethrottle(1, job.getId(), 1000));
     simulation.runFor(Nanos.ofMillis(300));
-    assertThat(IDS.stream().map(id -> readVersion("old", id))).containsExactly(2L, 2L, 2L, 2L, 1L, 1L);
+    assertThat(IDS.stream().map(id -> readVersion("old", id)))
+        .containsExactly(2L, 2L, 2L, 2L, 1L, 1L);
     // Both now have a sequence number above all that the job has seen.
     writeDocument("a");
     writeDocument("f");
@@ -166,9 +211,11 @@ class JobScenarioTest {
     primary.getMachine().losePower();
     loss.cancelTask();
 
-    assertThat(waitForOutcome(job).slices()).containsExactly(new JobCounts(0, IDS.size(), 0, 0, 0, 0));
+    assertThat(waitForOutcome(job).slices())
+        .containsExactly(new JobCounts(0, IDS.size(), 0, 0, 0, 0));
     checked.waitUntilGreen(_ -> true);
-    assertThat(IDS.stream().map(id -> readVersion("old", id))).containsExactly(3L, 2L, 2L, 2L, 2L, 3L);
+    assertThat(IDS.stream().map(id -> readVersion("old", id)))
+        .containsExactly(3L, 2L, 2L, 2L, 2L, 3L);
   }
 
   @Test
@@ -201,8 +248,22 @@ class JobScenarioTest {
 
   private Job startJob(JobAction action, double rate) {
     JobParameters parameters =
-        new JobParameters(action, SearchScope.createScope(List.of("listings")), Query.MATCH_ALL, List.of(), 2, Long.MAX_VALUE, 1, false, false, 1, Long.MAX_VALUE, Nanos.ofSeconds(10));
-    return awaitResult(getClient(), done -> getClient().services().getJobService().startJob(parameters, rate, true, done));
+        new JobParameters(
+            action,
+            SearchScope.createScope(List.of("listings")),
+            Query.MATCH_ALL,
+            List.of(),
+            2,
+            Long.MAX_VALUE,
+            1,
+            false,
+            false,
+            1,
+            Long.MAX_VALUE,
+            Nanos.ofSeconds(10));
+    return awaitResult(
+        getClient(),
+        done -> getClient().services().getJobService().startJob(parameters, rate, true, done));
   }
 
   /** Returns a job that has written its first batch, of two documents. */
@@ -213,17 +274,20 @@ class JobScenarioTest {
   }
 
   private JobSummary resumeJob(Job job) {
-    submitRequest(new JobRequest.Rethrottle(job.getId() + 1, job.getId(), Double.POSITIVE_INFINITY));
+    submitRequest(
+        new JobRequest.Rethrottle(job.getId() + 1, job.getId(), Double.POSITIVE_INFINITY));
     return waitForOutcome(job);
   }
 
   private JobSummary waitForOutcome(Job job) {
-    simulation.runUntil(() -> getState().jobs().findJob(job.getId()).outcome() != null, TIMEOUT_NANOS);
+    simulation.runUntil(
+        () -> getState().jobs().findJob(job.getId()).outcome() != null, TIMEOUT_NANOS);
     return new JobService.JobStatus(getState().jobs().findJob(job.getId()), null).findSummary();
   }
 
   private void waitForPhase(String index, Phase phase) {
-    simulation.runUntil(() -> IndexSwap.hasPhase(getState().getIndex(index).metadata(), phase), TIMEOUT_NANOS);
+    simulation.runUntil(
+        () -> IndexSwap.hasPhase(getState().getIndex(index).metadata(), phase), TIMEOUT_NANOS);
   }
 
   private long writeDocument(String id) {
@@ -231,10 +295,24 @@ class JobScenarioTest {
   }
 
   private void sendWrite(String id, Callback<Long> callback) {
-    DocumentWrite write = new DocumentWrite("listings", id, null, new WriteItem.Index(Json.toBytes(Json.createObject())), WriteItem.Condition.NONE, true);
-    getClient().services().getDocumentCoordinator().writeDocuments(
-        List.of(write), WriteOptions.DEFAULT,
-        callback.onResult(outcomes -> callback.onSuccess(((WriteResult.Success) outcomes.getFirst().result()).version())));
+    DocumentWrite write =
+        new DocumentWrite(
+            "listings",
+            id,
+            null,
+            new WriteItem.Index(Json.toBytes(Json.createObject())),
+            WriteItem.Condition.NONE,
+            true);
+    getClient()
+        .services()
+        .getDocumentCoordinator()
+        .writeDocuments(
+            List.of(write),
+            WriteOptions.DEFAULT,
+            callback.onResult(
+                outcomes ->
+                    callback.onSuccess(
+                        ((WriteResult.Success) outcomes.getFirst().result()).version())));
   }
 
   private long readVersion(String index, String id) {
@@ -243,20 +321,35 @@ class JobScenarioTest {
 
   private long readVersion(NodeProcess process, String index, String id) {
     List<ReadOutcome> outcomes =
-        awaitResult(process, done -> process.services().getDocumentCoordinator().readDocuments(List.of(new DocumentRead(index, id, null, false)), done));
+        awaitResult(
+            process,
+            done ->
+                process
+                    .services()
+                    .getDocumentCoordinator()
+                    .readDocuments(List.of(new DocumentRead(index, id, null, false)), done));
     return outcomes.getFirst().document().version();
   }
 
   private void submitRequest(MasterRequest request) {
-    this.<ClusterState>awaitResult(getClient(), done -> getClient().getMasterClient().submitRequest(request, MasterClient.Completion.ACKNOWLEDGED, TIMEOUT_NANOS, done));
+    this.<ClusterState>awaitResult(
+        getClient(),
+        done ->
+            getClient()
+                .getMasterClient()
+                .submitRequest(request, MasterClient.Completion.ACKNOWLEDGED, TIMEOUT_NANOS, done));
   }
 
   private <T> T awaitResult(NodeProcess process, Consumer<Callback<T>> call) {
-    return simulation.awaitResult(done -> process.executeTask(() -> call.accept(done)), TIMEOUT_NANOS);
+    return simulation.awaitResult(
+        done -> process.executeTask(() -> call.accept(done)), TIMEOUT_NANOS);
   }
 
   private Cancellable dropMessages(String kind, NodeAddress receiver) {
-    return simulation.getNetwork().addFilter((_, destination, message) -> !destination.equals(receiver) || !hasKind(message, kind));
+    return simulation
+        .getNetwork()
+        .addFilter(
+            (_, destination, message) -> !destination.equals(receiver) || !hasKind(message, kind));
   }
 
   private static boolean hasKind(Message message, String kind) {
@@ -274,6 +367,9 @@ class JobScenarioTest {
 
   private SimulatedNode getPrimary() {
     ClusterState state = getState();
-    return checked.cluster.getNode(state.getNode(state.getIndex("old").shards().getFirst().findActivePrimary(state).nodeId()).getAddress());
+    return checked.cluster.getNode(
+        state
+            .getNode(state.getIndex("old").shards().getFirst().findActivePrimary(state).nodeId())
+            .getAddress());
   }
 }

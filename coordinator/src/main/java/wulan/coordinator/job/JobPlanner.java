@@ -260,7 +260,12 @@ final class JobPlanner {
     for (int part = 0; part < partCount; part++) {
       for (ShardId shardId : sources.keySet()) {
         long quota = parameters.selectsBySort() ? quotas.getOrDefault(shardId, 0L) : Long.MAX_VALUE;
-        streams.add(new JobStream(shardId, new Query.Slice(part, partCount), quota, startSeqNos.getOrDefault(shardId, -1L)));
+        streams.add(
+            new JobStream(
+                shardId,
+                new Query.Slice(part, partCount),
+                quota,
+                startSeqNos.getOrDefault(shardId, -1L)));
       }
     }
     callback.onSuccess(

@@ -10,6 +10,7 @@ import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
+import wulan.state.job.IndexSwap;
 
 /** Decides which settings can change on an existing index. */
 final class IndexSettingsUpdate {
@@ -60,7 +61,11 @@ final class IndexSettingsUpdate {
         metadata.mapping(),
         metadata.aliases(),
         metadata.analysisVersion(),
-        metadata.swap());
+        // An index that takes writes again no longer sends them to the one that replaced it.
+        IndexSwap.hasPhase(metadata, IndexSwap.Phase.REPLACED)
+                && !IndexBlock.setsWriteBlock(updated)
+            ? null
+            : metadata.swap());
   }
 
   /**
