@@ -8,6 +8,7 @@ import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.store.MetaFields;
@@ -46,6 +47,10 @@ public final class SearchSegment {
   /** Returns the top-level documents, deleted ones included, or null if there are no others. */
   public @Nullable FixedBitSet findRootDocs() {
     return rootDocs;
+  }
+
+  void prefetchObjects(Prefetcher prefetcher) {
+    prefetcher.consumeValue(liveDocs == null ? 0 : liveDocs.length);
   }
 
   public int getMaxDoc() {

@@ -41,6 +41,19 @@ public sealed interface BlockKernels permits ScalarKernels, VectorKernels {
       long[] words,
       long[] edges);
 
+  /**
+   * Returns how many documents of {@code words[i]}, which are in {@code blocks[i]}, have a code
+   * below {@code code}, and sets {@code edges[i]} to those that have that code.
+   */
+  int countLowerCodes(
+      MemorySegment memory,
+      long offset,
+      int[] blocks,
+      int count,
+      int code,
+      long[] words,
+      long[] edges);
+
   /** As {@link #matchCodes} for unsigned bytes, without the edges. */
   void matchBytes(
       MemorySegment memory, long offset, int[] blocks, int count, int min, int max, long[] words);

@@ -48,6 +48,18 @@ public abstract class Column {
   /** Removes from {@code docs} the documents without a value. */
   public abstract void retainPresent(DocSet docs);
 
+  /**
+   * Returns those of {@code docs} with a value: that set itself if all {@code maxDoc} documents of
+   * the segment have one, and otherwise {@code buffer}.
+   */
+  public final DocSet selectPresent(DocSet docs, int maxDoc, DocSet buffer) {
+    if (getDocCount() == maxDoc) {
+      return docs;
+    }
+    retainPresent(buffer.copyFrom(docs));
+    return buffer;
+  }
+
   /** Returns the terms that the values are ordinals of, or null if they are numbers. */
   public abstract @Nullable TermTable getTerms();
 
@@ -72,6 +84,9 @@ public abstract class Column {
       maximums[i] = getBlockMax(blocks[i]);
     }
   }
+
+  /** Loads the column's objects on the heap; see {@link Prefetcher}. */
+  public void prefetchObjects(Prefetcher prefetcher) {}
 
   /** Returns a lower bound on all values as longs. */
   public long getMinValue() {
@@ -113,16 +128,29 @@ public abstract class Column {
   }
 
   /**
-   * Returns how many of {@code docs}, which all have a value, have one from {@code min} to {@code
-   * max}, inclusive.
+   * Adds to {@code counts[i]} the number of {@code docs} whose value is below {@code limits[i]}.
+   * Each of them has exactly one value.
    */
-  public final int countRange(DocSet docs, long min, long max) {
-    if (min > getMaxValue() || max < getMinValue() || min > max) {
-      return 0;
+  public void countBelow(DocSet docs, long[] limits, int[] counts) {
+    Cancellation cancellation = Cancellation.getCurrent();
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    DocCursor cursor = batch.cursor.resetCursor(docs);
+    for (int count = cursor.readValues(this); count > 0; count = cursor.readValues(this)) {
+      cancellation.countSteps(limits.length);
+      for (int index = 0; index < limits.length; index++) {
+        long lowerCount = 0;
+        for (int i = 0; i < count; i++) {
+          lowerCount += RangeMatcher.countIfLess(cursor.values[i], limits[index]);
+        }
+        counts[index] += (int) lowerCount;
+      }
     }
-    return min <= getMinValue() && max >= getMaxValue()
-        ? docs.countDocs()
-        : new RangeMatcher(this, min, max).countMatches(docs);
+    Workspace.getCurrent().returnBatch(batch);
+  }
+
+  /** Returns whether {@link #matchRange} takes a few nanoseconds for a block of any density. */
+  protected boolean hasCodes() {
+    return false;
   }
 
   /** Returns whether the inclusive range can be expected to have few of the column's values. */

@@ -199,6 +199,19 @@ public final class DocSet {
     return count;
   }
 
+  /** Returns the number of members in the non-empty range {@code [fromDoc, toDoc)} of the span. */
+  public int countRange(int fromDoc, int toDoc) {
+    int firstBlock = fromDoc >> BLOCK_SHIFT;
+    int lastBlock = (toDoc - 1) >> BLOCK_SHIFT;
+    int count = 0;
+    for (int block = firstBlock; block <= lastBlock; block++) {
+      count += Long.bitCount(words[block]);
+    }
+    return count
+        - Long.bitCount(words[firstBlock] & ~(-1L << fromDoc))
+        - Long.bitCount(words[lastBlock] & ~(-1L >>> -toDoc));
+  }
+
   /** Returns whether the span has on average at least {@code docsPerBlock} members in a block. */
   public boolean isDense(int docsPerBlock) {
     return countDocs() >= (long) docsPerBlock * (end - start);

@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Interner;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.index.FieldInfos;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers a segment's fields. Segments with the same fields share one instance, which therefore
@@ -20,9 +19,9 @@ public record FieldNumbers(Map<String, Integer> numbersByName) {
     return SHARED.intern(new FieldNumbers(numbers));
   }
 
-  /** Returns the element of {@code field}, or null if the segment has no such field. */
-  public <T> @Nullable T findElement(@Nullable T[] elementsByNumber, String field) {
+  /** Returns the number of {@code field}, or the number of fields if the segment lacks it. */
+  public int findNumber(String field) {
     Integer number = numbersByName.get(field);
-    return number == null ? null : elementsByNumber[number];
+    return number == null ? numbersByName.size() : number;
   }
 }

@@ -31,6 +31,9 @@ public interface Postings {
    */
   int[] getBestImpacts();
 
+  /** Queues the postings if they are short. */
+  default void prefetchPostings(Prefetcher prefetcher) {}
+
   /** Returns null unless the term is frequent, and few of its postings score above the others. */
   default @Nullable TopTier findTopTier() {
     return null;

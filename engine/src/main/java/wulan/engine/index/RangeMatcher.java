@@ -8,8 +8,11 @@ final class RangeMatcher {
   /** Filtering fewer blocks is faster than a search of the column's {@link ValueOrder}. */
   private static final int MIN_BLOCK_COUNT_FOR_SEARCH = 64;
 
+  /** Comparing the codes of fewer blocks takes about as long as a cache miss on their bounds. */
+  private static final int MIN_BLOCK_COUNT_FOR_BOUNDS = 64;
+
   /** Bounds are read for the next batch if they decided one block in this many. */
-  private static final int BLOCKS_PER_DECIDED_BLOCK = 4;
+  private static final int BLOCKS_PER_DECIDED_BLOCK = 3;
 
   /** Otherwise they are skipped for this many batches. */
   private static final int SKIPPED_BATCH_COUNT = 3;
@@ -19,9 +22,6 @@ final class RangeMatcher {
   private final long max;
   private final Workspace workspace = Workspace.getCurrent();
   private int remainingSkipCount;
-
-  /** The documents of the last batch whose blocks are wholly inside the range. */
-  private int insideCount;
 
   /** The range is inclusive, and overlaps the column's bounds. */
   RangeMatcher(Column column, long min, long max) {
@@ -36,27 +36,12 @@ final class RangeMatcher {
     Workspace.Batch batch = workspace.acquireBatch();
     long[] words = docs.getShrinkableWords();
     for (int start = 0, end = docs.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
-      int count = matchBatch(docs, start, end, batch, true);
+      int count = matchBatch(docs, start, end, batch);
       for (int i = 0; i < count; i++) {
         words[batch.indexes[i]] = batch.words[i];
       }
     }
     workspace.returnBatch(batch);
-  }
-
-  /** Returns the number of matches in {@code docs}, which all have a value. */
-  int countMatches(DocSet docs) {
-    Workspace.Batch batch = workspace.acquireBatch();
-    int matchCount = 0;
-    for (int start = 0, end = docs.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
-      int count = matchBatch(docs, start, end, batch, false);
-      matchCount += insideCount;
-      for (int i = 0; i < count; i++) {
-        matchCount += Long.bitCount(batch.words[i]);
-      }
-    }
-    workspace.returnBatch(batch);
-    return matchCount;
   }
 
   /** Keeps only the documents of the runs that overlap the range, if those runs are few. */
@@ -84,15 +69,15 @@ final class RangeMatcher {
    * bounds do not decide in {@code batch.indexes}, their matches in {@code batch.words}, and
    * returns their number.
    */
-  private int matchBatch(
-      DocSet docs, int start, int end, Workspace.Batch batch, boolean clearsOutside) {
+  private int matchBatch(DocSet docs, int start, int end, Workspace.Batch batch) {
     int count = Math.min(DocCursor.BATCH_SIZE, end - start);
     int[] blocks = batch.indexes;
     long[] words = docs.getShrinkableWords();
     System.arraycopy(docs.getBlocks(), start, blocks, 0, count);
-    insideCount = 0;
-    if (column.getBounds() == Column.Bounds.RANGE && remainingSkipCount-- <= 0) {
-      int crossingCount = applyBounds(words, batch, count, clearsOutside ? 0 : -1);
+    if (column.getBounds() == Column.Bounds.RANGE
+        && (count >= MIN_BLOCK_COUNT_FOR_BOUNDS || !column.hasCodes())
+        && remainingSkipCount-- <= 0) {
+      int crossingCount = applyBounds(words, batch, count);
       boolean isUseful = (count - crossingCount) * BLOCKS_PER_DECIDED_BLOCK >= count;
       remainingSkipCount = isUseful ? 0 : SKIPPED_BATCH_COUNT;
       count = crossingCount;
@@ -106,29 +91,26 @@ final class RangeMatcher {
     return count;
   }
 
-  /** Intersects the blocks outside the range with {@code outsideMask}. */
-  private int applyBounds(long[] words, Workspace.Batch batch, int count, long outsideMask) {
+  /** Empties the blocks outside the range, keeps listed those partly inside, and counts them. */
+  private int applyBounds(long[] words, Workspace.Batch batch, int count) {
     int[] blocks = batch.indexes;
     column.readBounds(blocks, count, batch.minimums, batch.maximums);
     int crossingCount = 0;
-    int docCount = 0;
     for (int i = 0; i < count; i++) {
       int block = blocks[i];
       long blockMin = batch.minimums[i];
       long blockMax = batch.maximums[i];
       long outside = countIfLess(max, blockMin) | countIfLess(blockMax, min);
       long exceeds = countIfLess(blockMin, min) | countIfLess(max, blockMax);
-      docCount += Long.bitCount(words[block] & (exceeds - 1));
-      words[block] &= (outside - 1) | outsideMask;
+      words[block] &= outside - 1;
       blocks[crossingCount] = block;
       crossingCount += (int) (exceeds & ~outside);
     }
-    insideCount = docCount;
     return crossingCount;
   }
 
   /** The JIT would compile a comparison to a branch if it had been predictable so far. */
-  private static long countIfLess(long left, long right) {
+  static long countIfLess(long left, long right) {
     long difference = left - right;
     return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
   }

@@ -67,6 +67,31 @@ final class ScalarKernels implements BlockKernels {
   }
 
   @Override
+  public int countLowerCodes(
+      MemorySegment memory,
+      long offset,
+      int[] blocks,
+      int count,
+      int code,
+      long[] words,
+      long[] edges) {
+    int lowerCount = 0;
+    for (int i = 0; i < count; i++) {
+      long start = offset + (long) blocks[i] * DocSet.BLOCK_SIZE * Short.BYTES;
+      long atLeast = 0;
+      long atMost = 0;
+      for (int doc = 0; doc < DocSet.BLOCK_SIZE; doc += Long.BYTES / Short.BYTES) {
+        long codes = memory.get(WORD, start + (long) doc * Short.BYTES);
+        atLeast |= Long.compress(matchLanes(codes, code, Short.MAX_VALUE), HIGH_BITS) << doc;
+        atMost |= Long.compress(matchLanes(codes, 0, code), HIGH_BITS) << doc;
+      }
+      lowerCount += Long.bitCount(words[i] & ~atLeast);
+      edges[i] = words[i] & atLeast & atMost;
+    }
+    return lowerCount;
+  }
+
+  @Override
   public void matchBytes(
       MemorySegment memory, long offset, int[] blocks, int count, int min, int max, long[] words) {
     for (int i = 0; i < count; i++) {

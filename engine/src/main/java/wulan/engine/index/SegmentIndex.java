@@ -30,6 +30,9 @@ public interface SegmentIndex {
    */
   @Nullable Column findNorms(String field) throws IOException;
 
+  /** Loads the heap objects that every access needs; see {@link Prefetcher}. */
+  default void prefetchObjects(Prefetcher prefetcher) {}
+
   /** {@code term} does not change while the result is used. */
   TermLookup startLookup(String field, BytesRef term);
 

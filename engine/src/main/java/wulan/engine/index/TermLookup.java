@@ -5,22 +5,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The lookup of one term in one segment. It reads a chain of addresses that are rarely cached, so a
- * search takes each step of many lookups in turn, which overlaps their cache misses. Used by one
- * thread.
+ * search takes each step of many lookups in turn, which overlaps their cache misses. The steps are
+ * optional, in the order of their declarations, and change no result. Used by one thread.
  */
-@FunctionalInterface
-public interface TermLookup {
-  int PREFETCH_STEP_COUNT = 3;
-
+public abstract class TermLookup {
   /** The lookup in a field without terms. */
-  TermLookup EMPTY = () -> null;
+  public static final TermLookup EMPTY =
+      new TermLookup() {
+        @Override
+        public @Nullable Postings findPostings() {
+          return null;
+        }
+      };
 
-  /**
-   * Loads the next address of the chain, without a branch on what it holds. Calling it for each
-   * {@code step} from 0 on is optional, and changes no result.
-   */
-  default void prefetchStep(int step) {}
+  /** Loads the dictionary's objects on the heap. */
+  public void prefetchDictionary(Prefetcher prefetcher) {}
+
+  public void prefetchSlot(Prefetcher prefetcher) {}
+
+  public void prefetchEntry(Prefetcher prefetcher) {}
 
   /** Returns null if no document has the term. */
-  @Nullable Postings findPostings() throws IOException;
+  public abstract @Nullable Postings findPostings() throws IOException;
 }

@@ -91,11 +91,8 @@ final class VectorKernels implements BlockKernels {
     for (int i = 0; i < count; i++) {
       long word = words[i];
       long start = offset + (long) blocks[i] * 2 * HALF_BLOCK_BYTES;
-      // A half without candidates reads the other half's cache line again.
-      long lowStart =
-          start + HALF_BLOCK_BYTES * (1L - DocSet.countIfNonZero(word << HALF_BLOCK_SIZE));
-      long highStart =
-          start + (long) HALF_BLOCK_BYTES * DocSet.countIfNonZero(word >>> HALF_BLOCK_SIZE);
+      long lowStart = selectLowHalf(start, word);
+      long highStart = selectHighHalf(start, word);
       long inclusive = 0;
       long exclusive = 0;
       for (int lane = 0; lane < HALF_BLOCK_SIZE; lane += SHORTS.length()) {
@@ -117,6 +114,47 @@ final class VectorKernels implements BlockKernels {
       words[i] = word & inclusive;
       edges[i] = word & inclusive & ~exclusive;
     }
+  }
+
+  @Override
+  public int countLowerCodes(
+      MemorySegment memory,
+      long offset,
+      int[] blocks,
+      int count,
+      int code,
+      long[] words,
+      long[] edges) {
+    ShortVector codes = ShortVector.broadcast(SHORTS, (short) code);
+    int lowerCount = 0;
+    for (int i = 0; i < count; i++) {
+      long word = words[i];
+      long start = offset + (long) blocks[i] * 2 * HALF_BLOCK_BYTES;
+      long lower = 0;
+      long equal = 0;
+      for (int lane = 0; lane < HALF_BLOCK_SIZE; lane += SHORTS.length()) {
+        ShortVector low =
+            ShortVector.fromMemorySegment(
+                SHORTS, memory, selectLowHalf(start, word) + 2L * lane, ORDER);
+        ShortVector high =
+            ShortVector.fromMemorySegment(
+                SHORTS, memory, selectHighHalf(start, word) + 2L * lane, ORDER);
+        lower |= (low.lt(codes).toLong() | high.lt(codes).toLong() << HALF_BLOCK_SIZE) << lane;
+        equal |= (low.eq(codes).toLong() | high.eq(codes).toLong() << HALF_BLOCK_SIZE) << lane;
+      }
+      lowerCount += Long.bitCount(word & lower);
+      edges[i] = word & equal;
+    }
+    return lowerCount;
+  }
+
+  /** A half of a block without candidates reads the other half's cache line again. */
+  private static long selectLowHalf(long blockStart, long word) {
+    return blockStart + HALF_BLOCK_BYTES * (1L - DocSet.countIfNonZero(word << HALF_BLOCK_SIZE));
+  }
+
+  private static long selectHighHalf(long blockStart, long word) {
+    return blockStart + (long) HALF_BLOCK_BYTES * DocSet.countIfNonZero(word >>> HALF_BLOCK_SIZE);
   }
 
   @Override

@@ -22,6 +22,27 @@ public final class Workspace {
     public final long[] words = new long[DocCursor.BATCH_SIZE];
     public final long[] minimums = new long[DocCursor.BATCH_SIZE];
     public final long[] maximums = new long[DocCursor.BATCH_SIZE];
+
+    /**
+     * Copies a batch of the {@code end} listed blocks of {@code docs}, from index {@code start} on,
+     * to {@link #indexes} and their words to {@link #words}. Returns their number.
+     */
+    public int readBlocks(DocSet docs, int start, int end) {
+      int count = Math.min(DocCursor.BATCH_SIZE, end - start);
+      System.arraycopy(docs.getBlocks(), start, indexes, 0, count);
+      long[] wordsByBlock = docs.getShrinkableWords();
+      for (int i = 0; i < count; i++) {
+        words[i] = wordsByBlock[indexes[i]];
+      }
+      return count;
+    }
+
+    /** As {@link #readBlocks}, and also copies the blocks' bounds in {@code column}. */
+    public int readBounds(Column column, DocSet docs, int start, int end) {
+      int count = readBlocks(docs, start, end);
+      column.readBounds(indexes, count, minimums, maximums);
+      return count;
+    }
   }
 
   private final ArrayDeque<DocSet> freeSets = new ArrayDeque<>();

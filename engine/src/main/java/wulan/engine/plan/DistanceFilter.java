@@ -3,16 +3,23 @@ package wulan.engine.plan;
 import org.apache.lucene.geo.GeoUtils;
 import org.apache.lucene.index.PointValues.Relation;
 import org.apache.lucene.util.SloppyMath;
+import org.jspecify.annotations.Nullable;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.DistanceBounds;
 import wulan.engine.column.EncodedBox;
 import wulan.engine.column.EncodedPoints;
+import wulan.engine.column.PlanarCircle;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocCursor;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 
 /** Matches the points in a circle. Only those near its edge need Lucene's exact test. */
 final class DistanceFilter extends PointFilter {
   private final ColumnQuery.Circle circle;
   private final DistanceBounds bounds;
   private final EncodedBox box;
+  private final @Nullable PlanarCircle plane;
   private final double innerLimit;
   private final double outerLimit;
 
@@ -24,6 +31,7 @@ final class DistanceFilter extends PointFilter {
     this.circle = circle;
     this.bounds = new DistanceBounds(circle.latitude(), circle.longitude());
     this.box = EncodedBox.encloseCircle(circle.latitude(), circle.longitude(), circle.meters());
+    this.plane = PlanarCircle.projectCircle(circle.latitude(), circle.longitude(), circle.meters());
     this.innerLimit = DistanceBounds.computeInnerLimit(circle.meters());
     this.outerLimit = DistanceBounds.computeOuterLimit(circle.meters());
   }
@@ -43,6 +51,34 @@ final class DistanceFilter extends PointFilter {
     return box.overlapsBox(point, point)
         && bounds.computeLowerBound(point) <= outerLimit
         && (bounds.computeUpperBound(point) < innerLimit || isWithinCircle(point));
+  }
+
+  /** Decides almost all points of a small circle in a plane, without a branch. */
+  @Override
+  void retainContained(Column column, DocSet docs) {
+    if (plane == null || !column.isSingleValued()) {
+      super.retainContained(column, docs);
+      return;
+    }
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    long[] words = docs.getShrinkableWords();
+    DocCursor cursor = batch.cursor.resetCursor(docs);
+    for (int count = cursor.readValues(column); count > 0; count = cursor.readValues(column)) {
+      int edgeCount = 0;
+      for (int i = 0; i < count; i++) {
+        long squaredDistance = plane.computeSquaredDistance(cursor.values[i]);
+        long outside = (plane.outerLimit() - squaredDistance) >>> 63;
+        words[cursor.docs[i] >> DocSet.BLOCK_SHIFT] ^= outside << cursor.docs[i];
+        batch.indexes[edgeCount] = i;
+        edgeCount += (int) (((plane.innerLimit() - squaredDistance) >>> 63) ^ outside);
+      }
+      for (int edge = 0; edge < edgeCount; edge++) {
+        if (!containsPoint(cursor.values[batch.indexes[edge]])) {
+          docs.removeDoc(cursor.docs[batch.indexes[edge]]);
+        }
+      }
+    }
+    Workspace.getCurrent().returnBatch(batch);
   }
 
   private boolean isWithinCircle(long point) {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.Postings;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermLookup;
 
 /** One term of a query, and its postings in each segment of the plan's shards. */
@@ -21,34 +22,60 @@ final class GroupTerm {
     this.term = term;
   }
 
-  /** Finds all {@code terms} in all {@code segments}, with the cache misses of many overlapped. */
+  /** Finds all {@code terms} in all segments, with the cache misses of many overlapped. */
   static void lookUpTerms(
-      List<GroupTerm> terms, SearchSegment[] segments, Cancellation cancellation)
+      List<GroupTerm> terms,
+      SearchSegment[] segments,
+      Prefetcher prefetcher,
+      Cancellation cancellation)
       throws IOException {
-    int termsPerBatch = Math.max(1, MAX_LOOKUP_COUNT / Math.max(1, segments.length));
+    int segmentCount = segments.length;
+    int termsPerBatch = Math.max(1, MAX_LOOKUP_COUNT / Math.max(1, segmentCount));
     for (int start = 0; start < terms.size(); start += termsPerBatch) {
-      List<GroupTerm> batch = terms.subList(start, Math.min(terms.size(), start + termsPerBatch));
-      TermLookup[] lookups = new TermLookup[batch.size() * segments.length];
-      cancellation.countSteps(lookups.length);
-      int index = 0;
-      for (GroupTerm term : batch) {
-        for (SearchSegment segment : segments) {
-          lookups[index++] = segment.getIndex().startLookup(term.term.field(), term.term.bytes());
-        }
+      GroupTerm[] batch =
+          terms
+              .subList(start, Math.min(terms.size(), start + termsPerBatch))
+              .toArray(new GroupTerm[0]);
+      cancellation.countSteps(batch.length * segmentCount);
+      lookUpBatch(batch, segments, prefetcher);
+    }
+  }
+
+  private static void lookUpBatch(
+      GroupTerm[] terms, SearchSegment[] segments, Prefetcher prefetcher) throws IOException {
+    // Neighbors are of one segment, so that the type of the next lookup is predictable.
+    TermLookup[] lookups = new TermLookup[terms.length * segments.length];
+    int index = 0;
+    for (SearchSegment segment : segments) {
+      for (GroupTerm term : terms) {
+        lookups[index++] = segment.getIndex().startLookup(term.term.field(), term.term.bytes());
       }
-      for (int step = 0; step < TermLookup.PREFETCH_STEP_COUNT; step++) {
-        for (TermLookup lookup : lookups) {
-          lookup.prefetchStep(step);
-        }
-      }
-      index = 0;
-      for (GroupTerm term : batch) {
-        term.postingsBySegment = new Postings[segments.length];
-        for (int segment = 0; segment < segments.length; segment++) {
-          term.postingsBySegment[segment] = lookups[index++].findPostings();
+    }
+    for (TermLookup lookup : lookups) {
+      lookup.prefetchDictionary(prefetcher);
+    }
+    for (TermLookup lookup : lookups) {
+      lookup.prefetchSlot(prefetcher);
+    }
+    prefetcher.loadLines();
+    for (TermLookup lookup : lookups) {
+      lookup.prefetchEntry(prefetcher);
+    }
+    prefetcher.loadLines();
+    for (GroupTerm term : terms) {
+      term.postingsBySegment = new Postings[segments.length];
+    }
+    index = 0;
+    for (int segment = 0; segment < segments.length; segment++) {
+      for (GroupTerm term : terms) {
+        Postings postings = lookups[index++].findPostings();
+        term.postingsBySegment[segment] = postings;
+        if (postings != null) {
+          postings.prefetchPostings(prefetcher);
         }
       }
     }
+    prefetcher.loadLines();
   }
 
   Term getTerm() {

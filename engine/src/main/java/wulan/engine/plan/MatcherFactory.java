@@ -21,7 +21,10 @@ import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefIterator;
+import org.jspecify.annotations.Nullable;
 import wulan.engine.column.ColumnQuery;
+import wulan.engine.column.SearchGroup;
+import wulan.engine.index.Cancellation;
 import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.query.NestedQuery;
 import wulan.engine.query.TermUnionQuery;
@@ -41,12 +44,24 @@ final class MatcherFactory {
   private static final int MAX_MINIMUM_MATCH_COUNT = 16;
 
   private final List<GroupTerm> terms = new ArrayList<>();
+  private final List<String> filteredFields = new ArrayList<>();
+
+  /** The field of the term with the highest boost, whose norms most segments need. */
+  private @Nullable String scoredField;
+
+  private float maxBoost;
   private int clauseCount;
   private int unionCount;
 
-  /** Returns the terms of the created matchers, which must be looked up before those run. */
-  List<GroupTerm> getTerms() {
-    return terms;
+  /** Looks up the terms of the created matchers, which is required before those run. */
+  void bindGroup(SearchGroup group, Cancellation cancellation) throws IOException {
+    GroupTerm.lookUpTerms(terms, group.getSegments(), group.getPrefetcher(), cancellation);
+    for (String field : filteredFields) {
+      group.prefetchColumns(field, false);
+    }
+    if (scoredField != null) {
+      group.prefetchColumns(scoredField, true);
+    }
   }
 
   GroupTerm addTerm(Term term) {
@@ -82,7 +97,10 @@ final class MatcherFactory {
       case BoostQuery boosted -> createFilter(boosted.getQuery());
       case CombinedScoreQuery combined when combined.keepsAllMatches() ->
           createFilter(combined.getQuery());
-      case ColumnQuery column -> createColumnFilter(column);
+      case ColumnQuery column -> {
+        filteredFields.add(column.getField());
+        yield createColumnFilter(column);
+      }
       case BooleanQuery bool -> createBooleanFilter(bool);
       case DisjunctionMaxQuery disjunction ->
           BooleanFilter.matchAny(createFilters(disjunction.getDisjuncts()));
@@ -123,7 +141,11 @@ final class MatcherFactory {
       return new LuceneMatcher(query, true, boost);
     }
     return switch (query) {
-      case TermQuery term -> new TermScorer(term, addTerm(term.getTerm()), boost);
+      case TermQuery term -> {
+        scoredField = boost > maxBoost ? term.getTerm().field() : scoredField;
+        maxBoost = Math.max(maxBoost, boost);
+        yield new TermScorer(term, addTerm(term.getTerm()), boost);
+      }
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
       case ConstantScoreQuery _,
           ColumnQuery _,

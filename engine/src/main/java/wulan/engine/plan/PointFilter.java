@@ -17,6 +17,11 @@ abstract class PointFilter extends ColumnFilter {
 
   abstract boolean containsPoint(long point);
 
+  /** Keeps in {@code docs}, which all have points, those with one in the area. */
+  void retainContained(Column column, DocSet docs) {
+    column.retainMatching(docs, this::containsPoint);
+  }
+
   @Override
   final Cost getCost() {
     return Cost.POINTS;
@@ -26,7 +31,7 @@ abstract class PointFilter extends ColumnFilter {
   final void retainMatchingValues(Column column, DocSet docs) {
     column.retainPresent(docs);
     if (column.getBounds() != Column.Bounds.BOX) {
-      column.retainMatching(docs, this::containsPoint);
+      retainContained(column, docs);
       return;
     }
     Workspace workspace = Workspace.getCurrent();
@@ -35,9 +40,7 @@ abstract class PointFilter extends ColumnFilter {
     long[] words = docs.getShrinkableWords();
     long[] insideWords = inside.getWords();
     for (int start = 0, end = docs.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
-      int count = Math.min(DocCursor.BATCH_SIZE, end - start);
-      System.arraycopy(docs.getBlocks(), start, batch.indexes, 0, count);
-      column.readBounds(batch.indexes, count, batch.minimums, batch.maximums);
+      int count = batch.readBounds(column, docs, start, end);
       for (int i = 0; i < count; i++) {
         int block = batch.indexes[i];
         Relation relation = relateBox(batch.minimums[i], batch.maximums[i]);
@@ -46,7 +49,7 @@ abstract class PointFilter extends ColumnFilter {
       }
     }
     workspace.returnBatch(batch);
-    column.retainMatching(docs, this::containsPoint);
+    retainContained(column, docs);
     inside.unionSet(docs);
     docs.copyFrom(inside);
     workspace.returnSet(inside);

@@ -112,12 +112,12 @@ public final class QueryPlan {
   /** Looks the query's terms up in all segments of {@code group}. */
   public void bindGroup(SearchGroup group) throws IOException {
     context.bindGroup(group);
-    GroupTerm.lookUpTerms(factory.getTerms(), group.getSegments(), context.cancellation);
+    factory.bindGroup(group, context.cancellation);
     if (shardDependentQuery != null) {
       context.bindShard(0);
       MatcherFactory shardFactory = new MatcherFactory();
       buildRoot(shardFactory.createScorer(context.getSearcher().rewrite(shardDependentQuery), 1));
-      GroupTerm.lookUpTerms(shardFactory.getTerms(), group.getSegments(), context.cancellation);
+      shardFactory.bindGroup(group, context.cancellation);
       root.bindShard(context);
     }
   }

@@ -73,7 +73,11 @@ final class TermUnionFilter extends Matcher {
         listedTerms.add(new GroupTerm(new Term(query.getField(), term)));
       }
     }
-    GroupTerm.lookUpTerms(listedTerms, new SearchSegment[] {context.segment}, context.cancellation);
+    GroupTerm.lookUpTerms(
+        listedTerms,
+        new SearchSegment[] {context.segment},
+        context.group.getPrefetcher(),
+        context.cancellation);
     for (GroupTerm term : listedTerms) {
       addPostings(context, term.getPostings(0), matches);
     }

@@ -1,6 +1,7 @@
 package wulan.engine.search;
 
 import java.io.IOException;
+import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.plan.QueryPlan;
 
@@ -13,9 +14,10 @@ interface BoundedRanker extends MatchRanker {
   long FINISHED = Long.MAX_VALUE;
 
   /**
-   * Prepares for the group that {@code plan} is bound to, or returns false if it cannot rank it.
+   * Prepares for {@code plan}, which is bound to {@code group}, or returns false if it cannot rank
+   * it.
    */
-  boolean bindPlan(QueryPlan plan);
+  boolean bindPlan(QueryPlan plan, SearchGroup group) throws IOException;
 
   /** Returns a rank key that no match of the segment is below. */
   long computeBound(QueryPlan plan, int segmentIndex, SearchSegment segment) throws IOException;

@@ -14,6 +14,7 @@ import wulan.api.search.SortKey;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.DistanceBounds;
 import wulan.engine.column.EncodedBox;
+import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocCursor;
@@ -89,7 +90,8 @@ final class ColumnRanker extends TopHits {
   }
 
   @Override
-  public boolean bindPlan(QueryPlan plan) {
+  public boolean bindPlan(QueryPlan plan, SearchGroup group) throws IOException {
+    group.prefetchColumns(sortColumn.path(), false);
     filteredValues = plan.findValueRange(sortColumn.path());
     return true;
   }
@@ -169,7 +171,7 @@ final class ColumnRanker extends TopHits {
       Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
       long[] words = docs.getShrinkableWords();
       for (int start = 0, end = docs.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
-        int count = readBounds(column, docs, start, end, batch);
+        int count = batch.readBounds(column, docs, start, end);
         for (int i = 0; i < count; i++) {
           if (!competitiveBox.overlapsBox(batch.minimums[i], batch.maximums[i])) {
             words[batch.indexes[i]] = 0;
@@ -178,15 +180,6 @@ final class ColumnRanker extends TopHits {
       }
       Workspace.getCurrent().returnBatch(batch);
     }
-  }
-
-  /** Reads a batch of the listed blocks from index {@code start} on, and returns its size. */
-  private static int readBounds(
-      Column column, DocSet docs, int start, int end, Workspace.Batch batch) {
-    int count = Math.min(DocCursor.BATCH_SIZE, end - start);
-    System.arraycopy(docs.getBlocks(), start, batch.indexes, 0, count);
-    column.readBounds(batch.indexes, count, batch.minimums, batch.maximums);
-    return count;
   }
 
   private long getMinCompetitiveValue(Column column) {
@@ -274,7 +267,7 @@ final class ColumnRanker extends TopHits {
     queuedBounds = ArrayUtil.growNoCopy(queuedBounds, end);
     int queuedCount = 0;
     for (int start = 0; start < end; start += DocCursor.BATCH_SIZE) {
-      for (int i = 0, count = readBounds(column, docs, start, end, batch); i < count; i++) {
+      for (int i = 0, count = batch.readBounds(column, docs, start, end); i < count; i++) {
         long bound = computeBlockBound(batch.minimums[i], batch.maximums[i]);
         if (bound <= limit && !isBeforePage(batch.minimums[i], batch.maximums[i])) {
           queuedBlocks[queuedCount] = batch.indexes[i];

@@ -52,7 +52,8 @@ final class GroupExecutor implements SearchExecutor {
         pass.rankSegments(ranker);
       } else if (ranker == null) {
         pass.countSegments();
-      } else if (ranker instanceof BoundedRanker bounded && bounded.bindPlan(rankedPlan)) {
+      } else if (ranker instanceof BoundedRanker bounded
+          && bounded.bindPlan(rankedPlan, targets.group())) {
         BestFirstSearch.rankGroup(targets, rankedPlan, bounded, pass.countSegments());
       } else {
         pass.rankSegments(ranker);

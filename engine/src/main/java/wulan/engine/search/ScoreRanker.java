@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchAfter;
 import wulan.engine.column.ColumnQuery;
+import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.ValueOrder;
@@ -58,7 +59,7 @@ final class ScoreRanker extends TopHits implements ScoreCollector {
   }
 
   @Override
-  public boolean bindPlan(QueryPlan plan) {
+  public boolean bindPlan(QueryPlan plan, SearchGroup group) {
     tierRanker = plan.createTierRanker();
     return tierRanker != null || !Float.isNaN(plan.getConstantScore());
   }

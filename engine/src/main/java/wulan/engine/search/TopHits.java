@@ -81,6 +81,9 @@ abstract class TopHits implements BoundedRanker {
   /** The sequence number of a document until it is read. */
   private static final long UNREAD = -1;
 
+  /** A batch with fewer competitive documents reads a sequence number only when it needs it. */
+  private static final int MIN_EAGER_COUNT = 4;
+
   private final HitsRequest request;
   private final List<SortColumn> columns;
   private final int limit;
@@ -289,9 +292,11 @@ abstract class TopHits implements BoundedRanker {
       offeredKeys[count] = rankKeys[i];
       count += 1 - (int) Column.countIfOutside(rankKeys[i], firstKey, lastKey);
     }
-    if (count > 0) {
+    if (count >= MIN_EAGER_COUNT && hasOneKey()) {
       // The cache misses of a batch overlap, while those of single ties would not.
       getSeqNos().readValues(offeredDocs, count, offeredSeqNos);
+    } else {
+      Arrays.fill(offeredSeqNos, 0, count, UNREAD);
     }
     for (int i = 0; i < count; i++) {
       offerHit(offeredDocs[i], offeredKeys[i], offeredSeqNos[i]);

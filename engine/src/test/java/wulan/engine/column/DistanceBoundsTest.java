@@ -36,6 +36,18 @@ class DistanceBoundsTest {
           .isLessThanOrEqualTo(DistanceBounds.computeOuterLimit(meters));
       assertThat(bounds.computeUpperBound(point))
           .isGreaterThanOrEqualTo(DistanceBounds.computeInnerLimit(meters));
+      assertThat(EncodedBox.encloseCircle(latitude, longitude, meters).overlapsBox(point, point))
+          .isTrue();
+      double radius = meters * (random.nextBoolean() ? Math.pow(10, random.nextDouble(-4, 0)) : 1);
+      PlanarCircle containing = PlanarCircle.projectCircle(latitude, longitude, meters);
+      PlanarCircle excluding = PlanarCircle.projectCircle(latitude, longitude, radius);
+      assertThat(
+              containing == null
+                  || containing.computeSquaredDistance(point) <= containing.outerLimit())
+          .isTrue();
+      assertThat(
+              excluding == null || excluding.computeSquaredDistance(point) > excluding.innerLimit())
+          .isTrue();
       long min = moveCorner(point, -1, random);
       long max = moveCorner(point, 1, random);
       assertThat(bounds.computeLowerBound(min, max))

@@ -58,6 +58,16 @@ class BlockKernelsTest {
     }
     int[] blocks = IntStream.range(0, BLOCK_COUNT / 2).map(i -> 2 * i + 1).toArray();
     for (int min : choices) {
+      long[] docs = generateWords();
+      long[] equal = new long[blocks.length];
+      assertThat(kernels.countLowerCodes(memory, OFFSET, blocks, blocks.length, min, docs, equal))
+          .isEqualTo(
+              IntStream.range(0, blocks.length)
+                  .map(i -> Long.bitCount(docs[i] & matchDocs(blocks[i], doc -> codes[doc] < min)))
+                  .sum());
+      for (int i = 0; i < blocks.length; i++) {
+        assertThat(equal[i]).isEqualTo(docs[i] & matchDocs(blocks[i], doc -> codes[doc] == min));
+      }
       for (int max : Arrays.stream(choices).filter(code -> code >= min).toArray()) {
         long[] candidates = generateWords();
         long[] words = candidates.clone();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.LongSummaryStatistics;
 import java.util.function.IntBinaryOperator;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.lucene.store.IndexOutput;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
@@ -136,7 +137,30 @@ final class ColumnWriter {
         (hasCodes || (direct && usage == Usage.ORDERED)) && buffer.docCount >= MIN_ORDERED_DOC_COUNT
             ? writeOrder()
             : null,
+        terms != null && starts == null ? writeRuns() : null,
         terms);
+  }
+
+  /** Returns null unless the runs have two blocks on average, as those of a sort field do. */
+  private IndexLayout.@Nullable RunParts writeRuns() throws IOException {
+    int[] lastRanks =
+        IntStream.range(0, firstValues.length)
+            .filter(
+                rank ->
+                    rank + 1 == firstValues.length || firstValues[rank] != firstValues[rank + 1])
+            .limit(blockCount)
+            .toArray();
+    if (lastRanks.length > blockCount / 2) {
+      return null;
+    }
+    return new IndexLayout.RunParts(
+        PackedArray.writeArray(
+            output,
+            PackedArray.computeWidth(buffer.docs[buffer.docCount - 1] + 1L),
+            lastRanks.length,
+            run -> buffer.docs[lastRanks[run]] + 1L),
+        PackedArray.writeArray(
+            output, exactWidth, lastRanks.length, run -> firstValues[lastRanks[run]] - minValue));
   }
 
   private IndexLayout.OrderParts writeOrder() throws IOException {

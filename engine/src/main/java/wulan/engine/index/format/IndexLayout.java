@@ -97,6 +97,7 @@ record IndexLayout(
    * @param hasBoxes whether the values are points and the bounds are corners
    * @param codes a code for each document of a direct column
    * @param order in a large direct column of numbers, its documents in the order of their values
+   * @param runs in a single-valued column of ordinals, its runs of equal values if they are few
    * @param terms the terms that the values are ordinals of, which the field's postings can share
    */
   record ColumnParts(
@@ -110,6 +111,7 @@ record IndexLayout(
       boolean hasBoxes,
       @Nullable RangeCodes codes,
       @Nullable OrderParts order,
+      @Nullable RunParts runs,
       @Nullable DictionaryParts terms) {}
 
   /**
@@ -119,6 +121,14 @@ record IndexLayout(
    * @param runStarts the first value of each run, as its distance from the column's lowest
    */
   record OrderParts(PackedArray docs, PackedArray runStarts) {}
+
+  /**
+   * The ranges of documents in which all that have a value have the same one.
+   *
+   * @param ends the document after each range, at which the next one starts
+   * @param values the distance of each range's value from the column's lowest
+   */
+  record RunParts(PackedArray ends, PackedArray values) {}
 
   /**
    * A field's terms. The rest of each dictionary entry is a {@link TermEntry}.

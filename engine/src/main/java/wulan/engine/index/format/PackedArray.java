@@ -6,6 +6,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexOutput;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.store.file.Section;
 
 /**
@@ -77,5 +78,32 @@ record PackedArray(long offset, int width, int length) {
 
   long readElement(Section section, int index) {
     return getElement(loadElements(section, index, index + 1), index);
+  }
+
+  void prefetchElements(Section section, int from, int to, Prefetcher prefetcher) {
+    prefetcher.addRange(
+        loadElements(section, from, to),
+        offset + (((long) from * width) >>> 3),
+        offset + (((long) to * width + 7) >>> 3));
+  }
+
+  /**
+   * Sets {@code result[i]} to {@code base} plus the element at the ascending {@code indexes[i]}.
+   */
+  void readElements(Section section, int[] indexes, int count, long base, long[] result) {
+    MemorySegment memory = loadElements(section, indexes[0], indexes[count - 1] + 1);
+    if (width == Byte.SIZE) {
+      for (int i = 0; i < count; i++) {
+        result[i] =
+            base + Byte.toUnsignedLong(memory.get(ValueLayout.JAVA_BYTE, offset + indexes[i]));
+      }
+      return;
+    }
+    long mask = width == Long.SIZE ? -1L : (1L << width) - 1;
+    long firstBit = offset * Byte.SIZE;
+    for (int i = 0; i < count; i++) {
+      long bit = firstBit + (long) indexes[i] * width;
+      result[i] = base + ((memory.get(WORD, bit >>> 3) >>> (bit & 7)) & mask);
+    }
   }
 }

@@ -80,12 +80,15 @@ final class SectionCursor {
     if (readVarInt() != term.length) {
       return false;
     }
-    for (int i = 0; i < term.length; i++) {
-      if ((byte) peekWord() != term.bytes[term.offset + i]) {
-        return false;
+    long differences = 0;
+    for (int start = 0; start < term.length; start += Long.BYTES) {
+      long word = peekWord();
+      int length = Math.min(Long.BYTES, term.length - start);
+      for (int i = 0; i < length; i++, word >>>= Byte.SIZE) {
+        differences |= (byte) word ^ term.bytes[term.offset + start + i];
       }
-      offset++;
+      offset += length;
     }
-    return true;
+    return differences == 0;
   }
 }

@@ -1,11 +1,15 @@
 package wulan.engine.index.format;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.BlockKernels;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
+import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermTable;
 import wulan.engine.index.ValueOrder;
 import wulan.engine.index.Workspace;
@@ -16,6 +20,12 @@ final class StoredColumn extends Column {
 
   /** A range of more codes probably has too many matches to be looked up by value. */
   private static final int MAX_NARROW_CODE_COUNT = 512;
+
+  /** With more limits, reading the values of a sparse set costs less than comparing its blocks. */
+  private static final int MAX_SPARSE_LIMIT_COUNT = 2;
+
+  /** Comparing a block with one ordinal costs as much as counting this many documents. */
+  private static final int DOCS_PER_COMPARISON = 4;
 
   private final Section section;
   private final DocIds docs;
@@ -28,6 +38,7 @@ final class StoredColumn extends Column {
   private final long maxValue;
   private final @Nullable RangeCodes codes;
   private final @Nullable ValueOrder order;
+  private final IndexLayout.@Nullable RunParts runs;
   private final @Nullable StoredDictionary terms;
 
   StoredColumn(Section section, IndexLayout.ColumnParts parts) {
@@ -41,6 +52,7 @@ final class StoredColumn extends Column {
     hasBoxes = parts.hasBoxes();
     maxValue = parts.maxValue();
     codes = parts.codes();
+    runs = parts.runs();
     order =
         parts.order() == null
             ? null
@@ -152,14 +164,79 @@ final class StoredColumn extends Column {
 
   @Override
   public void readValues(int[] batch, int count, long[] result) {
-    if (!direct || count == 0) {
-      super.readValues(batch, count, result);
+    if (count == 0) {
+      return;
+    } else if (direct) {
+      values.readElements(section, batch, count, minValue, result);
       return;
     }
-    MemorySegment memory = values.loadElements(section, batch[0], batch[count - 1] + 1);
-    for (int i = 0; i < count; i++) {
-      result[i] = minValue + values.getElement(memory, batch[i]);
+    int[] indexes = new int[count];
+    docs.findRanks(docs.loadDocs(section), batch, count, indexes);
+    if (starts != null) {
+      starts.readElements(section, indexes, count, 0, result);
+      Arrays.setAll(indexes, i -> (int) result[i]);
     }
+    values.readElements(section, indexes, count, minValue, result);
+  }
+
+  @Override
+  public void prefetchObjects(Prefetcher prefetcher) {
+    prefetcher.consumeValue(docs.count() ^ values.offset() ^ maxValue);
+    if (codes != null) {
+      prefetcher.consumeValue(codes.scale().base() ^ codes.array().offset());
+    }
+  }
+
+  @Override
+  protected boolean hasCodes() {
+    return codes != null || (direct && values.width() == Byte.SIZE);
+  }
+
+  @Override
+  public void countBelow(DocSet candidates, long[] limits, int[] counts) {
+    int blockCount = candidates.listBlocks();
+    if (codes == null
+        || (limits.length > MAX_SPARSE_LIMIT_COUNT
+            && candidates.countDocs() < (long) limits.length * blockCount)) {
+      super.countBelow(candidates, limits, counts);
+      return;
+    }
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    for (int start = 0; start < blockCount; start += DocCursor.BATCH_SIZE) {
+      int count = batch.readBlocks(candidates, start, blockCount);
+      Cancellation.getCurrent().countSteps(count * limits.length);
+      for (int i = 0; i < limits.length; i++) {
+        counts[i] += limits[i] <= minValue ? 0 : countLowerValues(codes, batch, count, limits[i]);
+      }
+    }
+    Workspace.getCurrent().returnBatch(batch);
+  }
+
+  private int countLowerValues(
+      RangeCodes rangeCodes, Workspace.Batch batch, int count, long limit) {
+    long[] edges = batch.minimums;
+    int lowerCount =
+        BlockKernels.INSTANCE.countLowerCodes(
+            loadBlocks(rangeCodes.array(), batch.indexes, count),
+            rangeCodes.array().offset(),
+            batch.indexes,
+            count,
+            rangeCodes.scale().computeCode(limit),
+            batch.words,
+            edges);
+    int edgeCount = 0;
+    for (int i = 0; i < count; i++) {
+      batch.integers[edgeCount] = batch.indexes[i];
+      edges[edgeCount] = edges[i];
+      edgeCount += DocSet.countIfNonZero(edges[i]);
+    }
+    if (edgeCount > 0) {
+      super.matchRange(batch.integers, edges, edgeCount, minValue, limit - 1);
+    }
+    for (int i = 0; i < edgeCount; i++) {
+      lowerCount += Long.bitCount(edges[i]);
+    }
+    return lowerCount;
   }
 
   @Override
@@ -232,26 +309,52 @@ final class StoredColumn extends Column {
 
   @Override
   public void countOrdinals(DocSet candidates, int[] counts) {
-    if (direct && bounds != null && maxValue > minValue && values.width() == 1) {
-      int highCount = countSetBits(candidates);
-      counts[(int) maxValue] += highCount;
-      counts[(int) minValue] += candidates.countDocs() - highCount;
-    } else if (direct && bounds != null) {
-      OrdinalCounter.countByBlock(this, candidates, counts);
+    if (runs != null
+        && (!candidates.isSparse() || runs.values().length() < candidates.listBlocks())) {
+      countRuns(runs, candidates, counts);
+    } else if (direct
+        && values.width() <= Byte.SIZE
+        && (values.width() <= 1
+            || candidates.isDense(DOCS_PER_COMPARISON * (int) (maxValue - minValue)))) {
+      compareOrdinals(candidates, counts);
     } else {
       super.countOrdinals(candidates, counts);
     }
   }
 
-  /** Returns how many of {@code candidates} have the element 1 in a column of single bits. */
-  private int countSetBits(DocSet candidates) {
-    DocSet copy = Workspace.getCurrent().acquireCopy(candidates);
-    copy.intersectBitmap(
-        values.loadElements(
-            section, copy.getStart() << DocSet.BLOCK_SHIFT, copy.getEnd() << DocSet.BLOCK_SHIFT),
-        values.offset());
-    int count = copy.countDocs();
-    Workspace.getCurrent().returnSet(copy);
-    return count;
+  private void countRuns(IndexLayout.RunParts parts, DocSet candidates, int[] counts) {
+    int runCount = parts.values().length();
+    MemorySegment endMemory = parts.ends().loadElements(section, 0, runCount);
+    MemorySegment valueMemory = parts.values().loadElements(section, 0, runCount);
+    int doc = candidates.getStart() << DocSet.BLOCK_SHIFT;
+    long endDoc = (long) candidates.getEnd() << DocSet.BLOCK_SHIFT;
+    for (int run = 0; run < runCount && doc < endDoc; run++) {
+      int runEnd = (int) Math.min(endDoc, parts.ends().getElement(endMemory, run));
+      if (runEnd > doc) {
+        counts[(int) (minValue + parts.values().getElement(valueMemory, run))] +=
+            candidates.countRange(doc, runEnd);
+        doc = runEnd;
+      }
+    }
+  }
+
+  /** Compares whole blocks with each ordinal but the highest, which has the other documents. */
+  private void compareOrdinals(DocSet candidates, int[] counts) {
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    int remainingCount = candidates.countDocs();
+    for (int start = 0, end = candidates.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
+      for (long ordinal = minValue; ordinal < maxValue; ordinal++) {
+        int blockCount = batch.readBlocks(candidates, start, end);
+        matchRange(batch.indexes, batch.words, blockCount, ordinal, ordinal);
+        int count = 0;
+        for (int i = 0; i < blockCount; i++) {
+          count += Long.bitCount(batch.words[i]);
+        }
+        counts[(int) ordinal] += count;
+        remainingCount -= count;
+      }
+    }
+    counts[(int) maxValue] += remainingCount;
+    Workspace.getCurrent().returnBatch(batch);
   }
 }

@@ -3,21 +3,20 @@ package wulan.engine.index.format;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Cancellation;
-import wulan.engine.index.DocSet;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermTable;
 import wulan.engine.index.format.IndexLayout.DictionaryParts;
 import wulan.engine.store.file.Section;
 
 /** A term dictionary in the section; see {@link DictionaryParts}. */
 final class StoredDictionary implements TermTable {
-  private static final int PREFETCHED_SLOT_COUNT = 3;
-  private static final int TYPICAL_ENTRY_BYTES = 32;
+  private static final int PREFETCHED_SLOT_COUNT = 4;
+  private static final int TYPICAL_ENTRY_BYTES = 56;
 
   /** A search for a substring reads the entries of this many terms at a time; a power of 2. */
   private static final int SCANNED_TERM_COUNT = 256;
@@ -112,47 +111,57 @@ final class StoredDictionary implements TermTable {
     return StringHelper.murmurhash3_x86_32(term, hashSeed);
   }
 
-  /** Returns the first slot of a term with {@code hash}. Requires the hash table. */
-  long readFirstSlot(int hash) {
-    return requireNonNull(slots)
-        .readElement(section, DictionaryParts.getFirstSlot(hash, slots.length()));
+  /** Requires the hash table, as do the following methods. */
+  int getSlotCount() {
+    return requireNonNull(slots).length();
   }
 
-  /** Loads the entry of the first of three slots with the fingerprint of {@code hash}, if any. */
-  long prefetchEntry(int hash) {
-    int index = DictionaryParts.getFirstSlot(hash, requireNonNull(slots).length());
-    int end = Math.min(slots.length(), index + PREFETCHED_SLOT_COUNT);
-    MemorySegment memory = slots.loadElements(section, index, end);
-    long distance = 0;
-    for (int i = end - 1; i >= index; i--) {
-      long slot = slots.getElement(memory, i);
-      long otherMask = -DocSet.countIfNonZero(DictionaryParts.getFingerprint(slot ^ hash));
-      distance = (distance & otherMask) | (slot >>> DictionaryParts.FINGERPRINT_BITS & ~otherMask);
+  void prefetchSlot(int hash, Prefetcher prefetcher) {
+    int index = DictionaryParts.getFirstSlot(hash, getSlotCount());
+    requireNonNull(slots)
+        .prefetchElements(
+            section, index, Math.min(slots.length(), index + PREFETCHED_SLOT_COUNT), prefetcher);
+  }
+
+  void prefetchEntry(int hash, Prefetcher prefetcher) {
+    int index = findSlot(hash, DictionaryParts.getFirstSlot(hash, getSlotCount()));
+    if (index >= 0) {
+      long offset = readEntryOffset(index);
+      long end = Math.min(section.getLength(), offset + TYPICAL_ENTRY_BYTES);
+      prefetcher.addRange(section.loadRange(offset, end - offset), offset, end);
     }
-    long offset = entriesOffset + Math.max(0, distance - 1);
-    long lastOffset = Math.min(section.getLength() - 1, offset + TYPICAL_ENTRY_BYTES);
-    MemorySegment entries = section.loadRange(offset, lastOffset + 1 - offset);
-    return entries.get(ValueLayout.JAVA_BYTE, offset)
-        ^ entries.get(ValueLayout.JAVA_BYTE, lastOffset);
   }
 
-  /** Returns a cursor behind {@code term} in its entry, or null. Requires the hash table. */
+  /** Returns a cursor behind {@code term} in its entry, or null. */
   @Nullable SectionCursor findEntry(BytesRef term, int hash) {
-    int slotCount = requireNonNull(slots).length();
-    for (int index = DictionaryParts.getFirstSlot(hash, slotCount);
-        ;
-        index = index + 1 == slotCount ? 0 : index + 1) {
-      long slot = slots.readElement(section, index);
-      if (slot == 0) {
-        return null;
-      } else if (DictionaryParts.getFingerprint(slot) == DictionaryParts.getFingerprint(hash)) {
-        SectionCursor cursor =
-            new SectionCursor(
-                section, entriesOffset + (slot >>> DictionaryParts.FINGERPRINT_BITS) - 1);
-        if (cursor.matchTerm(term)) {
-          return cursor;
-        }
+    for (int index = findSlot(hash, DictionaryParts.getFirstSlot(hash, getSlotCount()));
+        index >= 0;
+        index = findSlot(hash, index + 1)) {
+      SectionCursor cursor = new SectionCursor(section, readEntryOffset(index));
+      if (cursor.matchTerm(term)) {
+        return cursor;
       }
     }
+    return null;
+  }
+
+  /**
+   * Probes from {@code start} on for the fingerprint of {@code hash}; returns -1 at an empty slot.
+   */
+  private int findSlot(int hash, int start) {
+    for (int index = start; ; index++) {
+      index = index == getSlotCount() ? 0 : index;
+      long slot = requireNonNull(slots).readElement(section, index);
+      if (slot == 0 || DictionaryParts.getFingerprint(slot ^ hash) == 0) {
+        return slot == 0 ? -1 : index;
+      }
+    }
+  }
+
+  private long readEntryOffset(int slotIndex) {
+    return entriesOffset
+        + (requireNonNull(slots).readElement(section, slotIndex)
+            >>> DictionaryParts.FINGERPRINT_BITS)
+        - 1;
   }
 }

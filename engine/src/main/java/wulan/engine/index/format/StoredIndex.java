@@ -1,6 +1,7 @@
 package wulan.engine.index.format;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.FieldInfo;
@@ -10,6 +11,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
 import wulan.engine.index.FieldNumbers;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.TermLookup;
 import wulan.engine.store.file.Section;
@@ -20,20 +22,24 @@ import wulan.engine.store.file.Section;
  */
 public final class StoredIndex implements SegmentIndex {
   private final IndexLayout layout;
+  private final Section section;
   private final int maxDoc;
   private final FieldInfos fieldInfos;
   private final FieldNumbers numbers;
+
+  // By field number, and then null for a missing field.
   private final @Nullable StoredColumn[] norms;
   private final @Nullable StoredTerms[] terms;
   private final @Nullable StoredColumn[] values;
 
   public StoredIndex(Section section) throws IOException {
     layout = IndexLayout.readLayout(section);
+    this.section = section;
     maxDoc = layout.maxDoc();
     FieldInfo[] infos = new FieldInfo[layout.fields().size()];
-    norms = new StoredColumn[infos.length];
-    terms = new StoredTerms[infos.length];
-    values = new StoredColumn[infos.length];
+    norms = new StoredColumn[infos.length + 1];
+    terms = new StoredTerms[infos.length + 1];
+    values = new StoredColumn[infos.length + 1];
     for (int number = 0; number < infos.length; number++) {
       IndexLayout.Field field = layout.fields().get(number);
       infos[number] = field.createFieldInfo(number);
@@ -70,22 +76,29 @@ public final class StoredIndex implements SegmentIndex {
 
   @Override
   public @Nullable Column findColumn(String field) {
-    return numbers.findElement(values, field);
+    return values[numbers.findNumber(field)];
   }
 
   @Override
   public @Nullable Column findNorms(String field) {
-    return numbers.findElement(norms, field);
+    return norms[numbers.findNumber(field)];
   }
 
   @Override
   public TermLookup startLookup(String field, BytesRef term) {
-    StoredTerms fieldTerms = numbers.findElement(terms, field);
-    return fieldTerms == null ? TermLookup.EMPTY : fieldTerms.startLookup(term);
+    StoredTerms fieldTerms = terms[numbers.findNumber(field)];
+    return fieldTerms == null ? TermLookup.EMPTY : new StoredTerms.Lookup(fieldTerms, term);
+  }
+
+  @Override
+  public void prefetchObjects(Prefetcher prefetcher) {
+    MemorySegment memory = section.findMemory();
+    prefetcher.consumeValue(norms.length ^ terms.length ^ values.length);
+    prefetcher.consumeValue(memory != null && memory.scope().isAlive() ? 1 : 0);
   }
 
   @Override
   public @Nullable Terms findTerms(String field) {
-    return numbers.findElement(terms, field);
+    return terms[numbers.findNumber(field)];
   }
 }

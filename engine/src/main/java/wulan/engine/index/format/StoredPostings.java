@@ -5,10 +5,14 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Impacts;
 import wulan.engine.index.Postings;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.store.file.Section;
 
 /** The postings of one term in the section. */
 record StoredPostings(Section section, TermEntry entry) implements Postings {
+  /** So many documents take about four cache lines. */
+  private static final int MAX_PREFETCHED_DOC_COUNT = 128;
+
   private static final int[] DEFAULT_IMPACTS = {Impacts.toImpact(1, Impacts.DEFAULT_NORM)};
 
   @Override
@@ -45,6 +49,14 @@ record StoredPostings(Section section, TermEntry entry) implements Postings {
       int rank = frequencies[i];
       int memberMask = ~rank >> 31;
       frequencies[i] = (1 + (int) repeats.getElement(memory, rank & memberMask)) & memberMask;
+    }
+  }
+
+  @Override
+  public void prefetchPostings(Prefetcher prefetcher) {
+    DocIds docs = entry.docs();
+    if (docs.count() <= MAX_PREFETCHED_DOC_COUNT && docs.encoding() >= DocIds.LIST) {
+      prefetcher.addRange(docs.loadDocs(section), docs.offset(), docs.getEndOffset());
     }
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermLookup;
 import wulan.engine.store.file.Section;
 
@@ -35,36 +36,46 @@ final class StoredTerms extends FieldTerms {
     dictionary = new StoredDictionary(section, parts.terms());
   }
 
-  TermLookup startLookup(BytesRef term) {
-    return new TermLookup() {
-      private int hash;
-      private boolean hashed;
+  /** Its constructor reads nothing of the terms, which may not be cached yet. */
+  static final class Lookup extends TermLookup {
+    private final StoredTerms terms;
+    private final BytesRef term;
+    private int hash;
+    private boolean hashed;
 
-      /** Keeps the JIT from removing the loads. */
-      @SuppressWarnings("UnusedVariable")
-      private long prefetched;
+    Lookup(StoredTerms terms, BytesRef term) {
+      this.terms = terms;
+      this.term = term;
+    }
 
-      @Override
-      public void prefetchStep(int step) {
-        switch (step) {
-          case 0 -> computeHash();
-          case 1 -> prefetched = dictionary.readFirstSlot(hash);
-          default -> prefetched = dictionary.prefetchEntry(hash);
-        }
-      }
+    @Override
+    public void prefetchDictionary(Prefetcher prefetcher) {
+      prefetcher.consumeValue(terms.chunkOffsets.length ^ terms.dictionary.getSlotCount());
+    }
 
-      @Override
-      public @Nullable Postings findPostings() {
-        SectionCursor cursor = dictionary.findEntry(term, hashed ? hash : computeHash());
-        return cursor == null ? null : new StoredPostings(section, readEntry(cursor));
-      }
+    @Override
+    public void prefetchSlot(Prefetcher prefetcher) {
+      terms.dictionary.prefetchSlot(getHash(), prefetcher);
+    }
 
-      private int computeHash() {
-        hash = dictionary.computeHash(term);
+    @Override
+    public void prefetchEntry(Prefetcher prefetcher) {
+      terms.dictionary.prefetchEntry(getHash(), prefetcher);
+    }
+
+    @Override
+    public @Nullable Postings findPostings() {
+      SectionCursor cursor = terms.dictionary.findEntry(term, getHash());
+      return cursor == null ? null : new StoredPostings(terms.section, terms.readEntry(cursor));
+    }
+
+    private int getHash() {
+      if (!hashed) {
+        hash = terms.dictionary.computeHash(term);
         hashed = true;
-        return hash;
       }
-    };
+      return hash;
+    }
   }
 
   private TermEntry readEntry(SectionCursor cursor) {

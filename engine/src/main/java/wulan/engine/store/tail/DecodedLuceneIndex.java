@@ -97,7 +97,12 @@ public final class DecodedLuceneIndex implements SegmentIndex {
 
   @Override
   public TermLookup startLookup(String field, BytesRef term) {
-    return () -> findPostings(field, term);
+    return new TermLookup() {
+      @Override
+      public @Nullable Postings findPostings() throws IOException {
+        return DecodedLuceneIndex.this.findPostings(field, term);
+      }
+    };
   }
 
   @Override

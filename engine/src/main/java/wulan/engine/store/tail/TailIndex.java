@@ -14,6 +14,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
 import wulan.engine.index.FieldNumbers;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.TermLookup;
 
@@ -43,8 +44,8 @@ public final class TailIndex {
     }
 
     private TailField.View getField(String name) {
-      TailField.View field = numbers.findElement(fields, name);
-      return field == null ? MISSING_FIELD : field;
+      int number = numbers.findNumber(name);
+      return number == fields.length ? MISSING_FIELD : fields[number];
     }
 
     @Override
@@ -70,7 +71,12 @@ public final class TailIndex {
     @Override
     public TermLookup startLookup(String field, BytesRef term) {
       TailTerms terms = getField(field).terms();
-      return terms == null ? TermLookup.EMPTY : terms.startLookup(term);
+      return terms == null ? TermLookup.EMPTY : new TailTerms.Lookup(terms, term);
+    }
+
+    @Override
+    public void prefetchObjects(Prefetcher prefetcher) {
+      prefetcher.consumeValue(fields.length);
     }
 
     @Override

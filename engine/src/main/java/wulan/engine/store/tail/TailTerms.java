@@ -12,6 +12,7 @@ import wulan.engine.index.Cancellation;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Impacts;
 import wulan.engine.index.Postings;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SortedDocs;
 import wulan.engine.index.TermLookup;
 
@@ -41,33 +42,45 @@ final class TailTerms extends FieldTerms {
     this.minNorm = minNorm;
   }
 
-  TermLookup startLookup(BytesRef term) {
-    return new TermLookup() {
-      private int candidateId;
+  /** Its constructor reads nothing of the terms, which may not be cached yet. */
+  static final class Lookup extends TermLookup {
+    private final TailTerms terms;
+    private final BytesRef term;
+    private final int hash;
+    private int candidateId;
 
-      /** Keeps the JIT from removing the loads. */
-      @SuppressWarnings("UnusedVariable")
-      private long prefetched;
+    Lookup(TailTerms terms, BytesRef term) {
+      this.terms = terms;
+      this.term = term;
+      hash = TermDictionary.computeHash(term);
+    }
 
-      @Override
-      public void prefetchStep(int step) {
-        switch (step) {
-          case 0 -> candidateId = dictionary.findCandidateId(term);
-          case 1 -> prefetched = dictionary.getTermOffset(candidateId) + lists.getList(candidateId);
-          default ->
-              prefetched = dictionary.getFirstByte(candidateId) ^ lists.prefetchList(candidateId);
-        }
-      }
+    @Override
+    public void prefetchDictionary(Prefetcher prefetcher) {
+      candidateId = terms.dictionary.findCandidateId(hash);
+      prefetcher.consumeValue(terms.lists.getPool().length);
+    }
 
-      @Override
-      public @Nullable Postings findPostings() {
-        return TailTerms.this.findPostings(term);
-      }
-    };
+    @Override
+    public void prefetchSlot(Prefetcher prefetcher) {
+      prefetcher.consumeValue(
+          terms.dictionary.getTermOffset(candidateId) ^ terms.lists.getList(candidateId));
+    }
+
+    @Override
+    public void prefetchEntry(Prefetcher prefetcher) {
+      prefetcher.consumeValue(
+          terms.dictionary.getFirstByte(candidateId) ^ terms.lists.prefetchList(candidateId));
+    }
+
+    @Override
+    public @Nullable Postings findPostings() {
+      return terms.findPostings(term, hash);
+    }
   }
 
-  private @Nullable Postings findPostings(BytesRef term) {
-    int termId = dictionary.findTerm(term);
+  private @Nullable Postings findPostings(BytesRef term, int hash) {
+    int termId = dictionary.findTerm(term, hash);
     if (termId < 0) {
       return null;
     }

@@ -38,8 +38,12 @@ public final class TermDictionary {
 
     /** Returns the ID of {@code term}, or -1. */
     public int findTerm(BytesRef term) {
+      return findTerm(term, computeHash(term));
+    }
+
+    int findTerm(BytesRef term, int hash) {
       int mask = slots.length - 1;
-      for (int slot = computeHash(term) & mask; ; slot = (slot + 1) & mask) {
+      for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
         int id = slots[slot] - 1;
         if (id < 0 || (id < count && hasBytes(bytes, offsets, id, term))) {
           return id;
@@ -47,9 +51,9 @@ public final class TermDictionary {
       }
     }
 
-    /** Returns the ID in the first slot of {@code term}, or any ID if that is not in the view. */
-    int findCandidateId(BytesRef term) {
-      int id = slots[computeHash(term) & (slots.length - 1)] - 1;
+    /** Returns the ID in the first slot of {@code hash}, or any ID if that is not in the view. */
+    int findCandidateId(int hash) {
+      int id = slots[hash & (slots.length - 1)] - 1;
       return id & ~(id >> 31) & (id - count) >> 31;
     }
 

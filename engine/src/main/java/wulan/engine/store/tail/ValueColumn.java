@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.ArrayPostings;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermTable;
 
 /**
@@ -133,6 +134,11 @@ final class ValueColumn {
       lastBlockMax = column.lastBlockMax;
       minValue = terms == null ? column.minValue : Long.MIN_VALUE;
       maxValue = terms == null ? column.maxValue : Long.MAX_VALUE;
+    }
+
+    @Override
+    public void prefetchObjects(Prefetcher prefetcher) {
+      prefetcher.consumeValue(values.length ^ maxValue);
     }
 
     @Override

@@ -340,7 +340,17 @@ class IndexFormatTest {
                 doc -> Arrays.stream(valuesByDoc.get(doc)).anyMatch(v -> v >= min && v <= max)));
     DocSet present = new DocSet().copyFrom(candidates);
     column.retainPresent(present);
-    assertThat(column.countRange(present, min, max)).isEqualTo(inRange.countDocs());
+    if (column.isSingleValued()) {
+      long[] limits = random.nextBoolean() ? new long[] {min, max} : new long[] {min, first, max};
+      int[] lowerCounts = new int[limits.length];
+      column.countBelow(present, limits, lowerCounts);
+      assertThat(lowerCounts)
+          .isEqualTo(
+              Arrays.stream(limits)
+                  .mapToInt(
+                      limit -> listDocs(present, doc -> valuesByDoc.get(doc)[0] < limit).length)
+                  .toArray());
+    }
     int[] presentDocs = listDocs(candidates, doc -> valuesByDoc.get(doc).length > 0);
     assertThat(listDocs(present, _ -> true)).isEqualTo(presentDocs);
     long[] firstValues = new long[presentDocs.length];
