@@ -35,7 +35,7 @@ import wulan.server.launcher.ClusterCommand;
     })
 public final class Wulan {
   /**
-   * Warns on every data node that the incubating Vector API is not enabled, which is intended. A
+   * Reports on every data node whether Lucene uses the Vector API, which no search depends on. A
    * field, because {@code java.util.logging} holds its loggers weakly.
    */
   private static final Logger LUCENE_VECTORIZATION_LOG =

@@ -57,8 +57,7 @@ final class OrdinalCounts {
       }
     } else {
       Arrays.fill(counts, 0, termCount, 0);
-      column.retainPresent(copy.copyFrom(docs));
-      column.countOrdinals(copy, counts);
+      column.countOrdinals(column.selectPresent(docs, index.getMaxDoc(), copy), counts);
     }
     context.workspace.returnSet(copy);
     return counts;

@@ -31,6 +31,20 @@ public interface Postings {
    */
   int[] getBestImpacts();
 
+  /**
+   * Reads the positions in the ascending {@code docs[start]} to {@code docs[end - 1]}, of which
+   * some can lack the term. Returns the index before which it has stopped, which is above {@code
+   * start}. The postings are those of one term in a field with positions.
+   */
+  default int readPositions(int[] docs, int start, int end, PositionBatch batch) {
+    throw new UnsupportedOperationException("these postings have no positions");
+  }
+
+  /** Returns these postings, or cheaper ones with at least their documents and frequencies. */
+  default Postings getApproximation() {
+    return this;
+  }
+
   /** Queues the postings if they are short. */
   default void prefetchPostings(Prefetcher prefetcher) {}
 

@@ -45,6 +45,9 @@ public final class Workspace {
     }
   }
 
+  final PositionBatch firstPositions = new PositionBatch();
+  final PositionBatch otherPositions = new PositionBatch();
+
   private final ArrayDeque<DocSet> freeSets = new ArrayDeque<>();
   private final ArrayDeque<Batch> freeBatches = new ArrayDeque<>();
 

@@ -17,7 +17,10 @@ final class BooleanScorer extends CompositeScorer {
   private final int minimumMatchCount;
   private final boolean pureDisjunction;
 
-  /** The matches among the last candidates; not kept for a pure disjunction. */
+  /** Whether all clauses are required terms, whose scores tell whether a document matches. */
+  private final boolean termConjunction;
+
+  /** The matches among the last candidates; not kept for these two kinds. */
   private final DocSet matches = new DocSet();
 
   BooleanScorer(
@@ -33,6 +36,12 @@ final class BooleanScorer extends CompositeScorer {
     this.required = required.toArray(new ScoringMatcher[0]);
     this.optional = optional.toArray(new ScoringMatcher[0]);
     this.minimumMatchCount = minimumMatchCount;
+    boolean hasOnlyTerms =
+        minimumMatchCount == 0 && optional.isEmpty() && filters.isEmpty() && prohibited.isEmpty();
+    for (ScoringMatcher clause : required) {
+      hasOnlyTerms &= clause instanceof TermScorer;
+    }
+    termConjunction = hasOnlyTerms;
     this.pureDisjunction =
         minimumMatchCount == 1 && required.isEmpty() && filters.isEmpty() && prohibited.isEmpty();
   }
@@ -45,9 +54,14 @@ final class BooleanScorer extends CompositeScorer {
   @Override
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
     super.retainMatches(context, docs);
-    if (!pureDisjunction) {
+    if (!pureDisjunction && !termConjunction) {
       matches.copyFrom(docs);
     }
+  }
+
+  @Override
+  boolean isStateless() {
+    return termConjunction || (pureDisjunction && super.isStateless());
   }
 
   @Override
@@ -114,6 +128,17 @@ final class BooleanScorer extends CompositeScorer {
       sumScores(optional, context, docs, count, buffers);
       for (int i = 0; i < count; i++) {
         scores[i] = Double.doubleToRawLongBits(sums[i]) < 0 ? NO_MATCH : (float) sums[i];
+      }
+    } else if (termConjunction) {
+      Arrays.fill(sums, 0, count, 0);
+      for (ScoringMatcher clause : required) {
+        clause.computeScores(context, docs, count, buffers.scores);
+        for (int i = 0; i < count; i++) {
+          sums[i] += buffers.scores[i] == NO_MATCH ? Double.NEGATIVE_INFINITY : buffers.scores[i];
+        }
+      }
+      for (int i = 0; i < count; i++) {
+        scores[i] = sums[i] < 0 ? NO_MATCH : (float) sums[i];
       }
     } else {
       // Only matches are scored, because a function can fail on another document.

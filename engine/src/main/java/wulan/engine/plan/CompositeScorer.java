@@ -59,6 +59,16 @@ abstract class CompositeScorer extends ScoringMatcher {
   }
 
   @Override
+  boolean isStateless() {
+    for (ScoringMatcher child : children) {
+      if (!child.isStateless()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
   final void collectLeaves(List<Leaf> leaves) {
     for (ScoringMatcher child : children) {
       child.collectLeaves(leaves);

@@ -56,6 +56,11 @@ final class FunctionScorer extends ScoringMatcher {
   }
 
   @Override
+  boolean isStateless() {
+    return clause.isStateless();
+  }
+
+  @Override
   boolean isUnionOfLeaves() {
     return clause.isUnionOfLeaves();
   }

@@ -11,7 +11,7 @@ import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermLookup;
 
 /** One term of a query, and its postings in each segment of the plan's shards. */
-final class GroupTerm {
+final class GroupTerm implements GroupPostings {
   /** Bounds the cache lines that one batch of lookups loads before it uses them. */
   private static final int MAX_LOOKUP_COUNT = 256;
 
@@ -85,5 +85,15 @@ final class GroupTerm {
   /** Returns null if the segment with that {@link PlanContext#segmentIndex} lacks the term. */
   @Nullable Postings getPostings(int segmentIndex) {
     return postingsBySegment[segmentIndex];
+  }
+
+  @Override
+  public @Nullable Postings getPostings(PlanContext context) {
+    return getPostings(context.segmentIndex);
+  }
+
+  @Override
+  public List<GroupTerm> listTerms() {
+    return List.of(this);
   }
 }

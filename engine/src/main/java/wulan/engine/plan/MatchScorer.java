@@ -35,7 +35,7 @@ final class MatchScorer {
       allTerms &= leaf instanceof TermScorer;
     }
     onlyTerms = allTerms;
-    stateless = onlyTerms && root.isUnionOfLeaves();
+    stateless = onlyTerms && root.isStateless();
   }
 
   boolean hasOnlyTerms() {
@@ -54,7 +54,7 @@ final class MatchScorer {
    * reach it.
    */
   boolean findEssentialDocs(DocSet docs, float minScore) throws IOException {
-    if (!onlyTerms) {
+    if (!onlyTerms || root.getCost() == Matcher.Cost.POSITIONS) {
       return false;
     }
     resetMaxScores(docs);

@@ -16,6 +16,8 @@ abstract class Matcher {
     /** Most blocks are outside an area. */
     POINTS,
     RANGE,
+    /** The positions of a phrase's terms. */
+    POSITIONS,
     LUCENE
   }
 

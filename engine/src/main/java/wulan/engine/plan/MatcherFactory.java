@@ -2,6 +2,7 @@ package wulan.engine.plan;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.apache.lucene.index.Term;
@@ -16,6 +17,7 @@ import org.apache.lucene.search.IndexOrDocValuesQuery;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
@@ -75,6 +77,7 @@ final class MatcherFactory {
       case TermQuery _, ColumnQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ -> true;
       case MultiTermQuery terms -> terms.getRewriteMethod() == TermUnionQuery.REWRITE;
       case IndexOrDocValuesQuery either -> isReaderIndependent(either.getIndexQuery());
+      case PhraseQuery phrase -> isExactPhrase(phrase);
       case BoostQuery boosted -> isReaderIndependent(boosted.getQuery());
       case CombinedScoreQuery combined -> isReaderIndependent(combined.getQuery());
       case ConstantScoreQuery constant -> isReaderIndependent(constant.getQuery());
@@ -93,6 +96,7 @@ final class MatcherFactory {
     }
     return switch (query) {
       case TermQuery term -> new TermFilter(addTerm(term.getTerm()));
+      case PhraseQuery phrase when isExactPhrase(phrase) -> new TermFilter(addPhrase(phrase));
       case ConstantScoreQuery constant -> createFilter(constant.getQuery());
       case BoostQuery boosted -> createFilter(boosted.getQuery());
       case CombinedScoreQuery combined when combined.keepsAllMatches() ->
@@ -124,6 +128,44 @@ final class MatcherFactory {
     };
   }
 
+  /** Returns a filter on postings that keeps every match of {@code query}, which has phrases. */
+  Matcher createApproximation(Query query) {
+    return switch (query) {
+      case TermQuery term -> new TermFilter(addTerm(term.getTerm()));
+      case PhraseQuery phrase ->
+          BooleanFilter.matchAll(
+              Arrays.stream(phrase.getTerms()).map(term -> new TermFilter(addTerm(term))).toList());
+      case ConstantScoreQuery constant -> createApproximation(constant.getQuery());
+      case BoostQuery boosted -> createApproximation(boosted.getQuery());
+      case CombinedScoreQuery combined -> createApproximation(combined.getQuery());
+      case DisjunctionMaxQuery disjunction ->
+          BooleanFilter.matchAny(createApproximations(disjunction.getDisjuncts()));
+      case BooleanQuery bool when getMinimumMatchCount(bool) > 0 ->
+          BooleanFilter.matchAny(createApproximations(getClauses(bool, Occur.SHOULD)));
+      case BooleanQuery bool ->
+          BooleanFilter.matchAll(
+              createApproximations(
+                  bool.clauses().stream()
+                      .filter(BooleanClause::isRequired)
+                      .map(BooleanClause::query)
+                      .toList()));
+      default -> BooleanFilter.matchAll(List.of());
+    };
+  }
+
+  private List<Matcher> createApproximations(Collection<Query> queries) {
+    return queries.stream().map(this::createApproximation).toList();
+  }
+
+  private static boolean isExactPhrase(PhraseQuery phrase) {
+    return phrase.getSlop() == 0 && phrase.getTerms().length > 1;
+  }
+
+  private GroupPhrase addPhrase(PhraseQuery phrase) {
+    return new GroupPhrase(
+        Arrays.stream(phrase.getTerms()).map(this::addTerm).toList(), phrase.getPositions());
+  }
+
   static ColumnFilter createColumnFilter(ColumnQuery column) {
     return switch (column.getCondition()) {
       case ColumnQuery.Range range -> new RangeFilter(column.getField(), range);
@@ -144,8 +186,10 @@ final class MatcherFactory {
       case TermQuery term -> {
         scoredField = boost > maxBoost ? term.getTerm().field() : scoredField;
         maxBoost = Math.max(maxBoost, boost);
-        yield new TermScorer(term, addTerm(term.getTerm()), boost);
+        yield new TermScorer(addTerm(term.getTerm()), term.getTermStates(), boost);
       }
+      case PhraseQuery phrase when isExactPhrase(phrase) ->
+          new TermScorer(addPhrase(phrase), null, boost);
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
       case ConstantScoreQuery _,
           ColumnQuery _,
@@ -246,6 +290,7 @@ final class MatcherFactory {
                   ? Integer.MAX_VALUE
                   : bool.clauses().size();
           case DisjunctionMaxQuery disjunction -> disjunction.getDisjuncts().size();
+          case PhraseQuery phrase -> phrase.getTerms().length;
           case TermInSetQuery termSet when isSmallTermSet(termSet) -> (int) termSet.getTermsCount();
           default -> 0;
         };

@@ -42,6 +42,9 @@ public final class QueryPlan {
   /** The clause that scores, if its rewritten form differs from shard to shard. */
   private @Nullable Query shardDependentQuery;
 
+  /** Finds the documents with the terms of the scored phrases, before any column is read. */
+  private @Nullable Matcher scorerApproximation;
+
   private Matcher root = BooleanFilter.matchAny(List.of());
 
   /**
@@ -93,7 +96,12 @@ public final class QueryPlan {
       root = createConjunction(null);
     } else if (MatcherFactory.isReaderIndependent(scoredQuery)) {
       // Rewriting merges and flattens clauses, which changes how scores are rounded.
-      buildRoot(factory.createScorer(EMPTY_SEARCHER.rewrite(scoredQuery), 1));
+      ScoringMatcher clause = factory.createScorer(EMPTY_SEARCHER.rewrite(scoredQuery), 1);
+      scorerApproximation =
+          clause.getCost() == Matcher.Cost.POSITIONS
+              ? factory.createApproximation(scoredQuery)
+              : null;
+      buildRoot(clause);
     } else {
       shardDependentQuery = scoredQuery;
     }
@@ -287,6 +295,9 @@ public final class QueryPlan {
   private void addFilter(Query query) throws IOException {
     if (!(query instanceof BooleanQuery bool) || MatcherFactory.getMinimumMatchCount(bool) > 0) {
       filters.add(factory.createFilter(query));
+      if (filters.getLast().getCost() == Matcher.Cost.POSITIONS) {
+        filters.add(factory.createApproximation(query));
+      }
       return;
     }
     for (BooleanClause clause : bool.clauses()) {
@@ -316,6 +327,9 @@ public final class QueryPlan {
     required.addAll(filters);
     if (scoredClause != null) {
       required.add(scoredClause);
+      if (scorerApproximation != null) {
+        required.add(scorerApproximation);
+      }
     }
     return new BooleanFilter(required, List.of(), 0, prohibitedFilters, false);
   }

@@ -44,6 +44,11 @@ abstract class ScoringMatcher extends Matcher {
   /** May remove from {@code docs}, which match no exhausted leaf, those below {@code minScore}. */
   void retainCompetitive(PlanContext context, DocSet docs, float minScore) throws IOException {}
 
+  /**
+   * Returns whether the clause's scores are defined for any documents, given that its leaves' are.
+   */
+  abstract boolean isStateless();
+
   abstract void collectLeaves(List<Leaf> leaves);
 
   /** Returns whether a document matches exactly if any leaf does. */
@@ -71,6 +76,11 @@ abstract class ScoringMatcher extends Matcher {
     @Override
     final float getMaxScore() {
       return maxScore;
+    }
+
+    @Override
+    final boolean isStateless() {
+      return true;
     }
 
     @Override

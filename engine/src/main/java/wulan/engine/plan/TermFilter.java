@@ -1,14 +1,15 @@
 package wulan.engine.plan;
 
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Postings;
 
-/** Matches the documents that have a term. */
+/** Matches the documents that have a term or a phrase. */
 final class TermFilter extends Matcher {
-  private final GroupTerm term;
+  private final GroupPostings term;
 
-  TermFilter(GroupTerm term) {
+  TermFilter(GroupPostings term) {
     this.term = term;
   }
 
@@ -33,7 +34,7 @@ final class TermFilter extends Matcher {
 
   @Override
   Cost getCost() {
-    return Cost.POSTINGS;
+    return term instanceof GroupPhrase ? Cost.POSITIONS : Cost.POSTINGS;
   }
 
   @Override
@@ -47,9 +48,11 @@ final class TermFilter extends Matcher {
   }
 
   @Override
-  void addMatches(PlanContext context, DocSet candidates, DocSet result) {
+  void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
     Postings found = findPostings(context);
-    if (found != null) {
+    if (found != null && term instanceof GroupPhrase) {
+      super.addMatches(context, candidates, result);
+    } else if (found != null) {
       found.addTo(result);
     }
   }
@@ -61,6 +64,6 @@ final class TermFilter extends Matcher {
   }
 
   private @Nullable Postings findPostings(PlanContext context) {
-    return term.getPostings(context.segmentIndex);
+    return term.getPostings(context);
   }
 }

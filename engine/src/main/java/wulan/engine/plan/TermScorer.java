@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.Arrays;
-import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.index.TermStates;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.ScoreStatistics;
@@ -17,8 +17,8 @@ import wulan.engine.index.Postings;
 import wulan.engine.index.Workspace;
 
 /**
- * Scores one term with BM25. In each segment, its postings are ranked in up to two <em>tiers</em>:
- * the {@link Postings.TopTier}, and then all others.
+ * Scores one term or phrase with BM25. In each segment, its postings are ranked in up to two
+ * <em>tiers</em>: the {@link Postings.TopTier}, and then all others.
  */
 final class TermScorer extends ScoringMatcher.Leaf {
   private static final int MAX_NORM = 0xFF;
@@ -34,8 +34,12 @@ final class TermScorer extends ScoringMatcher.Leaf {
     float otherMaxScore = NO_MATCH;
   }
 
-  private final TermQuery query;
-  private final GroupTerm term;
+  private final GroupPostings term;
+  private final String field;
+
+  /** The blended statistics of a term of a rewritten fuzzy query, or null. */
+  private final @Nullable TermStates termStates;
+
   private final TermFilter filter;
   private final float boost;
 
@@ -43,8 +47,9 @@ final class TermScorer extends ScoringMatcher.Leaf {
   private @Nullable TermWeight[] weightsByShard = {};
   private @Nullable Remainder[] remaindersBySegment = {};
 
-  TermScorer(TermQuery query, GroupTerm term, float boost) {
-    this.query = query;
+  TermScorer(GroupPostings term, @Nullable TermStates termStates, float boost) {
+    this.termStates = termStates;
+    field = term.listTerms().getFirst().getTerm().field();
     this.term = term;
     this.boost = boost;
     filter = new TermFilter(term);
@@ -52,7 +57,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
 
   @Override
   Cost getCost() {
-    return Cost.POSTINGS;
+    return filter.getCost();
   }
 
   @Override
@@ -71,7 +76,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   @Override
-  void addMatches(PlanContext context, DocSet candidates, DocSet result) {
+  void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
     filter.addMatches(context, candidates, result);
   }
 
@@ -82,14 +87,13 @@ final class TermScorer extends ScoringMatcher.Leaf {
 
   @Override
   void resetMaxScore(PlanContext context, DocSet docs) throws IOException {
-    Postings postings = term.getPostings(context.segmentIndex);
+    Postings postings = term.getPostings(context);
     maxScore = postings == null ? NO_MATCH : computeMaxScore(context, postings.getBestImpacts());
   }
 
   /** Sets {@link #maxScore} to the bound of the segment's tiers that have not been ranked. */
   void restoreMaxScore(PlanContext context) throws IOException {
-    maxScore =
-        term.getPostings(context.segmentIndex) == null ? NO_MATCH : getRemainder(context).maxScore;
+    maxScore = term.getPostings(context) == null ? NO_MATCH : getRemainder(context).maxScore;
   }
 
   /** Returns the postings of the next tier, or a superset. The term has a tier left. */
@@ -97,7 +101,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
     Postings.TopTier topTier = getRemainder(context).topTier;
     return topTier != null
         ? topTier.docs()
-        : requireNonNull(term.getPostings(context.segmentIndex));
+        : requireNonNull(term.getPostings(context)).getApproximation();
   }
 
   /** Returns the bound that remains after the next tier. */
@@ -120,7 +124,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
   Postings getCompetitivePostings(PlanContext context) throws IOException {
     return getMaxScoreAfterTier(context) < minScore
         ? getNextTier(context)
-        : requireNonNull(term.getPostings(context.segmentIndex));
+        : requireNonNull(term.getPostings(context)).getApproximation();
   }
 
   /** Removes documents that are too long for an unranked posting to reach {@link #minScore}. */
@@ -128,7 +132,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
     TermWeight weight = getWeight(context);
     int[] impacts = getRemainder(context).impacts;
     int frequency = Impacts.getFrequency(impacts[impacts.length - 1]);
-    Column norms = context.segment.getIndex().findNorms(query.getTerm().field());
+    Column norms = context.segment.getIndex().findNorms(field);
     if (norms == null || frequency == Impacts.MAX_FREQUENCY) {
       return;
     }
@@ -145,10 +149,34 @@ final class TermScorer extends ScoringMatcher.Leaf {
   @Override
   void computeScores(PlanContext context, int[] docs, int count, float[] scores)
       throws IOException {
+    Postings postings = requireNonNull(term.getPostings(context));
+    Postings approximation = minScore > 0 ? postings.getApproximation() : postings;
+    scorePostings(context, approximation, docs, count, scores);
+    if (approximation == postings) {
+      return;
+    }
+    // Positions are read only where the bound is competitive.
+    Workspace.Batch batch = context.workspace.acquireBatch();
+    int competitiveCount = 0;
+    for (int i = 0; i < count; i++) {
+      batch.indexes[competitiveCount] = i;
+      batch.integers[competitiveCount] = docs[i];
+      competitiveCount += scores[i] >= minScore ? 1 : 0;
+      scores[i] = NO_MATCH;
+    }
+    scorePostings(context, postings, batch.integers, competitiveCount, batch.scores);
+    for (int i = 0; i < competitiveCount; i++) {
+      scores[batch.indexes[i]] = batch.scores[i];
+    }
+    context.workspace.returnBatch(batch);
+  }
+
+  private void scorePostings(
+      PlanContext context, Postings postings, int[] docs, int count, float[] scores)
+      throws IOException {
     Workspace.Batch batch = context.workspace.acquireBatch();
     int[] frequencies = batch.integers;
-    requireNonNull(term.getPostings(context.segmentIndex))
-        .readFrequencies(docs, count, frequencies);
+    postings.readFrequencies(docs, count, frequencies);
     // The matches are gathered first, so that the cache misses of their norms overlap.
     int matchCount = 0;
     for (int i = 0; i < count; i++) {
@@ -159,7 +187,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
     }
     if (matchCount > 0) {
       long[] normValues = batch.cursor.values;
-      Column norms = context.segment.getIndex().findNorms(query.getTerm().field());
+      Column norms = context.segment.getIndex().findNorms(field);
       if (norms == null) {
         Arrays.fill(normValues, 0, matchCount, Impacts.DEFAULT_NORM);
       } else {
@@ -180,7 +208,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
     bindGroup(context);
     Remainder remainder = remaindersBySegment[context.segmentIndex];
     if (remainder == null) {
-      Postings postings = requireNonNull(term.getPostings(context.segmentIndex));
+      Postings postings = requireNonNull(term.getPostings(context));
       remainder = new Remainder();
       remainder.impacts = postings.getBestImpacts();
       remainder.maxScore = computeMaxScore(context, remainder.impacts);
@@ -220,32 +248,41 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   private TermWeight computeWeight(PlanContext context) throws IOException {
-    long docFreq = 0;
-    int endIndex = context.group.getFirstSegmentIndex(context.shardIndex + 1);
-    for (int i = context.group.getFirstSegmentIndex(context.shardIndex); i < endIndex; i++) {
-      Postings postings = term.getPostings(i);
-      docFreq += postings == null ? 0 : postings.getDocFreq();
-    }
-    // A rewritten fuzzy query carries the blended document frequency of its terms.
-    docFreq = query.getTermStates() == null ? docFreq : query.getTermStates().docFreq();
-    String field = query.getTerm().field();
-    BytesRef bytes = query.getTerm().bytes();
     ScoreStatistics global = context.globalStatistics;
     ScoreStatistics.FieldCounts fieldCounts = global == null ? null : global.fields().get(field);
-    ScoreStatistics.TermCounts termCounts =
-        global == null
-            ? null
-            : global
-                .terms()
-                .get(
-                    ScoreStatistics.FieldTerm.createTerm(
-                        field, bytes.bytes, bytes.offset, bytes.length));
     FieldStatistics statistics =
         fieldCounts == null
             ? context.shard.getFieldStatistics(field)
             : new FieldStatistics(field, fieldCounts.docCount(), fieldCounts.sumTotalTermFreq());
-    return new TermWeight(
-        statistics,
-        statistics.computeWeight(termCounts == null ? docFreq : termCounts.docFreq(), boost));
+    double idfSum = 0;
+    for (GroupTerm part : term.listTerms()) {
+      idfSum += statistics.computeWeight(findDocFreq(context, part), 1);
+    }
+    return new TermWeight(statistics, boost * (float) idfSum);
+  }
+
+  private long findDocFreq(PlanContext context, GroupTerm part) {
+    BytesRef bytes = part.getTerm().bytes();
+    ScoreStatistics.TermCounts counts =
+        context.globalStatistics == null
+            ? null
+            : context
+                .globalStatistics
+                .terms()
+                .get(
+                    ScoreStatistics.FieldTerm.createTerm(
+                        field, bytes.bytes, bytes.offset, bytes.length));
+    if (counts != null) {
+      return counts.docFreq();
+    } else if (termStates != null) {
+      return termStates.docFreq();
+    }
+    long docFreq = 0;
+    int endIndex = context.group.getFirstSegmentIndex(context.shardIndex + 1);
+    for (int i = context.group.getFirstSegmentIndex(context.shardIndex); i < endIndex; i++) {
+      Postings postings = part.getPostings(i);
+      docFreq += postings == null ? 0 : postings.getDocFreq();
+    }
+    return docFreq;
   }
 }

@@ -5,10 +5,14 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
 import wulan.engine.index.Column;
+import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.ValueOrder;
+import wulan.engine.index.Workspace;
 import wulan.engine.plan.QueryPlan;
 
 /**
@@ -42,45 +46,99 @@ final class MatchLimits {
     }
     Long lastSeqNo = lastSeqNos.get(shard);
     if (lastSeqNo == null) {
-      lastSeqNo = computeLastSeqNo(shard);
+      lastSeqNo =
+          new FirstHits(
+                  shard,
+                  search.createPlan(search.query(), minScore != null),
+                  search.createPostFilterPlan())
+              .computeLastSeqNo();
       lastSeqNos.put(shard, lastSeqNo);
       terminatedEarly |= lastSeqNo != UNLIMITED;
     }
     return lastSeqNo;
   }
 
-  /** Returns the sequence number before that of the first hit beyond the limit, if there is one. */
-  private long computeLastSeqNo(SearchShard shard) throws IOException {
-    QueryPlan plan = search.createPlan(search.query(), minScore != null);
-    QueryPlan postFilter = search.createPostFilterPlan();
-    plan.bindShard(shard);
-    if (postFilter != null) {
-      postFilter.bindShard(shard);
-    }
-    // The heap keeps its highest elements, so it is given the complements.
-    LongHeap lowestSeqNos = new LongHeap(maxHitCount + 1);
-    DocSet docs = new DocSet();
+  /** Finds the lowest sequence numbers of one shard's hits, one more than the limit. */
+  private final class FirstHits implements OrderedScan.WindowRanker {
+    /** The heap keeps its highest elements, so it is given the complements. */
+    private final LongHeap lowestSeqNos = new LongHeap(maxHitCount + 1);
 
-    long lastSeqNo = UNLIMITED;
-    for (int index = 0; index < shard.getSegments().length; index++) {
-      SearchSegment segment = shard.getSegments()[index];
-      plan.findMatches(index, docs);
-      retainAccepted(plan, segment, docs, lastSeqNo);
+    private final SearchShard shard;
+    private final QueryPlan plan;
+    private final @Nullable QueryPlan postFilter;
+    private int segmentIndex;
+
+    FirstHits(SearchShard shard, QueryPlan plan, @Nullable QueryPlan postFilter)
+        throws IOException {
+      this.shard = shard;
+      this.plan = plan;
+      this.postFilter = postFilter;
+      plan.bindShard(shard);
       if (postFilter != null) {
-        postFilter.retainMatches(index, docs);
+        postFilter.bindShard(shard);
       }
-      Column seqNos = segment.getSeqNos();
-      for (int block = docs.getStart(); block < docs.getEnd(); block++) {
-        if (lowestSeqNos.size() <= maxHitCount || seqNos.getBlockMin(block) < ~lowestSeqNos.top()) {
-          for (long word = docs.getWords()[block]; word != 0; word &= word - 1) {
-            int doc = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(word);
-            lowestSeqNos.insertWithOverflow(~seqNos.readValue(doc));
+    }
+
+    /**
+     * Returns the sequence number before that of the first hit beyond the limit, if there is one.
+     */
+    long computeLastSeqNo() throws IOException {
+      DocSet docs = Workspace.getCurrent().acquireSet();
+      for (; segmentIndex < shard.getSegments().length; segmentIndex++) {
+        SearchSegment segment = shard.getSegments()[segmentIndex];
+        ValueOrder order = plan.isIncremental() ? segment.getSeqNos().getValueOrder() : null;
+        OrderedScan scan = order == null ? null : new OrderedScan(order, false);
+        if (scan == null || !scan.scanSegment(plan, segmentIndex, maxHitCount + 1, this)) {
+          findCandidates(plan, segmentIndex, segment, docs, getLastSeqNo());
+          if (scan != null) {
+            scan.removeVisited(docs);
           }
+          rankWindow(docs, docs.countDocs());
         }
       }
-      lastSeqNo = lowestSeqNos.size() > maxHitCount ? ~lowestSeqNos.top() - 1 : UNLIMITED;
+      Workspace.getCurrent().returnSet(docs);
+      return getLastSeqNo();
     }
-    return lastSeqNo;
+
+    private long getLastSeqNo() {
+      return lowestSeqNos.size() > maxHitCount ? ~lowestSeqNos.top() - 1 : UNLIMITED;
+    }
+
+    @Override
+    public ColumnQuery.Range getCompetitiveValues() {
+      return new ColumnQuery.Range(0, getLastSeqNo());
+    }
+
+    @Override
+    public void rankWindow(DocSet docs, int count) throws IOException {
+      SearchSegment segment = shard.getSegments()[segmentIndex];
+      retainAccepted(plan, segment, docs, getLastSeqNo());
+      if (postFilter != null) {
+        postFilter.retainMatches(segmentIndex, docs);
+      }
+      Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+      DocCursor cursor = batch.cursor.resetCursor(docs);
+      Column seqNos = segment.getSeqNos();
+      for (int size = cursor.readValues(seqNos); size > 0; size = cursor.readValues(seqNos)) {
+        for (int i = 0; i < size; i++) {
+          lowestSeqNos.insertWithOverflow(~cursor.values[i]);
+        }
+      }
+      Workspace.getCurrent().returnBatch(batch);
+    }
+  }
+
+  /** Sets {@code docs} to a segment's matches, and may leave out those after {@code lastSeqNo}. */
+  static void findCandidates(
+      QueryPlan plan, int segmentIndex, SearchSegment segment, DocSet docs, long lastSeqNo)
+      throws IOException {
+    if (lastSeqNo == UNLIMITED) {
+      plan.findMatches(segmentIndex, docs);
+    } else if (plan.findSpan(segmentIndex, docs)) {
+      docs.fillSpan();
+      segment.getSeqNos().retainRange(docs, 0, lastSeqNo);
+      plan.retainMatches(segmentIndex, docs);
+    }
   }
 
   /** Removes from {@code docs}, which {@code plan} has just found, those beyond the limits. */

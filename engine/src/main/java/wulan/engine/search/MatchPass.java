@@ -150,7 +150,7 @@ final class MatchPass {
         if (ranker != null && !needsAllMatches()) {
           ranker.findCandidates(plan, index, docs);
         } else {
-          plan.findMatches(index, docs);
+          MatchLimits.findCandidates(plan, index, group.getSegments()[index], docs, lastSeqNo);
         }
         limits.retainAccepted(plan, group.getSegments()[index], docs, lastSeqNo);
         int count = countMatches(index, docs);

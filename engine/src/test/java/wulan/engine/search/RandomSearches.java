@@ -124,7 +124,8 @@ final class RandomSearches {
   }
 
   private String generateTermQuery(int depth) {
-    return switch (depth == 0 ? -1 : random.nextInt(8)) {
+    return switch (random.nextInt(depth == 0 ? 4 : 0, 9)) {
+      case 4 -> generatePhrase();
       case 0, 1 -> generateFunctionScore(generateTermQuery(depth - 1));
       case 2 ->
           "{\"bool\":{\"%s\":%s,\"should\":[%s,%s]}}"
@@ -142,6 +143,15 @@ final class RandomSearches {
                   generateTermQuery(0));
       default -> generateLeaf(8, 14);
     };
+  }
+
+  private String generatePhrase() {
+    String words =
+        Stream.generate(() -> "w" + (int) Math.exp(random.nextDouble(2)))
+            .limit(pickChoice(2, 2, 3))
+            .collect(Collectors.joining(" "));
+    return "{\"multi_match\":{\"type\":\"phrase\",\"query\":\"%s\",\"fields\":%s}}"
+        .formatted(words, pickChoice("[\"body\"]", "[\"plain\"]", "[\"title^3\",\"body\"]"));
   }
 
   private String generateLeaf(int firstKind, int endKind) {

@@ -171,6 +171,7 @@ public record Manifest(List<NodeProcess> nodes) {
             List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + Path.of(System.getProperty("wulan.home"), "config", "jvm.options"),
+                "@" + Path.of(System.getProperty("wulan.home"), "config", "node.options"),
                 // Identifies the process: the JDK shows only the first 4 KiB of a command line.
                 "-Dwulan.pid_file=" + pidFile,
                 // A heap that may shrink is collected ten times as often

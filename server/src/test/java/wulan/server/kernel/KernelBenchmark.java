@@ -156,7 +156,7 @@ public final class KernelBenchmark implements Callable<Integer> {
     do {
       for (Kind kind : kinds) {
         for (int i = 0; i < kind.share() * 20; i++) {
-          group.runSearch(kind.generator().apply(random));
+          group.runSearches(List.of(kind.generator().apply(random)));
         }
       }
     } while (!loader.join(Duration.ofMillis(200)));
@@ -203,8 +203,13 @@ public final class KernelBenchmark implements Callable<Integer> {
       Result[] firstResults = new Result[bodies.size()];
       int build = 0;
       for (Map.Entry<String, ShardGroup> group : groups.entrySet()) {
+        List<Result> results =
+            group
+                .getValue()
+                .runSearches(
+                    bodies.stream().map(body -> limitCount(body, group.getKey())).toList());
         for (int i = 0; i < bodies.size(); i++) {
-          Result result = group.getValue().runSearch(limitCount(bodies.get(i), group.getKey()));
+          Result result = results.get(i);
           micros[build][kindIndexes.get(i)] += result.cpuNanos() / 1e3;
           firstResults[i] = build == 0 ? result : firstResults[i];
           checkResult(bodies.get(i), firstResults[i], result);

@@ -23,7 +23,8 @@ public interface ShardGroup extends Closeable {
 
   void commitShards() throws IOException;
 
-  Result runSearch(String json) throws IOException;
+  /** Parses all {@code bodies} first, as a coordinating node would have, and then runs them. */
+  List<Result> runSearches(List<String> bodies) throws IOException;
 
   /** Returns the number of documents in each segment of {@code shard}. */
   List<Integer> listSegmentSizes(int shard) throws IOException;

@@ -11,10 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import wulan.api.search.Hit;
+import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
 import wulan.coordinator.search.NodeSearcher.Shard;
-import wulan.coordinator.search.PartialResult;
 import wulan.coordinator.search.SearchJob;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.search.LuceneNodeSearcher;
@@ -92,22 +93,33 @@ public final class StoredShardGroup implements ShardGroup {
   }
 
   @Override
-  public Result runSearch(String json) throws IOException {
-    SearchBody body = SearchBodyParser.parseBody(Json.parseJson(json), null, false).body();
-    SearchJob job = createRecord(SearchJob.class, Map.of("body", body));
+  public List<Result> runSearches(List<String> bodies) throws IOException {
+    List<SearchJob> jobs = new ArrayList<>();
+    for (String json : bodies) {
+      SearchBody body = SearchBodyParser.parseBody(Json.parseJson(json), null, false).body();
+      jobs.add(createRecord(SearchJob.class, Map.of("body", body)));
+    }
     List<Shard> shards = new ArrayList<>();
     for (int shard = 0; shard < stores.size(); shard++) {
       ShardId id = new ShardId(index.uuid(), shard);
       shards.add(new Shard(shard, id, index, null, searcher.acquireReader(id)));
     }
-    long startNanos = THREADS.getCurrentThreadCpuTime();
-    PartialResult result = searcher.searchShards(job, shards, () -> {});
-    long cpuNanos = THREADS.getCurrentThreadCpuTime() - startNanos;
+    Hits[] hits = new Hits[jobs.size()];
+    long[] cpuNanos = new long[jobs.size()];
+    for (int i = 0; i < hits.length; i++) {
+      long startNanos = THREADS.getCurrentThreadCpuTime();
+      hits[i] = searcher.searchShards(jobs.get(i), shards, () -> {}).hits();
+      cpuNanos[i] = THREADS.getCurrentThreadCpuTime() - startNanos;
+    }
     shards.forEach(shard -> shard.reader().releaseReference());
-    return new Result(
-        cpuNanos,
-        result.hits().totalCount(),
-        result.hits().hits().stream().map(Hit::sortValues).toList().toString());
+    return IntStream.range(0, hits.length)
+        .mapToObj(
+            i ->
+                new Result(
+                    cpuNanos[i],
+                    hits[i].totalCount(),
+                    hits[i].hits().stream().map(Hit::sortValues).toList().toString()))
+        .toList();
   }
 
   @Override

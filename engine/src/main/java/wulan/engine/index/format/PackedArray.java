@@ -25,6 +25,17 @@ record PackedArray(long offset, int width, int length) {
   /** A wider element could span 9 bytes. */
   private static final int MAX_UNALIGNED_WIDTH = 57;
 
+  /** For each width of an int, the lowest bit of each element that one read is sure to hold. */
+  private static final long[] LOWEST_BITS_BY_WIDTH = new long[Integer.SIZE + 1];
+
+  static {
+    for (int width = 1; width <= Integer.SIZE; width++) {
+      for (int bit = 0; bit + width <= MAX_UNALIGNED_WIDTH; bit += width) {
+        LOWEST_BITS_BY_WIDTH[width] |= 1L << bit;
+      }
+    }
+  }
+
   /** Returns the width for elements up to the unsigned {@code maxValue}. */
   static int computeWidth(long maxValue) {
     int width = Long.SIZE - Long.numberOfLeadingZeros(maxValue);
@@ -105,5 +116,25 @@ record PackedArray(long offset, int width, int length) {
       long bit = firstBit + (long) indexes[i] * width;
       result[i] = base + ((memory.get(WORD, bit >>> 3) >>> (bit & 7)) & mask);
     }
+  }
+
+  /** Returns the sum of the loaded elements {@code [from, to)}, which are ints. */
+  int sumElements(MemorySegment memory, int from, int to) {
+    if (width == 0) {
+      return 0;
+    }
+    // The elements of a word are summed one bit plane at a time.
+    long lowestBits = LOWEST_BITS_BY_WIDTH[width];
+    int elementsPerWord = Long.bitCount(lowestBits);
+    int sum = 0;
+    for (int index = from; index < to; index += elementsPerWord) {
+      long bit = (long) index * width;
+      long word = memory.get(WORD, offset + (bit >>> 3)) >>> (bit & 7);
+      word &= (1L << (Math.min(elementsPerWord, to - index) * width)) - 1;
+      for (int plane = 0; plane < width; plane++) {
+        sum += Long.bitCount((word >>> plane) & lowestBits) << plane;
+      }
+    }
+    return sum;
   }
 }

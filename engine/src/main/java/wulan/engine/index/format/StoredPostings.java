@@ -2,8 +2,10 @@ package wulan.engine.index.format;
 
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Impacts;
+import wulan.engine.index.PositionBatch;
 import wulan.engine.index.Postings;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.store.file.Section;
@@ -50,6 +52,52 @@ record StoredPostings(Section section, TermEntry entry) implements Postings {
       int memberMask = ~rank >> 31;
       frequencies[i] = (1 + (int) repeats.getElement(memory, rank & memberMask)) & memberMask;
     }
+  }
+
+  /** Each step is its own loop, so that the cache misses of the documents overlap. */
+  @Override
+  public int readPositions(int[] docs, int start, int end, PositionBatch batch) {
+    long offset = entry.docs().offset();
+    PackedArray repeats = entry.getRepeats();
+    PackedArray sums = entry.getRepeatSums();
+    MemorySegment memory = section.loadRange(offset, sums.getEndOffset() - offset);
+    int[] ranks = batch.starts;
+    entry.docs().findRanks(memory, docs, end, ranks);
+    int length = 0;
+    int index = start;
+    for (; index < end && length < PositionBatch.TARGET_LENGTH; index++) {
+      int memberMask = ~ranks[index] >> 31;
+      batch.counts[index] =
+          (1 + (int) repeats.getElement(memory, ranks[index] & memberMask)) & memberMask;
+      length += batch.counts[index];
+    }
+    Cancellation.getCurrent().countSteps(length);
+    // The array first receives the index of each position in the file.
+    int[] positions = batch.reservePositions(length);
+    for (int i = start, next = 0; i < index; i++) {
+      int first = batch.counts[i] == 0 ? 0 : ranks[i] + sumRepeats(memory, repeats, sums, ranks[i]);
+      batch.starts[i] = next;
+      for (int occurrence = 0; occurrence < batch.counts[i]; occurrence++) {
+        positions[next++] = first + occurrence;
+      }
+    }
+    if (length > 0) {
+      PackedArray stored = entry.getPositions();
+      MemorySegment positionMemory =
+          stored.loadElements(section, positions[0], positions[length - 1] + 1);
+      for (int i = 0; i < length; i++) {
+        positions[i] = (int) stored.getElement(positionMemory, positions[i]);
+      }
+    }
+    return index;
+  }
+
+  /** Returns the number of repeats before {@code rank}. */
+  private static int sumRepeats(
+      MemorySegment memory, PackedArray repeats, PackedArray sums, int rank) {
+    int sumCount = rank / TermEntry.DOCS_PER_REPEAT_SUM;
+    return (sumCount == 0 ? 0 : (int) sums.getElement(memory, sumCount - 1))
+        + repeats.sumElements(memory, sumCount * TermEntry.DOCS_PER_REPEAT_SUM, rank);
   }
 
   @Override

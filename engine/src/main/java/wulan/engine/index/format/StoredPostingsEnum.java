@@ -112,9 +112,8 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
       summedRank = sumCount * TermEntry.DOCS_PER_REPEAT_SUM;
       repeatSum = (int) entry.getRepeatSums().getElement(memory, sumCount - 1);
     }
-    for (; summedRank < rank; summedRank++) {
-      repeatSum += (int) repeats.getElement(memory, summedRank);
-    }
+    repeatSum += repeats.sumElements(memory, summedRank, rank);
+    summedRank = rank;
     return repeatSum;
   }
 }

@@ -1,5 +1,7 @@
 package wulan.engine.store.tail;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
@@ -33,6 +35,7 @@ import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.FieldInfoFactory;
+import wulan.engine.index.PositionBatch;
 import wulan.engine.index.Postings;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.TermLookup;
@@ -116,14 +119,14 @@ public final class DecodedLuceneIndex implements SegmentIndex {
     if (!terms.seekExact(term)) {
       return null;
     }
-    Postings decoded = decodePostings(terms);
+    Postings decoded = decodePostings(key, terms);
     if (decoded.getDocFreq() >= MIN_CACHED_DOC_FREQ) {
       postings.put(key, decoded);
     }
     return decoded;
   }
 
-  private Postings decodePostings(TermsEnum terms) throws IOException {
+  private Postings decodePostings(Term term, TermsEnum terms) throws IOException {
     int[] docs = new int[terms.docFreq()];
     int[] frequencies = new int[terms.totalTermFreq() > docs.length ? docs.length : 0];
     FixedBitSet docSet =
@@ -139,6 +142,18 @@ public final class DecodedLuceneIndex implements SegmentIndex {
       }
     }
     return new ArrayPostings(docs, 0, docs.length, 1, docSet == null ? null : docSet.getBits()) {
+      @Override
+      public int readPositions(int[] batchDocs, int from, int to, PositionBatch batch) {
+        try {
+          TermsEnum found = requireNonNull(findTerms(term.field())).iterator();
+          found.seekExact(term.bytes());
+          return batch.readIterator(
+              found.postings(null, PostingsEnum.POSITIONS), batchDocs, from, to);
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
+        }
+      }
+
       @Override
       protected int getFrequency(int index) {
         return frequencies.length == 0 ? 1 : frequencies[index];

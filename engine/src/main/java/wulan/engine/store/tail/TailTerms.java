@@ -11,6 +11,7 @@ import wulan.engine.index.ArrayPostings;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Impacts;
+import wulan.engine.index.PositionBatch;
 import wulan.engine.index.Postings;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SortedDocs;
@@ -96,6 +97,16 @@ final class TailTerms extends FieldTerms {
       @Override
       protected int getFrequency(int index) {
         return PostingLists.getFrequency(pool, index, entryLength);
+      }
+
+      @Override
+      public int readPositions(int[] docs, int from, int to, PositionBatch batch) {
+        return batch.readIterator(
+            new TailPostings(
+                pool, PostingLists.getAddress(list), findVisibleEnd(list, pool), entryLength, true),
+            docs,
+            from,
+            to);
       }
 
       @Override

@@ -216,7 +216,7 @@ public final class TermDictionary {
         bytes, offsets[id], offsets[id + 1], term.bytes, term.offset, term.offset + term.length);
   }
 
-  private static int computeHash(BytesRef term) {
+  static int computeHash(BytesRef term) {
     return TermKeys.computeHash(TermKeys.computeLow(term), TermKeys.computeHigh(term));
   }
 }

@@ -1,0 +1,14 @@
+package wulan.engine.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Postings;
+
+/** A term or a phrase of one field, and its postings in each segment of the plan's shards. */
+sealed interface GroupPostings permits GroupTerm, GroupPhrase {
+  /** Returns null if the context's segment certainly has no match. */
+  @Nullable Postings getPostings(PlanContext context);
+
+  /** Returns the terms whose IDFs make up the weight. */
+  List<GroupTerm> listTerms();
+}
