@@ -3,7 +3,6 @@ package wulan.engine.index.format;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.ArrayUtil;
@@ -20,7 +19,7 @@ import wulan.engine.index.format.IndexLayout.DictionaryParts;
  */
 final class DictionaryWriter {
   private final IndexOutput output;
-  private final ByteBuffersDataOutput chunk = ByteBuffersDataOutput.newResettableInstance();
+  private final ByteArrayBuffer chunk = new ByteArrayBuffer();
 
   /** Random, so that no client can choose terms that collide. */
   private final int hashSeed = ThreadLocalRandom.current().nextInt();
@@ -40,11 +39,11 @@ final class DictionaryWriter {
 
   /** Starts the entry of the next higher term, and returns the output for the rest of it. */
   DataOutput addTerm(BytesRef term) throws IOException {
-    if (chunk.size() >= IndexLayout.MIN_CHUNK_BYTES) {
+    if (chunk.getLength() >= IndexLayout.MIN_CHUNK_BYTES) {
       writeChunk();
     }
     startsInChunk = ArrayUtil.grow(startsInChunk, chunkTermCount + 1);
-    startsInChunk[chunkTermCount++] = (int) chunk.size();
+    startsInChunk[chunkTermCount++] = chunk.getLength();
     termCount++;
     hashes.add(Integer.toUnsignedLong(StringHelper.murmurhash3_x86_32(term, hashSeed)));
     chunk.writeVInt(term.length);
@@ -60,7 +59,7 @@ final class DictionaryWriter {
       entryStarts.add(output.getFilePointer() - entriesOffset + startsInChunk[i]);
     }
     chunk.copyTo(output);
-    chunk.reset();
+    chunk.clearBytes();
     chunkTermCount = 0;
   }
 

@@ -59,9 +59,12 @@ final class PostingBuffer {
       throw new IOException(
           "a segment cannot hold over 2^31 occurrences of a term or values of a field");
     }
-    docs = ArrayUtil.grow(docs, docCount + 1);
-    starts = ArrayUtil.grow(starts, docCount + 2);
-    addresses = ArrayUtil.grow(addresses, docCount + 1);
+    // An unconditional assignment would run the garbage collector's write barrier three times.
+    if (docCount >= Math.min(Math.min(docs.length, addresses.length), starts.length - 1)) {
+      docs = ArrayUtil.grow(docs, docCount + 1);
+      starts = ArrayUtil.grow(starts, docCount + 2);
+      addresses = ArrayUtil.grow(addresses, docCount + 1);
+    }
     sorted &= docCount == 0 || docs[docCount - 1] < doc;
     docs[docCount] = doc;
     addresses[docCount] = address;

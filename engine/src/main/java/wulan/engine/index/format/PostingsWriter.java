@@ -3,7 +3,6 @@ package wulan.engine.index.format;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.FieldInfo;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRef;
@@ -23,13 +22,13 @@ final class PostingsWriter {
   private final IndexOutput output;
   private final TermEntry.Options options;
   private final TierSelector tierSelector;
-  private final ByteBuffersDataOutput impactData = ByteBuffersDataOutput.newResettableInstance();
+  private final ByteArrayBuffer impactData = new ByteArrayBuffer();
   private final byte[] normByDoc;
   private final DictionaryWriter dictionary;
   private final Impacts impacts = new Impacts();
   private final FixedBitSet docsWithTerms;
-  private final ByteBuffersDataOutput termData = ByteBuffersDataOutput.newResettableInstance();
-  private final ByteBuffersDataOutput chunk = ByteBuffersDataOutput.newResettableInstance();
+  private final ByteArrayBuffer termData = new ByteArrayBuffer();
+  private final ByteArrayBuffer chunk = new ByteArrayBuffer();
   private long[] chunkOffsets = {};
   private long sumDocFreq;
   private long sumTotalTermFreq;
@@ -64,11 +63,11 @@ final class PostingsWriter {
             source.getPositionWidth(),
             postings.getValueCount(),
             postings.concatenateValues(source));
-    termData.reset();
+    termData.clearBytes();
     TermEntry entry =
         new TermEntry(
             DocIds.writeDocs(
-                termData, chunk.size(), postings.docs, docCount, hasPositions || maxFrequency > 1),
+                termData, chunk.getLength(), postings.docs, docCount, hasPositions || maxFrequency > 1),
             (long) postings.getValueCount() - docCount,
             PackedArray.computeWidth(maxFrequency - 1),
             0,
@@ -91,7 +90,7 @@ final class PostingsWriter {
             return (long) starts[rank] - rank;
           });
     }
-    impactData.reset();
+    impactData.clearBytes();
     TermEntry.writeImpacts(impactData, impacts.removeBestImpacts());
     int topCount =
         options == TermEntry.Options.DOCS ? 0 : tierSelector.selectTopTier(postings, impacts);
@@ -100,14 +99,14 @@ final class PostingsWriter {
       TermEntry.writeDocIds(
           impactData, DocIds.writeDocs(termData, 0, tierSelector.getTopDocs(), topCount, false));
     }
-    boolean inline = termData.size() <= MAX_INLINE_BYTES;
+    boolean inline = termData.getLength() <= MAX_INLINE_BYTES;
     DataOutput entryOutput = dictionary.addTerm(term);
     entry.writeEntry(
         entryOutput, options, impactData, inline ? TermEntry.INLINE : chunkOffsets.length);
-    if (termData.size() > 0) {
+    if (termData.getLength() > 0) {
       termData.copyTo(inline ? entryOutput : chunk);
     }
-    if (chunk.size() >= IndexLayout.MIN_CHUNK_BYTES) {
+    if (chunk.getLength() >= IndexLayout.MIN_CHUNK_BYTES) {
       writeChunk();
     }
   }
@@ -116,7 +115,7 @@ final class PostingsWriter {
     chunkOffsets = Arrays.copyOf(chunkOffsets, chunkOffsets.length + 1);
     chunkOffsets[chunkOffsets.length - 1] = output.getFilePointer();
     chunk.copyTo(output);
-    chunk.reset();
+    chunk.clearBytes();
   }
 
   /** Writes the last chunk and the dictionary. Returns null if no term was added. */

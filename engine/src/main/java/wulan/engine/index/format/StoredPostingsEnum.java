@@ -13,6 +13,7 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
   /** A caller that skips is likely to skip again, so it gets few documents at a time. */
   private static final int READ_LENGTH_AFTER_SKIP = 8;
 
+  private static final int LOADED_POSITION_COUNT = 4096;
   private static final int UNKNOWN = -1;
 
   private final Cancellation cancellation = Cancellation.getCurrent();
@@ -32,6 +33,11 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
 
   /** The index of the current document's next position, or {@link #UNKNOWN}. */
   private int positionIndex = UNKNOWN;
+
+  /** Has the positions from the last one that was read to {@link #loadedPositionEnd}. */
+  private MemorySegment positionMemory = MemorySegment.NULL;
+
+  private int loadedPositionEnd;
 
   /** The documents before the rank {@link #summedRank} have {@link #repeatSum} repeats. */
   private int summedRank;
@@ -103,7 +109,12 @@ final class StoredPostingsEnum extends FieldTerms.PlainPostingsEnum {
       positionIndex = getRank() + (repeats.width() == 0 ? 0 : sumRepeatsBefore(getRank()));
     }
     cancellation.countSteps(1);
-    return (int) positions.readElement(section, positionIndex++);
+    if (positionIndex >= loadedPositionEnd) {
+      loadedPositionEnd =
+          positionIndex + Math.min(LOADED_POSITION_COUNT, positions.length() - positionIndex);
+      positionMemory = positions.loadElements(section, positionIndex, loadedPositionEnd);
+    }
+    return (int) positions.getElement(positionMemory, positionIndex++);
   }
 
   private int sumRepeatsBefore(int rank) {

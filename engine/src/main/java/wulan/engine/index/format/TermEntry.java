@@ -2,7 +2,6 @@ package wulan.engine.index.format;
 
 import java.io.IOException;
 import org.apache.lucene.index.FieldInfo;
-import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
 
 /**
@@ -68,7 +67,7 @@ record TermEntry(
    * Writes the entry, up to inline data. {@code docs.offset()} is the distance in the chunk, and
    * {@code impacts} is what {@link #writeImpacts} wrote.
    */
-  void writeEntry(DataOutput output, Options options, ByteBuffersDataOutput impacts, int chunk)
+  void writeEntry(DataOutput output, Options options, ByteArrayBuffer impacts, int chunk)
       throws IOException {
     writeDocIds(output, docs);
     if (options.hasFrequencies()) {
@@ -78,7 +77,7 @@ record TermEntry(
       output.writeVInt(repeatWidth);
     }
     if (options != Options.DOCS) {
-      output.writeVInt((int) impacts.size());
+      output.writeVInt(impacts.getLength());
       impacts.copyTo(output);
     }
     if (options == Options.POSITIONS) {
