@@ -37,6 +37,19 @@ The price is that eviction drops a whole section, whose hot blocks are then read
 as the JDK does for direct buffers. That happens at most once for each eighth of the capacity that is loaded. A segment
 that a merge replaces frees its pages at once, so a node whose index fits never evicts.
 
+The first version did that on the thread that needed a block, and waited up to 200 ms. It now runs in the background, and
+a reader waits only once the loads are an eighth of the capacity ahead. My first attempt kept the rule that raises the
+threshold above the memory that is still held after an eviction. With loads continuing meanwhile, the threshold rose
+without bound, which the existing capacity test showed. It now counts only the evicted memory that is not yet freed.
+
+## Huge pages and records
+
+Huge pages made searches 1.12 times faster in a prototype, but one written block commits 2 MiB. So only a section that is
+loaded whole gets them, and that happens while the cache has room. The records of a searched shard are copied into the
+same cache, unverified, since each has its own checksum. That removed a system call from each hit and from each lookup of
+an ID, which was 12 µs of a write on `market`. They are evicted first and never loaded on demand: a miss would read 64 KiB
+for 200 bytes.
+
 ## Segments of release 0.1.0
 
 They have no block checksums. Opening one reads its Lucene files and tables once, checks their CRC-32s, and computes

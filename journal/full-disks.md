@@ -28,3 +28,10 @@ does not help there.
 
 With the disks then filled to the last byte, both data nodes were killed and started twice. The cluster was green each time, all counts
 were complete, and deleting an index made writes succeed again.
+
+## Large values
+
+That test had no large values. A replay appends them again, so a copy that had any failed at each start until space was freed.
+Truncating the uncommitted end of the value file frees about what the replay needs, but any other shard can take those blocks
+first, and a logged operation may never have been applied. So a value that cannot be written also stays on the heap, where reads
+find it, and counts as a part of the tail. Flushes and commits are refused until it is written.

@@ -1,5 +1,8 @@
 package wulan.engine.store;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -84,6 +87,25 @@ class LargeValueTest {
     assertThat(directory.getWrittenBytes(VALUES)).isZero();
     assertThat(directory.getReadBytes(VALUES)).isBetween(1L, valueBytes / 3);
     verifyStore();
+  }
+
+  @Test
+  void aSourceOfManyMediumMembersIsPatchedToo() throws IOException {
+    Map<String, String> members = new LinkedHashMap<>();
+    for (int number = 0; number < 100; number++) {
+      members.put("part" + number, ("first " + number).repeat(100).substring(0, 600));
+    }
+    for (int edit = 0; edit < 60; edit++) {
+      members.put("part" + edit, ("edit " + edit).repeat(100).substring(0, 600));
+      String source = new ObjectMapper().writeValueAsString(members);
+      Operation logged = history.addSource("wide", source);
+      store.applyOperations(INDEX, List.of(logged));
+
+      assertThat(logged.source().length).isLessThan(edit == 0 ? 100_000 : 17 << 10);
+      assertThat(store.readOperation("wide", ValueSelector.NONE).source().length)
+          .isLessThan(17 << 10);
+      assertThat(store.getDocument("wide", true).source()).asString().isEqualTo(source);
+    }
   }
 
   @Test

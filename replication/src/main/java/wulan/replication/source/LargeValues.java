@@ -18,11 +18,22 @@ final class LargeValues {
   /** Higher, because an update of one member of a large object writes the whole object. */
   private static final int MIN_OBJECT_BYTES = 4096;
 
+  /** A longer head also loses its values of {@link #MIN_OVERFLOW_VALUE_BYTES}. */
+  private static final int MAX_HEAD_BYTES = 16 << 10;
+
+  /** A shorter value compresses badly by itself, and its reference takes a tenth of its length. */
+  private static final int MIN_OVERFLOW_VALUE_BYTES = 384;
+
   private final PartialSource source;
+  private final int minValueBytes;
+  private final int minObjectBytes;
   private final List<Range> ranges = new ArrayList<>();
 
-  private LargeValues(PartialSource source) {
+  private LargeValues(PartialSource source, int minValueBytes, int minObjectBytes) {
     this.source = source;
+    this.minValueBytes = minValueBytes;
+    this.minObjectBytes = minObjectBytes;
+    addMembers(0);
   }
 
   /**
@@ -30,24 +41,27 @@ final class LargeValues {
    * large objects that have none of those. No range includes a placeholder.
    */
   static List<Range> findRanges(PartialSource source) {
-    LargeValues values = new LargeValues(source);
-    if (PartialSource.canHaveLargeValues(source.json())) {
-      values.addMembers(0);
+    if (!PartialSource.canHaveLargeValues(source.json())) {
+      return List.of();
     }
-    return values.ranges;
+    List<Range> ranges = new LargeValues(source, MIN_VALUE_BYTES, MIN_OBJECT_BYTES).ranges;
+    int valueBytes = ranges.stream().mapToInt(range -> range.end() - range.start()).sum();
+    return source.json().length - valueBytes <= MAX_HEAD_BYTES
+        ? ranges
+        : new LargeValues(source, MIN_OVERFLOW_VALUE_BYTES, MIN_OVERFLOW_VALUE_BYTES).ranges;
   }
 
   private void addMembers(int objectOffset) {
     for (JsonCursor cursor = new JsonCursor(source.json(), objectOffset); cursor.advanceToken(); ) {
       Range range = new Range(cursor.getValueStart(), cursor.getValueEnd());
       int length = range.end() - range.start();
-      if (length < MIN_VALUE_BYTES) {
+      if (length < minValueBytes) {
         continue;
       }
       if (cursor.isObjectValue()) {
         int previousCount = ranges.size();
         addMembers(range.start());
-        if (length >= MIN_OBJECT_BYTES
+        if (length >= minObjectBytes
             && ranges.size() == previousCount
             && !source.hasPlaceholder(range.start(), range.end())) {
           ranges.add(range);

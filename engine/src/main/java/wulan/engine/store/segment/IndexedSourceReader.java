@@ -25,18 +25,22 @@ public record IndexedSourceReader(
         record.getValues().isEmpty()
             ? ValueSelector.NONE
             : schema.selectIndexedValues(header.mappingVersion());
-    return header.withSource(
-        record.decodeHead().restoreValues(selector, index -> readValue(record, index)));
+    try {
+      return header.withSource(record.readSource(values, selector));
+    } catch (CorruptRecordException exception) {
+      if (!skipsCorruptValues) {
+        throw exception;
+      }
+      return header.withSource(
+          record.decodeHead().restoreValues(selector, index -> tryReadValue(record, index)));
+    }
   }
 
-  private byte @Nullable [] readValue(StoredRecord record, int index) throws IOException {
+  private byte @Nullable [] tryReadValue(StoredRecord record, int index) throws IOException {
     try {
       return record.readValue(values, index);
-    } catch (CorruptRecordException exception) {
-      if (skipsCorruptValues) {
-        return null;
-      }
-      throw exception;
+    } catch (CorruptRecordException _) {
+      return null;
     }
   }
 }
