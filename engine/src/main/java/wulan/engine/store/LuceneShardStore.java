@@ -185,6 +185,9 @@ final class LuceneShardStore implements ShardStore {
 
   @Override
   public void refreshReader() throws IOException {
+    if (Boolean.getBoolean("overlay.foldAll")) {
+      state.foldOverlays();
+    }
     state.refreshSnapshot();
   }
 

@@ -188,7 +188,9 @@ public final class Section {
     if (current == null) {
       current = new Image(length, cache);
       image = current;
-      cache.addSection(this);
+      if (cache.getCapacityBytes() != Long.MAX_VALUE) {
+        cache.addSection(this);
+      }
     }
     return current;
   }
