@@ -27,6 +27,11 @@ The prototype found sixty dictionaries twice as slow to fetch from as one. The s
 shard and embeds it in each segment, because a file then depends on no other, and nothing has to distribute a dictionary.
 Segments with equal dictionaries share one instance, and a merge copies their heads without compressing them again.
 
+That had two costs. A merge trained a new dictionary whenever it included the oldest segment of a shard with over 8,192
+documents, because it compared the documents with the capped number of samples; training and compressing again were 28 µs
+of each write on `market`. And Zstandard loads a dictionary's tables whenever the previous call used another one, so a hit
+took 4 to 5 µs. The shards of an index on one node now adopt one dictionary, which each segment still embeds.
+
 ## Naming a value
 
 | option | verdict |
@@ -86,5 +91,5 @@ in three rounds with all builds running at once on a busy machine, so only a dif
 ## Left for later
 
 Each copy compresses a new value itself, and the log has it uncompressed. Compressing once on the primary would halve
-the log's share of the bytes written. An update also indexes the whole document again. The head is already separate from
-the index, so an overlay on the columns would change neither the log nor the value files.
+the log's share of the bytes written. An update also indexes the whole document again; see
+[the overlay that was tried](column-overlay.md).

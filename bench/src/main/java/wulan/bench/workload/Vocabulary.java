@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
  * Indonesian-like words with Zipf frequencies. Every word is a single lowercase token under the
  * standard analyzer.
  */
-public final class Vocabulary {
+final class Vocabulary {
   /** The most frequent words of a description. Titles and queries do not contain them. */
   private static final List<String> STOP_WORDS =
       List.of("dan di yang bisa ada untuk dengan masih sudah tidak".split(" "));
@@ -41,7 +41,7 @@ public final class Vocabulary {
   private Vocabulary() {}
 
   /** Returns {@code wordCount} words, separated by spaces. */
-  public static String generateText(int wordCount, SplittableRandom random) {
+  static String generateText(int wordCount, SplittableRandom random) {
     return joinWords(wordCount, 0, random);
   }
 

@@ -185,9 +185,6 @@ final class LuceneShardStore implements ShardStore {
 
   @Override
   public void refreshReader() throws IOException {
-    if (Boolean.getBoolean("overlay.foldAll")) {
-      state.foldOverlays();
-    }
     state.refreshSnapshot();
   }
 

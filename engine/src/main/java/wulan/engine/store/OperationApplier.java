@@ -1,8 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engine.store.segment.ColumnOverlay;
-import wulan.engine.store.segment.Segment;
-import wulan.api.document.JsonCursor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -74,70 +71,18 @@ record OperationApplier(
       base = createLostBase(operation);
     }
     StoredRecord record;
-    SegmentList.Location indexed;
     if (base.source() == null) {
-      indexed = findIndexed(operation.id(), previous);
       record = StoredRecord.createTombstone(operation);
       tail.addTombstone(record);
     } else {
       record = StoredRecord.storeSource(operation, base.source(), base.values(), appender);
-      if (previous != null && ColumnOverlay.FOLD_COUNT > 0 && tryUpdate(record, previous, schema)) {
-        tail.addTombstone(record);
-        return 0;
-      }
-      indexed = findIndexed(operation.id(), previous);
       tail.addWrite(
           record, new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues));
     }
-    if (indexed != null) {
-      indexed.segment().deleteRecord(indexed.record());
+    if (previous != null) {
+      previous.segment().deleteRecord(previous.record());
     }
     return countDroppedBytes(base.values(), record.getValues());
-  }
-
-  private SegmentList.Location findIndexed(String id, SegmentList.Location latest) throws IOException {
-    if (latest == null || latest.segment().getDoc(latest.record()) != -1 || ColumnOverlay.FOLD_COUNT == 0) {
-      return latest;
-    }
-    List<Segment> all = segments.get().getSegments();
-    for (int index = all.indexOf(latest.segment()); index >= 0; index--) {
-      Segment segment = all.get(index);
-      int record = segment.findIndexedRecord(id, segment == latest.segment() ? latest.record() : segment.findRecord(id));
-      if (record != -1) {
-        return new SegmentList.Location(segment, record);
-      }
-    }
-    return null;
-  }
-
-  /** Updates the overlay, if only its fields differ from the previous version. */
-  private boolean tryUpdate(StoredRecord record, SegmentList.Location previous, IndexSchema schema) throws IOException {
-    StoredRecord old = previous.readRecord(true);
-    if (old.getHeader().isDelete()
-        || !old.getValues().stream().map(StoredValue::reference).toList().equals(record.getValues().stream().map(StoredValue::reference).toList())) {
-      return false;
-    }
-    byte[] before = old.decodeHead().json();
-    byte[] after = record.decodeHead().json();
-    JsonCursor left = new JsonCursor(before, 0);
-    java.io.ByteArrayOutputStream json = new java.io.ByteArrayOutputStream(128);
-    for (JsonCursor right = new JsonCursor(after, 0); right.advanceToken(); ) {
-      if (!left.advanceToken()) {
-        return false;
-      } else if (ColumnOverlay.FIELDS.contains(right.getKey())) {
-        json.write(json.size() == 0 ? '{' : ',');
-        json.write(after, right.getMemberStart(), right.getValueEnd() - right.getMemberStart());
-      } else if (!java.util.Arrays.equals(before, left.getMemberStart(), left.getValueEnd(), after, right.getMemberStart(), right.getValueEnd())) {
-        return false;
-      }
-    }
-    json.write('}');
-    Operation header = record.getHeader();
-    List<org.apache.lucene.document.Document> block = schema.parseDocument(header.withSource(PartialSource.wrapWhole(json.toByteArray())));
-    MetaFields.addFields(block, header);
-    block.getLast().removeFields(MetaFields.ID);
-    SegmentList.Location indexed = findIndexed(header.id(), previous);
-    return indexed.segment().tryUpdate(indexed.segment().getDoc(indexed.record()), block.getLast(), schema.getIndexAnalyzer());
   }
 
   private Base readBase(Operation operation, SegmentList.@Nullable Location previous)

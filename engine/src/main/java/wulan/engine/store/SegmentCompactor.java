@@ -297,7 +297,6 @@ final class SegmentCompactor {
             orderSupplier.get(),
             dictionaries,
             expiryFunction.apply(checkpoint.elapsedMillis()));
-    state.freezeOverlays(inputs);
     List<ValueFile> valueFiles = new ArrayList<>();
     DiskSegment merged = null;
     try (ValueAppender appender =

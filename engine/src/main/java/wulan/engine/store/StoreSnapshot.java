@@ -49,15 +49,13 @@ final class StoreSnapshot implements ShardSnapshot {
     this.views = views;
     this.visibleSeqNo = visibleSeqNo;
     leafViews = new ArrayList<>(views.size());
-    int[] bases = new int[2 * views.size()];
+    int[] bases = new int[views.size()];
     int docCount = 0;
-    for (SegmentView whole : views) {
-      for (SegmentView view : whole.getLiveDocCount() > 0 ? whole.segment().splitView(whole) : List.<SegmentView>of()) {
-        if (view.getLiveDocCount() > 0) {
-          bases[leafViews.size()] = docCount;
-          leafViews.add(view);
-          docCount += view.content().docCount();
-        }
+    for (SegmentView view : views) {
+      if (view.getLiveDocCount() > 0) {
+        bases[leafViews.size()] = docCount;
+        leafViews.add(view);
+        docCount += view.content().docCount();
       }
     }
     maxDoc = docCount;

@@ -274,19 +274,6 @@ final class StoreState {
     garbageBytes = exactBytes + garbageBytes - checkpoint.garbageBytes();
   }
 
-  synchronized void freezeOverlays(List<SegmentView> inputs) throws IOException {
-    for (SegmentView input : inputs) {
-      input.segment().freezeOverlay();
-    }
-  }
-
-  synchronized void foldOverlays() throws IOException {
-    for (Segment segment : segments.getSegments()) {
-      segment.foldOverlay();
-    }
-    publishSnapshot();
-  }
-
   synchronized void close() {
     if (health.markClosed()) {
       IOUtils.closeWhileHandlingException(appender);

@@ -35,7 +35,6 @@ import wulan.state.mapping.Mapping;
 public final class StoredShardGroup implements ShardGroup {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  long applyNanos;
   private final IndexMetadata index;
   private final LuceneStoreProvider provider;
   private final LuceneNodeSearcher searcher;
@@ -80,27 +79,10 @@ public final class StoredShardGroup implements ShardGroup {
       components.put("source", edit.source());
       components.put("mappingVersion", index.mapping().version());
       components.put("externalVersion", Operation.NO_EXTERNAL_VERSION);
-      Operation whole = createRecord(Operation.class, components);
-      if (edit.source() != null && edit.source().length > 1500 && edits.size() == 1) {
-        Operation previous = stores.get(shard).readOperation(edit.id(), wulan.replication.source.ValueSelector.NONE);
-        if (previous != null && previous.isPatch()) {
-          whole = whole.withSource(whole.getPartialSource().omitValuesOf(previous.getPartialSource()));
-        }
-      }
-      operations.add(whole);
+      operations.add(createRecord(Operation.class, components));
     }
-    applyNanos -= THREADS.getCurrentThreadCpuTime();
     stores.get(shard).applyOperations(index, operations);
     stores.get(shard).refreshReader();
-    applyNanos += THREADS.getCurrentThreadCpuTime();
-  }
-
-  void foldOverlays() throws IOException {
-    System.setProperty("overlay.foldAll", "true");
-    for (ShardStore store : stores) {
-      store.refreshReader();
-    }
-    System.clearProperty("overlay.foldAll");
   }
 
   @Override

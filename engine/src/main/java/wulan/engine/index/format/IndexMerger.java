@@ -57,13 +57,13 @@ public final class IndexMerger {
   private final byte[] normByDoc;
   private long termCount;
 
-  private IndexMerger(List<Input> inputs, OrderGoal goal, IndexOutput output, IORunnable abortCheck, DocOrder given)
+  private IndexMerger(List<Input> inputs, OrderGoal goal, IndexOutput output, IORunnable abortCheck)
       throws IOException {
     this.inputs = inputs;
     this.goal = goal;
     this.output = output;
     this.abortCheck = abortCheck;
-    order = given != null ? given : DocSorter.sortDocs(inputs, goal);
+    order = DocSorter.sortDocs(inputs, goal);
     buffer = new PostingBuffer(order.docCount());
     normByDoc = new byte[order.docCount()];
   }
@@ -77,11 +77,7 @@ public final class IndexMerger {
   public static int[][] writeIndex(
       List<Input> inputs, OrderGoal goal, IndexOutput output, IORunnable abortCheck)
       throws IOException {
-    return new IndexMerger(inputs, goal, output, abortCheck, null).writeFields();
-  }
-
-  public static void writeInOrder(List<Input> inputs, int[][] docMaps, int docCount, IndexOutput output) throws IOException {
-    new IndexMerger(inputs, new OrderGoal(null, Map.of(), _ -> false), output, () -> {}, new DocOrder(docCount, docMaps, List.of(), Map.of())).writeFields();
+    return new IndexMerger(inputs, goal, output, abortCheck).writeFields();
   }
 
   /** Returns about how much heap {@code index} adds to a merge. */

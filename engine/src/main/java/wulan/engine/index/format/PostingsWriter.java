@@ -67,7 +67,11 @@ final class PostingsWriter {
     TermEntry entry =
         new TermEntry(
             DocIds.writeDocs(
-                termData, chunk.getLength(), postings.docs, docCount, hasPositions || maxFrequency > 1),
+                termData,
+                chunk.getLength(),
+                postings.docs,
+                docCount,
+                hasPositions || maxFrequency > 1),
             (long) postings.getValueCount() - docCount,
             PackedArray.computeWidth(maxFrequency - 1),
             0,

@@ -188,9 +188,7 @@ public final class Section {
     if (current == null) {
       current = new Image(length, cache);
       image = current;
-      if (cache.getCapacityBytes() != Long.MAX_VALUE) {
-        cache.addSection(this);
-      }
+      cache.addSection(this);
     }
     return current;
   }

@@ -22,54 +22,6 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
   public static final int NONE = -1;
 
   private FixedBitSet deletedDocs = new FixedBitSet(0);
-  private volatile ColumnOverlay overlay;
-  private volatile boolean frozen;
-
-  /** Returns false if the segment is being merged. The store guards the call. */
-  public final boolean tryUpdate(int doc, org.apache.lucene.document.Document fields, org.apache.lucene.analysis.Analyzer analyzer) throws IOException {
-    if (frozen) {
-      return false;
-    }
-    if (overlay == null) {
-      overlay = new ColumnOverlay();
-    }
-    overlay.addUpdate(doc, getDocCount(), fields, analyzer);
-    if (this instanceof DiskSegment && overlay.getDeltaCount() >= ColumnOverlay.FOLD_COUNT) {
-      foldOverlay();
-    }
-    return true;
-  }
-
-  public final void foldOverlay() throws IOException {
-    if (overlay != null && this instanceof DiskSegment && !frozen) {
-      overlay.foldDelta(createView().getIndex());
-    }
-  }
-
-  /** Folds the overlay, and accepts no further update. The store guards the call. */
-  public final void freezeOverlay() throws IOException {
-    if (overlay != null && !frozen) {
-      overlay.foldDelta(createView().getIndex());
-    }
-    frozen = true;
-  }
-
-  final wulan.engine.index.SegmentIndex getFoldedIndex(SegmentView view) {
-    return overlay == null ? view.getIndex() : overlay.getIndex(view.getIndex());
-  }
-
-  public final List<SegmentView> splitView(SegmentView view) {
-    return overlay == null ? List.of(view) : overlay.splitView(view);
-  }
-
-  /** Returns the newest record of {@code id} up to {@code record} that has a document. */
-  public final int findIndexedRecord(String id, int record) throws IOException {
-    while (record != NONE && getDoc(record) == NONE) {
-      record = this instanceof TailSegment tail ? tail.findRecordBefore(id, record) : NONE;
-    }
-    return record;
-  }
-
   private int deletedDocCount;
   private int deletedWriteCount;
   private @Nullable SegmentView view;

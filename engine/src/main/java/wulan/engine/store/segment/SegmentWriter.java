@@ -58,7 +58,6 @@ public final class SegmentWriter {
   private final @Nullable ValueAppender appender;
   private final IORunnable abortCheck;
   private final List<FixedBitSet> keptRecords = new ArrayList<>();
-  private final java.util.Map<String, int[]> docsOfUpdates = new java.util.HashMap<>();
   private int recordCount;
   private int tombstoneCount;
   private int docCount;
@@ -80,7 +79,7 @@ public final class SegmentWriter {
   /** Returns the open segment, which is not yet durable, or null if no record is kept. */
   public @Nullable DiskSegment writeSegment(StoreFiles files) throws IOException {
     for (int index = 0; index < task.inputs().size(); index++) {
-      selectRecords(index);
+      keptRecords.add(selectRecords(index));
     }
     if (recordCount == 0) {
       return null;
@@ -139,7 +138,6 @@ public final class SegmentWriter {
   private FixedBitSet selectRecords(int inputIndex) throws IOException {
     SegmentView input = task.inputs().get(inputIndex);
     FixedBitSet kept = new FixedBitSet(input.content().recordCount());
-    keptRecords.add(kept);
     for (int record = 0; record < kept.length(); record++) {
       int doc = input.segment().getDoc(record);
       if (doc == Segment.NONE ? isTombstoneNeeded(inputIndex, record) : input.isLive(doc)) {
@@ -162,25 +160,6 @@ public final class SegmentWriter {
     if (SegmentView.isSuperseded(views, record, tombstone.id())) {
       return false;
     }
-    if (!tombstone.isDelete()) {
-      // An update record replaces the record of its document, if that is merged too.
-      for (int index = inputIndex; index >= 0; index--) {
-        SegmentView older = task.inputs().get(index);
-        Segment segment = older.segment();
-        int indexed = segment.findIndexedRecord(tombstone.id(), index == inputIndex ? record : segment.findRecord(tombstone.id()));
-        if (indexed != Segment.NONE) {
-          if (!older.isLiveWrite(indexed)) {
-            return false;
-          }
-          keptRecords.get(index).clear(indexed);
-          docsOfUpdates.put(tombstone.id(), new int[] {index, segment.getDoc(indexed)});
-          recordCount--;
-          tombstoneCount--;
-          break;
-        }
-      }
-      return true;
-    }
     if (!task.expiry().coversTombstone(tombstone)
         || SegmentView.containsId(task.olderSegments(), tombstone.id())) {
       return true;
@@ -198,7 +177,7 @@ public final class SegmentWriter {
             .map(
                 view ->
                     new IndexMerger.Input(
-                        view.segment().getFoldedIndex(view), view.liveDocs(), view.content().rootDocs()))
+                        view.getIndex(), view.liveDocs(), view.content().rootDocs()))
             .toList();
     if (!inputs.isEmpty()) {
       try (IndexOutput section = writer.createSection(SegmentLayout.INDEX_SECTION)) {
@@ -232,9 +211,7 @@ public final class SegmentWriter {
           Operation header = stored.getHeader();
           int rootDoc = Segment.NONE;
           if (!header.isDelete()) {
-            int doc = input.segment().getDoc(record);
-            int[] indexed = doc == Segment.NONE ? docsOfUpdates.get(header.id()) : null;
-            rootDoc = indexed != null ? docMaps[indexed[0]][indexed[1]] : doc == Segment.NONE ? doc : docMaps[inputIndex][doc];
+            rootDoc = docMaps[inputIndex][input.segment().getDoc(record)];
             if (input.isLayout2()) {
               stored =
                   StoredRecord.storeSource(
