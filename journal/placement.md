@@ -82,3 +82,65 @@ The master moved one of them away within 16 s of rebalancing being enabled, with
 - Measured loads are forgotten in an election. Nothing is regrouped until they are measured again.
 - Nodes with the busiest groups hold as few as 6 copies, and others 75, against a mean of 60.
 - On up to 8 nodes groups are never merged, so a rebuild can leave a search with one more node to ask.
+
+## Second round: partners, bytes and replacements
+
+At the full count, replacing 340 lost copies moved 1,457 and left the hottest index on 34 nodes instead of 20. A cold
+replacement was given the hottest group, a node's 60 copies had only 51 partners, and primaries never moved back. On three
+nodes, adding one with a small disk filled that disk. All figures below are from the model, with one seed.
+
+### Distinct partners
+
+I had written above that repeated pairs need no penalty. With 51 sources for 60 copies, nine send two shards, which doubles
+the time of the rebuild.
+
+| option | outcome |
+|---|---|
+| Swap groups until no pair repeats | 20 moves of 25 GB for each pair. Not built. |
+| Fixed blocks of 10 nodes, each paired with 6 others | Exact for 400 nodes in whole blocks, and wrong after the first loss. Not built. |
+| **Choose rows and columns in turn, each the emptiest node that has none of its partners yet** | No repeated pair. It needs the freedom to take a node that is one group fuller than the emptiest, so some nodes end with 50 or 70 copies. Rebalancing evens out all but two, with 100 moves of new shards. |
+
+Later moves and splits refuse a target that would repeat a pair, also with the moves that are only planned. After resizing for load there
+is still none, and the hottest node is at 28.5 instead of 27.6. Placing 24,000 copies takes 0.4 to 0.9 s instead of 0.1 to 0.25 s, on a busier machine.
+
+That refusal exposed a dependence on the order of equal nodes: a new master tried 16 other targets, found one, and moved 10
+copies. Ties are now broken by node ID.
+
+### Replacing a node
+
+The extra moves came after the rebuild. It scatters the copies, and the rebalancer then merged them into other nodes, evened out those
+nodes, and undid that when the replacement came.
+
+| option | outcome |
+|---|---|
+| Rebuild each group on one node | Ten times as long. |
+| Recognize scattered copies by their group size, and gather them | Survives an election, but cannot tell a stray from a split group, nor restore a cluster of five. Not built. |
+| **Remember which copies the node had, hold other moves, and give exactly those to its replacement** | Chosen. After an election or an hour, ordinary rebalancing takes over. |
+
+`NodeReplacementTest` loses the busiest machine under traffic, and replaces it 5 minutes later:
+
+| nodes | lost | moved by the rebuild | by the refill | fan-out before, between, after | standard deviation of primaries before, after |
+|---|---|---|---|---|---|
+| 400 | 35 | 35 | 35 | 14.25, 14.72, 14.25 | 3.99, 3.98 |
+| 400, 8 on a machine, small shards | 490 | 490 | 490 | 5.72, 5.85, 5.72 | 8.68, 8.66 |
+| 40 | 65 | 68 | 68 | 13.08, 13.88, 13.08 | 2.66, 2.68 |
+| 5 | 40 | 40 | 40 | 3.10, 3.00, 3.11 | 0, 0 |
+
+The second row first moved 553 and 1,166. I blamed rebuilds onto nodes that already had the index, and preventing that changed
+nothing. The cause was that any node with few copies counted as a replacement, so two old nodes took the places of lost ones. Only a node
+that has never been filled counts now.
+
+### Few streams at a time
+
+Lowering `node_concurrent_recoveries` to 2 made the regrouping of small shards miss its 300 s in the model, because those copies
+wait for messages and not for bytes. So the setting stays 4, and a copy of 64 MiB or more counts as two.
+
+### Primaries
+
+A field in the routing that names the preferred primary would survive an election, but nothing needs it to. The master
+answers each node's report of sizes with up to four hand-overs instead, which costs time in proportion to that node's copies.
+
+### Found on real processes
+
+A move whose source was killed started again from nothing. Its source had been offline, so the move counted as the rebuild of a copy
+whose node had returned, and was cancelled. Now only a copy that began to leave on a failed node counts as rebuilt.

@@ -20,7 +20,7 @@ import wulan.runtime.NodeIdentity;
  * Each side then sends its {@link NodeIdentity}, followed by messages, all prefixed with a 4-byte
  * length. Each message starts with its format version, and, if that version needed a finalization,
  * with the UUID of the cluster that has finalized it. Two nodes use one connection a lane, in both
- * directions, opened on demand.
+ * directions, opened on demand. A file's bytes travel in a {@link ChunkFrame} instead.
  */
 public final class Transport {
   private final Map<Lane.Kind, LaneNetwork> networks = new EnumMap<>(Lane.Kind.class);

@@ -3,6 +3,7 @@ package wulan.server.security;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -78,13 +79,14 @@ public record SecurityDirectory(Path path) {
     return Files.readString(path.resolve(ADMIN_HASH)).strip();
   }
 
+  /** Clients get the JDK's TLS, which the JDK's own updates keep secure. */
   public SslContext createHttpContext() throws SSLException {
-    return createServerBuilder().build();
+    return createServerBuilder().sslProvider(SslProvider.JDK).build();
   }
 
   /**
    * Both ends must present a certificate of the cluster's own CA, which is what makes a node a
-   * member.
+   * member. Nodes use BoringSSL if it is available; see journal/file-transfer.md.
    */
   public ChannelSecurity createChannelSecurity() throws SSLException {
     SslContext server =
