@@ -12,6 +12,8 @@ import wulan.api.aggregation.AggregationType.Terms;
  * what they can add to a key.
  */
 final class TermsBounds {
+  private static final double NEAR_PROOF_FACTOR = 1.3;
+
   private final TermBuckets terms;
   private final @Nullable MetricOrder metricOrder;
 
@@ -38,14 +40,18 @@ final class TermsBounds {
     }
   }
 
-  /** Returns whether no key without a bucket can be among the top buckets. */
-  boolean excludesUnseenKeys() {
-    return unseenRank < entryRank;
+  /** Returns whether twice as many buckets will probably exclude the keys that have no bucket. */
+  boolean isNearProof() {
+    boolean canLowerError =
+        metricOrder == null
+            && terms.omission() != null
+            && terms.countError() > 2L * terms.omission().partCount();
+    return unseenRank < (canLowerError ? NEAR_PROOF_FACTOR : 1) * entryRank;
   }
 
   boolean isExact() {
     return terms.countError() == 0
-        || (excludesUnseenKeys()
+        || (unseenRank < entryRank
             && terms.buckets().stream()
                 .noneMatch(bucket -> !isComplete(bucket) && canReachTop(bucket)));
   }

@@ -103,7 +103,7 @@ public final class TermsRefinement {
       }
       maxNodeSize = maxNodeSize > 0 ? maxNodeSize : findMaxNodeSize(type, results, parentFactor);
       nodeSize = Math.max(nodeSize, chooseNodeSize(aggregation, terms, bounds, maxNodeSize));
-      for (Bucket bucket : bounds.excludesUnseenKeys() ? terms.buckets() : topBuckets) {
+      for (Bucket bucket : bounds.isNearProof() ? terms.buckets() : topBuckets) {
         if (bounds.isCandidate(bucket) && requiredKeys.size() < maxNodeSize) {
           requiredKeys.add(bucket.key());
         }
@@ -122,7 +122,7 @@ public final class TermsRefinement {
     Terms type = (Terms) aggregation.type();
     Omission omission = terms.omission();
     long nodeSize = type.nodeSize();
-    if (bounds.excludesUnseenKeys()) {
+    if (bounds.isNearProof()) {
       return MIN_GROWTH_FACTOR * nodeSize;
     } else if (omission == null) {
       return GROWTH_FACTOR * nodeSize;

@@ -8,7 +8,6 @@ import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.AutomatonQuery;
-import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.MultiTermQuery.RewriteMethod;
@@ -76,12 +75,10 @@ final class PatternQueries {
               + MAX_FUZZY_COST
               + " in total");
     }
-    return new FuzzyQuery(
+    return new SharedFuzzyQuery(
         new Term(field.getPath(), field.toTerm(value)),
         fuzziness.getMaxEdits(value),
-        fuzziness.prefixLength(),
-        fuzziness.maxExpansions(),
-        fuzziness.transpositions(),
+        fuzziness,
         fuzziness.rewrite() == null && field.isIndexed()
             ? new BlendedTerm.TopTermsRewrite(
                 Math.min(fuzziness.maxExpansions(), IndexSearcher.getMaxClauseCount()))
