@@ -1,5 +1,7 @@
 package wulan.coordinator.document;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -178,6 +180,10 @@ class DocumentCoordinatorTest {
   }
 
   private void submitWrite() {
+ submitWrites(1);
+ }
+
+  private void submitWrites(int count) {
     DocumentWrite write =
         new DocumentWrite(
             "listings",
@@ -187,8 +193,8 @@ class DocumentCoordinatorTest {
             WriteItem.Condition.NONE,
             false);
     coordinator.writeDocuments(
-        List.of(write),
-        OPTIONS,
+Collections.nCopies(count, write),
+ OPTIONS,
         Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
     simulation.runFor(Nanos.ofMillis(5));
   }
@@ -287,6 +293,37 @@ class DocumentCoordinatorTest {
     master.callbacks.getFirst().onSuccess(view.getState());
     awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void importLeavesMemoryForASmallWrite() {
+    coordinator =
+        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master, 8000);
+    promoteCopy(0, 1);
+    submitWrites(DocumentCoordinator.MIN_IMPORT_ITEM_COUNT);
+    submitWrite();
+    assertThat(attempts).extracting(attempt -> attempt.request().imported()).containsExactly(true, false);
+    assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void rejectsWholeImportsButNoSmallWriteAfterOverload() {
+    coordinator = new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    promoteCopy(0, 1);
+    for (int count = 0; count < 10; count++) {
+      submitWrites(100);
+    }
+    coordinator.checkImportCapacity("listings", 100, 0);
+
+    awaitAttempt(0).sendReply(new WriteResponse.NotExecuted(ShardFailures.createOverloaded(SHARD_ID, 200)));
+    simulation.runFor(Nanos.ofMillis(5));
+
+    assertThatThrownBy(() -> coordinator.checkImportCapacity("listings", 100, 0)).hasMessageContaining("overloaded");
+    coordinator.checkImportCapacity("listings", 1, 1 << 20);
+    submitWrites(100);
+    submitWrite();
+    assertThat(refusals).extracting(Failure::status).containsExactly(429);
+    assertThat(attempts).hasSize(11);
   }
 
   @Test
