@@ -49,4 +49,25 @@ So imports run at nice 3. A flush or merge thread that an import thread starts i
 A queue is overloaded only above 64 requests, so a pool of clients of that size is safe, and only while the log commits. The first
 version asked whether the queue moved. It rejected the backlog of a silent replica, because expired parts kept the queue moving.
 
-RESULTS
+## Measured
+
+Two nodes with 1 GB, 4 shards and one replica, and bulk requests of 100 sample listings. The nodes and the client shared 4 cores of a machine
+with a load of 90, so every latency is high. Open loop for 20 s, including the start of the overload; one run.
+
+| offered | served whole, each second | p50; p99 of those, ms | served in part | rejected whole |
+|---|---|---|---|---|
+| 16 clients that wait, before and after | 103, 104 | 137; 401 | 0 | 0 |
+| 3 times that | 92 | 126; 386 | 51 | 4,312 |
+| 10 times that | 93 | 135; 394 | 156 | 18,666 |
+
+Goodput is 89 to 90%. The p99 misses the target of 300 ms, and equals that of the 16 clients. Its cause was not isolated.
+
+| 100 writes and 40 searches a second | write p99, ms | search p99, ms |
+|---|---|---|
+| alone | 45 | 56 |
+| while 32 clients import into the same shards, at 71 requests a second | 145 | 75 |
+
+On a less busy machine, write p99 was 83 to 96 ms (the table above).
+
+Shorter targets, 80 ms for the limit and 15 ms for the window, gave no better p99 in one run. Goodput fell to about 75%, and the import beside
+other requests to 43% of its capacity. The machine was twice as slow in that run, so this deserves a repetition on a quiet one.

@@ -15,7 +15,7 @@ builds a token stream for each call; and 27 µs was adding the tokens to the tai
 |---|---|
 | Our own tokenizer and filters on UTF-8 | The fastest, but a second copy of every rule, and queries would have to agree with it |
 | Analyze on the primary, and send tokens | Saves only the replica's share, and doubles the size of an operation |
-| A column overlay, so that a price update analyzes nothing | It slows searches by more than it saves; see the store's journal |
+| A column overlay, so that a price update analyzes nothing | Built and dropped: it slows searches by more than it saves |
 | **Split at whitespace, and cache Lucene's tokens for each word** | Chosen. Lucene still decides every token. |
 
 The split is exact if the tokenizer ends every token at a space, and each filter looks at one token. Other chains (synonyms,
@@ -48,7 +48,15 @@ lowercasing it.
 
 ## What is left
 
-The target is missed. RESULTS
+The target is missed. Loads of the two systems alternated on 4 cores of a machine whose load varied between 15 and 200:
+
+| | seconds | CPU s, with the compiler |
+|---|---|---|
+| before these changes; OpenSearch 3.5 after it | 76; 95 | 298; 324 |
+| with them, at a similar load of the machine | 64 | 248 |
+| with them, OpenSearch, and with them again, on a saturated machine | 76; 133; 97 | 286; 432; 292 |
+
+That is 1.4 to 1.7 times OpenSearch's speed, from 1.25.
 Of 248 µs, 52 are the JIT compiler, which OpenSearch needs too; 71 are flushes and merges; 48 are analysis and the tail; 15 are the two parses;
 and 25 are HTTP, the WAL and the loops. A third of OpenSearch's 323 µs is 108, which leaves 56 beside the compiler. That needs a
 load that writes each segment once, without a tail that can be searched meanwhile.

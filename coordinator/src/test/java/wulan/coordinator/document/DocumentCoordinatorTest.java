@@ -1,11 +1,11 @@
 package wulan.coordinator.document;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -180,8 +180,8 @@ class DocumentCoordinatorTest {
   }
 
   private void submitWrite() {
- submitWrites(1);
- }
+    submitWrites(1);
+  }
 
   private void submitWrites(int count) {
     DocumentWrite write =
@@ -193,8 +193,8 @@ class DocumentCoordinatorTest {
             WriteItem.Condition.NONE,
             false);
     coordinator.writeDocuments(
-Collections.nCopies(count, write),
- OPTIONS,
+        Collections.nCopies(count, write),
+        OPTIONS,
         Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
     simulation.runFor(Nanos.ofMillis(5));
   }
@@ -302,23 +302,28 @@ Collections.nCopies(count, write),
     promoteCopy(0, 1);
     submitWrites(DocumentCoordinator.MIN_IMPORT_ITEM_COUNT);
     submitWrite();
-    assertThat(attempts).extracting(attempt -> attempt.request().imported()).containsExactly(true, false);
+    assertThat(attempts)
+        .extracting(attempt -> attempt.request().imported())
+        .containsExactly(true, false);
     assertThat(refusals).isEmpty();
   }
 
   @Test
   void rejectsWholeImportsButNoSmallWriteAfterOverload() {
-    coordinator = new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    coordinator =
+        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
     promoteCopy(0, 1);
     for (int count = 0; count < 10; count++) {
       submitWrites(100);
     }
     coordinator.checkImportCapacity("listings", 100, 0);
 
-    awaitAttempt(0).sendReply(new WriteResponse.NotExecuted(ShardFailures.createOverloaded(SHARD_ID, 200)));
+    awaitAttempt(0)
+        .sendReply(new WriteResponse.NotExecuted(ShardFailures.createOverloaded(SHARD_ID, 200)));
     simulation.runFor(Nanos.ofMillis(5));
 
-    assertThatThrownBy(() -> coordinator.checkImportCapacity("listings", 100, 0)).hasMessageContaining("overloaded");
+    assertThatThrownBy(() -> coordinator.checkImportCapacity("listings", 100, 0))
+        .hasMessageContaining("overloaded");
     coordinator.checkImportCapacity("listings", 1, 1 << 20);
     submitWrites(100);
     submitWrite();
