@@ -110,9 +110,12 @@ final class CollectorGroup {
     return results;
   }
 
-  /** Returns the result of the collector at {@code index}, which is a {@link StatsCollector}. */
-  AggregationResult.Stats getStats(int index, int bucket) {
-    return ((StatsCollector) collectors.get(index)).buildResult(bucket);
+  /**
+   * Returns the {@link StatsCollector} at {@code index}, which the caller feeds from now on. Its
+   * result among those of this group is a placeholder.
+   */
+  StatsCollector detachStats(int index) {
+    return (StatsCollector) collectors.set(index, new PipelineCollector());
   }
 
   private BucketCollector createCollector(Aggregation aggregation, @Nullable String nestedPath) {
@@ -160,7 +163,7 @@ final class CollectorGroup {
     };
   }
 
-  /** Reads nothing: the coordinator computes pipelines. */
+  /** Reads nothing: the coordinator computes pipelines, and the parent a detached child. */
   private record PipelineCollector() implements BucketCollector {
     @Override
     public void beginSegment(Segment segment) {}

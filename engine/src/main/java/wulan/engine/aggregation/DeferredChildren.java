@@ -43,7 +43,7 @@ final class DeferredChildren {
   DeferredChildren(AggregationContext context, CollectorGroup children, boolean canDefer) {
     this.context = context;
     this.children = children;
-    this.canDefer = canDefer && !children.isEmpty();
+    this.canDefer = canDefer;
   }
 
   void beginSegment(Segment newSegment) throws IOException {

@@ -1,5 +1,7 @@
 package wulan.engine.aggregation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,6 +33,11 @@ final class TermsCollector implements BucketCollector {
   private final @Nullable LongPredicate filter;
   private final @Nullable MetricOrder metricOrder;
 
+  /** The child of {@link #metricOrder}. It selects the buckets, so it cannot be deferred. */
+  private final @Nullable StatsCollector orderStats;
+
+  private final DocumentBatch orderBatch = new DocumentBatch();
+
   /** 1 or -1 if the node selects the highest or lowest counts, and 0 if it selects by key. */
   private final int countSign;
 
@@ -60,7 +67,10 @@ final class TermsCollector implements BucketCollector {
           case BucketOrder.COUNT -> first.ascending() ? -1 : 1;
           default -> 1;
         };
-    deferredChildren = new DeferredChildren(context, children, metricOrder == null);
+    orderStats = metricOrder == null ? null : children.detachStats(metricOrder.childIndex());
+    deferredChildren =
+        new DeferredChildren(
+            context, children, aggregation.children().size() > (orderStats == null ? 0 : 1));
     allValues = type.minDocCount() == 0 ? new BucketTable(context) : null;
     SchemaField field = reader.findPlainField();
     counter =
@@ -77,6 +87,9 @@ final class TermsCollector implements BucketCollector {
     }
     reader.beginSegment(segment);
     deferredChildren.beginSegment(segment);
+    if (orderStats != null) {
+      orderStats.beginSegment(segment);
+    }
   }
 
   @Override
@@ -85,6 +98,9 @@ final class TermsCollector implements BucketCollector {
     if (valueCount == batch.size && reader.isSingleValued()) {
       ordinals = context.growArray(ordinals, valueCount);
       table.addBatch(batch, reader.getValues(), ordinals);
+      if (orderStats != null) {
+        orderStats.collectBatch(batch.withBuckets(ordinals, table.getSize()));
+      }
       if (!children.isEmpty()) {
         deferredChildren.addBatch(batch, ordinals, table.getSize());
       }
@@ -94,15 +110,22 @@ final class TermsCollector implements BucketCollector {
     deferredChildren.flushEntries(table.getSize(), (long) type.nodeSize() * batch.bucketCount);
   }
 
-  private void addValues(DocumentBatch batch, int valueCount) {
+  private void addValues(DocumentBatch batch, int valueCount) throws IOException {
     long[] values = reader.getValues();
     int[] entries = reader.getEntries();
     for (int i = 0; i < valueCount; i++) {
       int entry = entries[i];
       if (i == 0 || entries[i - 1] != entry || values[i - 1] != values[i]) {
-        deferredChildren.addEntry(
-            batch, entry, table.addDocuments(batch.buckets[entry], values[i], 1));
+        int ordinal = table.addDocuments(batch.buckets[entry], values[i], 1);
+        deferredChildren.addEntry(batch, entry, ordinal);
+        if (orderStats != null) {
+          orderBatch.addDocument(context, batch.docs[entry], ordinal, 0);
+        }
       }
+    }
+    if (orderStats != null && orderBatch.size > 0) {
+      orderStats.collectBatch(orderBatch);
+      orderBatch.size = 0;
     }
   }
 
@@ -133,7 +156,7 @@ final class TermsCollector implements BucketCollector {
               reader.toKey(candidate.value()),
               candidate.count(),
               countError,
-              deferredChildren.buildResults(candidate.ordinal())));
+              buildChildren(candidate.ordinal())));
     }
     if (countError > 0 && !type.requiredKeys().isEmpty()) {
       addAbsentKeys(buckets, countError);
@@ -153,11 +176,19 @@ final class TermsCollector implements BucketCollector {
         selection.findOmission());
   }
 
+  private List<AggregationResult> buildChildren(int ordinal) throws IOException {
+    List<AggregationResult> results = deferredChildren.buildResults(ordinal);
+    if (metricOrder != null) {
+      results.set(metricOrder.childIndex(), requireNonNull(orderStats).buildResult(ordinal));
+    }
+    return results;
+  }
+
   /** A count of 0 tells the coordinator that this node's error does not apply to a required key. */
   private void addAbsentKeys(List<Bucket> buckets, long countError) throws IOException {
     Set<Object> absentKeys = new HashSet<>(type.requiredKeys());
     buckets.forEach(bucket -> absentKeys.remove(bucket.key()));
-    List<AggregationResult> emptyChildren = children.buildResults(EMPTY_BUCKET);
+    List<AggregationResult> emptyChildren = buildChildren(EMPTY_BUCKET);
     for (Object key : absentKeys) {
       if (key.getClass() == buckets.getFirst().key().getClass()) {
         buckets.add(context.createBucket(key, 0, countError, emptyChildren));
@@ -210,6 +241,6 @@ final class TermsCollector implements BucketCollector {
         ordinal,
         metricOrder == null
             ? (double) (countSign * count)
-            : metricOrder.computeRank(children.getStats(metricOrder.childIndex(), ordinal)));
+            : metricOrder.computeRank(requireNonNull(orderStats).buildResult(ordinal)));
   }
 }

@@ -90,7 +90,7 @@ class ManyBucketsTest {
         runAggregation(
             """
             {"terms": {"field": "seller", "min_doc_count": %d, "order": {"b.%s": "%s"}},
-             "aggs": {"b": {"stats": {"field": "price"}}}}
+             "aggs": {"c": {"max": {"field": "day"}}, "b": {"stats": {"field": "price"}}}}
             """
                 .formatted(minDocCount, metric, direction));
     ToDoubleFunction<List<Listing>> getMetric =
@@ -105,6 +105,16 @@ class ManyBucketsTest {
             default -> (double) prices.getCount();
           };
         };
+    for (JsonNode bucket : terms.get("buckets")) {
+      assertThat(bucket.at("/c/value").asLong())
+          .as("the deferred child")
+          .isEqualTo(
+              LISTINGS.stream()
+                  .filter(listing -> listing.seller.equals(bucket.get("key").asText()))
+                  .mapToLong(Listing::day)
+                  .max()
+                  .orElseThrow());
+    }
     int sign = direction.equals("asc") ? 1 : -1;
     assertThat(terms.get("doc_count_error_upper_bound").asLong()).isZero();
     assertThat(terms.get("buckets"))
