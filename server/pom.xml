@@ -64,6 +64,26 @@
       <artifactId>opensearch-rest-client-sniffer</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- The HTTP client of the S3 SDK. Without these, the test clients would decide their versions
+         and scopes, and the packaged server would lack one of them. -->
+    <dependency>
+      <groupId>org.apache.httpcomponents.client5</groupId>
+      <artifactId>httpclient5</artifactId>
+      <version>5.6.4</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5</artifactId>
+      <version>5.4.3</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.httpcomponents.core5</groupId>
+      <artifactId>httpcore5-h2</artifactId>
+      <version>5.4.3</version>
+      <scope>runtime</scope>
+    </dependency>
     <!-- Netty uses this BoringSSL where it loads, and the JDK's TLS elsewhere. -->
     <dependency>
       <groupId>io.netty</groupId>
