@@ -85,12 +85,18 @@ class StateLeaseScenarioTest {
     cluster.listMasters().forEach(this::stopNode);
     stopNode(primary);
 
+    List<Long> durations = new ArrayList<>();
     for (int second = 0; second < 30; second++) {
       long startNanos = simulation.getNanos();
       assertThat(searchCopy(replica, replica)).containsExactly(0L);
-      assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofMillis(10));
+      durations.add(simulation.getNanos() - startNanos);
       simulation.runFor(Nanos.ofSeconds(1));
     }
+
+    // A simulated pool task has two delays, of which one in fifty is up to 10 ms. A search that
+    // waits for its copy is retried only after 60 ms.
+    assertThat(durations).allMatch(nanos -> nanos < Nanos.ofMillis(21));
+    assertThat(durations).filteredOn(nanos -> nanos >= Nanos.ofMillis(2)).hasSizeLessThan(5);
   }
 
   @Test

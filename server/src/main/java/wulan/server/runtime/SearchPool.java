@@ -2,7 +2,6 @@ package wulan.server.runtime;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -30,7 +29,10 @@ final class SearchPool implements PriorityExecutor {
 
   private static final ThreadMXBean THREAD_CLOCK = ManagementFactory.getThreadMXBean();
 
-  /** A task is long after this time, whatever its CPU time, or fails if too many are long. */
+  /** A task is long after this time, whatever its CPU time, since it can be waiting for a disk. */
+  private static final long MAX_SHORT_NANOS = Nanos.ofSeconds(1);
+
+  /** Beyond the limit of long tasks, one more keeps its thread for this long, and then fails. */
   private static final long MAX_UNSHARED_NANOS = Nanos.ofMillis(100);
 
   /** A waiting task can hold a lock that a running one needs, so the wait for a permit ends. */
@@ -39,18 +41,16 @@ final class SearchPool implements PriorityExecutor {
   /** For this long after a short task, long tasks take two permits each. */
   private static final long SHORT_TASK_MEMORY_NANOS = Nanos.ofMillis(200);
 
-  private static final long SPARE_THREAD_HALF_LIFE_NANOS = Nanos.ofSeconds(2);
-
   private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>();
 
+  private final RecentThreadQueue queue;
   private final ThreadPoolExecutor threads;
   private final Scheduler callbackLoop;
   private final int threadCount;
   private final int maxLongTaskCount;
   private final Semaphore permits;
   private int longTaskCount;
-  private int extraThreadCount;
-  private long lastResizeNanos;
+
   private volatile long lastShortTaskNanos = System.nanoTime() - SHORT_TASK_MEMORY_NANOS;
 
   SearchPool(int threadCount, int maxLongTaskCount, ThreadFactory factory, Scheduler callbackLoop) {
@@ -58,13 +58,14 @@ final class SearchPool implements PriorityExecutor {
     this.maxLongTaskCount = maxLongTaskCount;
     this.callbackLoop = callbackLoop;
     permits = new Semaphore(threadCount, true);
+    queue = new RecentThreadQueue(threadCount);
     threads =
         new ThreadPoolExecutor(
             threadCount,
             threadCount,
             0,
             TimeUnit.SECONDS,
-            new PriorityBlockingQueue<>(),
+            queue,
             factory,
             new ThreadPoolExecutor.DiscardPolicy());
   }
@@ -99,30 +100,18 @@ final class SearchPool implements PriorityExecutor {
       return false;
     }
     longTaskCount++;
-    if (longTaskCount >= extraThreadCount) {
-      extraThreadCount = longTaskCount;
-      lastResizeNanos = System.nanoTime();
+    queue.removeActiveTask();
+    // A thread has large buffers of its own, so it is kept for the next long task.
+    if (threadCount + longTaskCount > threads.getCorePoolSize()) {
       threads.setMaximumPoolSize(threadCount + longTaskCount);
       threads.setCorePoolSize(threadCount + longTaskCount);
     }
+    queue.wakeThread();
     return true;
   }
 
   private synchronized void removeLongTask() {
     longTaskCount--;
-  }
-
-  /**
-   * A thread has large buffers of its own, so the next long task reuses one instead of starting it.
-   */
-  private synchronized void removeSpareThreads(long nowNanos) {
-    if (extraThreadCount > longTaskCount
-        && nowNanos - lastResizeNanos > SPARE_THREAD_HALF_LIFE_NANOS) {
-      extraThreadCount = (extraThreadCount + longTaskCount) / 2;
-      lastResizeNanos = nowNanos;
-      threads.setCorePoolSize(threadCount + extraThreadCount);
-      threads.setMaximumPoolSize(threadCount + extraThreadCount);
-    }
   }
 
   private final class Job implements Runnable, Comparable<Job> {
@@ -146,6 +135,7 @@ final class SearchPool implements PriorityExecutor {
     @Override
     public void run() {
       sliceStartNanos = System.nanoTime();
+      queue.addActiveTask();
       CURRENT_JOB.set(this);
       try {
         work.run();
@@ -154,9 +144,9 @@ final class SearchPool implements PriorityExecutor {
         releasePermits();
         if (longRunning) {
           removeLongTask();
-        } else if (sliceStartNanos - lastShortTaskNanos > SLICE_NANOS) {
+        } else {
+          queue.removeActiveTask();
           lastShortTaskNanos = sliceStartNanos;
-          removeSpareThreads(sliceStartNanos);
         }
       }
     }
@@ -196,7 +186,7 @@ final class SearchPool implements PriorityExecutor {
       if (startCpuNanos < 0 && elapsedNanos >= MIN_MEASURED_NANOS) {
         startCpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
       }
-      return elapsedNanos >= MAX_UNSHARED_NANOS
+      return elapsedNanos >= MAX_SHORT_NANOS
           || (elapsedNanos >= SLICE_NANOS
               && THREAD_CLOCK.getCurrentThreadCpuTime() - startCpuNanos
                   >= SLICE_NANOS - MIN_MEASURED_NANOS);

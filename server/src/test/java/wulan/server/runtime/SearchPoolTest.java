@@ -7,13 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
 import wulan.transport.LoopScheduler;
 
@@ -22,7 +21,13 @@ class SearchPoolTest {
   private static final int MAX_LONG_TASK_COUNT = 4;
 
   private final LoopScheduler loop = new LoopScheduler("callbacks", 1, _ -> {});
-  private final SearchPool pool = new SearchPool(1, MAX_LONG_TASK_COUNT, Thread::new, loop);
+  private final AtomicInteger createdThreadCount = new AtomicInteger();
+  private final SearchPool pool =
+      new SearchPool(
+          1,
+          MAX_LONG_TASK_COUNT,
+          task -> new Thread(task, "search-" + createdThreadCount.incrementAndGet()),
+          loop);
   private final AtomicBoolean stopped = new AtomicBoolean();
 
   @AfterEach
@@ -42,7 +47,7 @@ class SearchPoolTest {
   private Unit runUntilStopped() {
     while (!stopped.get()) {
       pool.yieldThread();
-      LockSupport.parkNanos(Nanos.ofMillis(1));
+      Thread.onSpinWait();
     }
     return Unit.INSTANCE;
   }
@@ -61,10 +66,20 @@ class SearchPoolTest {
 
     stopped.set(true);
     longTasks.forEach(CompletableFuture::join);
-    while (pool.getThreads().getPoolSize() > 1) {
-      submitTask(0, () -> Unit.INSTANCE).join();
-      LockSupport.parkNanos(Nanos.ofMillis(50));
+    stopped.set(false);
+    longTasks.add(submitTask(0, this::runUntilStopped));
+    submitTask(1, () -> "short").join();
+    assertThat(pool.getThreads().getLargestPoolSize()).isEqualTo(1 + MAX_LONG_TASK_COUNT);
+    assertThat(createdThreadCount).hasValue(1 + MAX_LONG_TASK_COUNT);
+  }
+
+  @Test
+  void losesNoWakeUp() {
+    for (int round = 0; round < 5_000; round++) {
+      List.of(submitTask(0, () -> 1), submitTask(0, () -> 2)).forEach(CompletableFuture::join);
     }
+
+    assertThat(pool.getThreads().getQueue()).isEmpty();
   }
 
   @Test
