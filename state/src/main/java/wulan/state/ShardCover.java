@@ -47,6 +47,7 @@ public final class ShardCover {
     unassigned.set(0, candidates.size());
     BitSet adjacent = new BitSet();
     Map<N, BitSet> cover = new LinkedHashMap<>();
+    boolean overlapping = false;
     for (int index = firstIndex; index >= 0; ) {
       N bestNode = candidates.get(index).getFirst();
       double bestScore = 0;
@@ -62,6 +63,7 @@ public final class ShardCover {
           bestNode = node;
         }
       }
+      overlapping |= !requireNonNull(groups.get(bestNode)).whole;
       BitSet taken = (BitSet) requireNonNull(groups.get(bestNode)).shardIndices.clone();
       cover.put(bestNode, taken);
       unassigned.andNot(taken);
@@ -77,6 +79,37 @@ public final class ShardCover {
       adjacent.and(unassigned);
       index = (adjacent.isEmpty() ? unassigned : adjacent).nextSetBit(0);
     }
+    if (overlapping) {
+      spreadSharedShards(candidates, cover, weights);
+    }
     return cover;
+  }
+
+  /**
+   * Divides the shards that several chosen nodes hold in proportion to their weights, which needs no
+   * further request. Otherwise the first pick would serve all of its shards, and while some shards
+   * have one copy, it is the same node in every search.
+   */
+  private static <N> void spreadSharedShards(
+      List<List<N>> candidates, Map<N, BitSet> cover, ToDoubleFunction<N> weights) {
+    Map<N, Double> shardCosts = new HashMap<>();
+    cover.keySet().forEach(node -> shardCosts.put(node, 1 / weights.applyAsDouble(node)));
+    cover.forEach(
+        (owner, shards) -> {
+          double ownerCost = requireNonNull(shardCosts.get(owner));
+          for (int i = shards.nextSetBit(0); i >= 0; i = shards.nextSetBit(i + 1)) {
+            for (N node : candidates.get(i)) {
+              BitSet otherShards = cover.get(node);
+              if (otherShards != null
+                  && (otherShards.cardinality() + 1) * requireNonNull(shardCosts.get(node))
+                      < shards.cardinality() * ownerCost) {
+                shards.clear(i);
+                otherShards.set(i);
+                break;
+              }
+            }
+          }
+        });
+    cover.values().removeIf(BitSet::isEmpty);
   }
 }
