@@ -5,6 +5,9 @@
 A recovery moves whole shards through a source and a target that are serving searches. With buffered
 I/O, each copied byte evicts a cached one once memory is full.
 
+The choice below has since changed: direct I/O is also cheaper, so it is used for every read and for all
+received values. See `file-transfer.md`.
+
 ## Options
 
 | option | verdict |

@@ -88,3 +88,20 @@ survivor is a source and a target, and gains a quarter more data than its caches
 
 Not tried: a floor of 48 MiB/s, so that the default is never slower than OpenSearch's; `sendfile`; and
 reading a search's hits from disk concurrently.
+
+## Fourth controller, after the transfer became cheap
+
+See `file-transfer.md` for the cost of a byte. The controller now starts at 128 MiB/s, has a floor of 48, watches writes too, and
+pauses only while latency holds it down. The debt of the token bucket is in bytes and not in time, so a changed limit applies at once.
+
+One limit that took the smaller of two factors, for searches and for writes, sank under noise: in `RateControllerTest` it ended at
+74 MB/s where it should stay above 134. The lesser signal capped every rise and no fall. Each signal now has its own limit.
+
+On five machines with one production index (the setup is in `docs/replication.md`), the rebuild took 37.5 and 42 s instead of 194 s, but
+search p99 was 2.8 and 5 times its value. The throttle went to its floor within seconds, and that did not help, because the recovery's own
+threads used only about 0.1 of a node's 4 cores. One node at a time was saturated, while others had 1.5 cores of work.
+
+I first suspected cold blocks and bursts on the network. Neither explains why the saturated node changed during the rebuild, and the choice of copies does:
+while a shard has one copy, every search picks that copy's node first, and the first pick served all of its shards. In `DegradedSearchTest` that
+is 40% of all shard searches before the rebuild and 50% near its end. `ShardCover` now divides shared shards among the nodes that a search
+asks anyway, which lowers it to at most 35%. JIT compilation also rose by 0.2 to 0.4 cores a node for the first 20 s.

@@ -86,9 +86,9 @@ public final class ShardCover {
   }
 
   /**
-   * Divides the shards that several chosen nodes hold in proportion to their weights, which needs no
-   * further request. Otherwise the first pick would serve all of its shards, and while some shards
-   * have one copy, it is the same node in every search.
+   * Divides the shards that several chosen nodes hold in proportion to their weights, which needs
+   * no further request. Otherwise the first pick would serve all of its shards, and while some
+   * shards have one copy, it is the same node in every search.
    */
   private static <N> void spreadSharedShards(
       List<List<N>> candidates, Map<N, BitSet> cover, ToDoubleFunction<N> weights) {

@@ -45,7 +45,8 @@ class DegradedSearchTest {
   private static double measureBusiestShare(ClusterState state, IndexUuid index) {
     List<List<NodeId>> candidates =
         requireNonNull(state.getIndex(index)).shards().stream()
-            .map(routing -> routing.listActiveCopies(state).stream().map(ShardCopy::nodeId).toList())
+            .map(
+                routing -> routing.listActiveCopies(state).stream().map(ShardCopy::nodeId).toList())
             .toList();
     int firstIndex =
         IntStream.range(0, candidates.size())
