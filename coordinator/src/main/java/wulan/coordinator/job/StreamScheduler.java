@@ -171,7 +171,8 @@ final class StreamScheduler {
 
   private void startBatch(int streamIndex, Optional<NodeId> node) {
     int batchSize = job.parameters().batchSize();
-    int chargedCount = pass == Pass.DRAIN ? 0 : batchSize;
+    // The batches of a tail are mostly small, so they are charged only afterwards.
+    int chargedCount = pass == Pass.DRAIN || pass == Pass.TAIL ? 0 : batchSize;
     runningCount++;
     batchCounts.merge(node, 1, Integer::sum);
     throttle.chargeDocuments(chargedCount);
@@ -179,7 +180,7 @@ final class StreamScheduler {
         itemCount -> {
           runningCount--;
           batchCounts.merge(node, -1, Integer::sum);
-          throttle.chargeDocuments(Math.min(itemCount, chargedCount) - chargedCount);
+          throttle.chargeDocuments(Math.min(itemCount, batchSize) - chargedCount);
           advancePass();
         };
     retrier.<BatchResult>runStep(

@@ -52,8 +52,10 @@ final class LiveReindexClient {
   private boolean createIndex(String name) {
     Response response =
         sessions.get().sendRequest("PUT", "/" + name, Workload.describeIndex(options, ""));
-    return response.isOk()
-        || response.call().error().startsWith("resource_already_exists_exception");
+    if (response.call().error().startsWith("validation_exception")) {
+      throw new IllegalStateException("could not create index " + name + ": " + response);
+    }
+    return response.isOk() || response.call().error().startsWith("resource_already_exists_exception");
   }
 
   /** A start with an unknown outcome is repeated, and the master refuses a second job. */

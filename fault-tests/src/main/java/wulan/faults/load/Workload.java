@@ -29,7 +29,7 @@ public final class Workload implements AutoCloseable {
   private static final int METADATA_READS_PER_SECOND = 8;
   private static final long PROBE_KEYS_PER_SHARD = 12;
   private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(50);
-  private static final Duration SWAP_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration SWAP_INTERVAL = Duration.ofMillis(400);
 
   private final List<String> nodes;
   private final WorkloadOptions options;
@@ -182,7 +182,8 @@ public final class Workload implements AutoCloseable {
     try {
       while (!stopped) {
         reindexClient.swapAlias(createDeadline());
-        LockSupport.parkNanos(SWAP_INTERVAL.toNanos());
+        // Every index is kept, so the intervals grow and a long run stays within the shard limit.
+        LockSupport.parkNanos(SWAP_INTERVAL.toNanos() * reindexClient.getSwapCount());
       }
     } catch (TimeoutException exception) {
       throw new IllegalStateException(exception);
