@@ -56,3 +56,6 @@ has not been tried.
 
 The simulator runs jobs in a quarter of its seeds. With the cursor check removed, 21 of 400 seeds fail. Its first failures were
 faults of its own in-memory searcher, which had no sort values.
+
+It missed one defect, which I found by rereading. If a new primary's first batch had a client's write before the job's, the term
+history did not show the new term yet, and the client's operation counted as one of the old job batch. `JobResumptionTest` covers that.

@@ -97,6 +97,9 @@ final class WriteResolver {
   /** The size of the documents that this batch has updated, which its requests' size omits. */
   private final MemoryPool.Reservation rewrittenBytes;
 
+  /** Of the log with this batch, which can hold the first operations of the term. */
+  private final TermHistory terms;
+
   private long nextSeqNo;
 
   /** The size of the items that were resolved, and of the stored sources that were read. */
@@ -117,6 +120,7 @@ final class WriteResolver {
     this.filters = filters;
     this.shard = shard;
     this.index = shard.index();
+    this.terms = shard.terms().extendHistory(shard.primaryTerm(), nextSeqNo);
     this.nextSeqNo = nextSeqNo;
     this.maxBytes = maxBytes;
     this.rewrittenBytes = rewrittenBytes;
@@ -185,8 +189,7 @@ final class WriteResolver {
       long recordSeqNo = nextSeqNo++;
       JobBatchResolver.Resolution part =
           new JobBatchResolver(shard.state(), index, this)
-              .resolvePart(
-                  write.request.items(), write.nextItemIndex, shard.terms(), recordSeqNo - 1);
+              .resolvePart(write.request.items(), write.nextItemIndex, terms, recordSeqNo - 1);
       LogEntry entry = null;
       if (part.recordRouting() == null || !patches.isEmpty()) {
         nextSeqNo = recordSeqNo;

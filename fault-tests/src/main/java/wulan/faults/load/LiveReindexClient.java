@@ -55,7 +55,8 @@ final class LiveReindexClient {
     if (response.call().error().startsWith("validation_exception")) {
       throw new IllegalStateException("could not create index " + name + ": " + response);
     }
-    return response.isOk() || response.call().error().startsWith("resource_already_exists_exception");
+    return response.isOk()
+        || response.call().error().startsWith("resource_already_exists_exception");
   }
 
   /** A start with an unknown outcome is repeated, and the master refuses a second job. */
