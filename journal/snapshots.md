@@ -41,8 +41,12 @@ A conditional write on a file system:
 | Rename a token file from the old tag to the new one | Chosen. It fails if another writer has renamed it, and tags are never reused. |
 
 SeaweedFS 4.16 was reported to let concurrent conditional writes all succeed. Version 4.18 lost none of 90 contended increments
-(`BlobStoreTest`), and passes the race at registration. The tests that register a repository on it take 20 to 45 s longer than
-those on a directory; the cause was not found, and the throughput to S3 has not been measured.
+(`BlobStoreTest`), and passes the race at registration. Its contended writes are slow: eight rounds of six writers made a registration take 13 to 18 s, so the
+race now has four rounds of four. On the data below, with that server on the same machine, a snapshot took 6.0, 3.4 and 3.8 s, and a
+restore 2.0, 2.0 and 1.8 s.
+
+The first S3 request to the packaged server stopped the node, although every test passed. A test client's dependencies had given one
+of the SDK's libraries the test scope, so it was on the tests' class path but not in the package. `bin/test-s3` now also runs the package.
 
 ## Restore
 

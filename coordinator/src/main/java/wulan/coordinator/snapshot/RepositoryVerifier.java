@@ -31,8 +31,11 @@ import wulan.state.backup.RepositoryDefinition;
  * conditional writes, without which two writers could delete each other's blobs. Data loop only.
  */
 public final class RepositoryVerifier {
-  private static final int WRITER_COUNT = 6;
-  private static final int ROUND_COUNT = 8;
+  private static final int WRITER_COUNT = 4;
+
+  /** A contended write can take a second, and clients time out after ten. */
+  private static final int ROUND_COUNT = 4;
+
   private static final long NODE_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
   /** Asks a node to read the register {@code name}, if it is not null, and the root. */
