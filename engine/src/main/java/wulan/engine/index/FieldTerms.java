@@ -65,9 +65,11 @@ public abstract class FieldTerms extends Terms {
   @Override
   public final TermsEnum intersect(CompiledAutomaton compiled, @Nullable BytesRef startTerm)
       throws IOException {
-    return compiled.runAutomaton == null
-        ? super.intersect(compiled, startTerm)
-        : new AutomatonScan(iterator(), compiled, startTerm);
+    if (compiled.runAutomaton == null) {
+      return super.intersect(compiled, startTerm);
+    }
+    BytesRef suffix = compiled.commonSuffixRef;
+    return new AutomatonScan(suffix != null && suffix.length > 1 ? skipToLiteral(suffix) : iterator(), compiled, startTerm);
   }
 
   /**

@@ -205,9 +205,9 @@ public final class QueryPlan {
     return scorer == null ? constantScore : Float.NaN;
   }
 
-  /** Returns the means to rank the bound group term by term, or null if other clauses score. */
+  /** Returns the means to rank the bound group term by term, or null unless a few terms score. */
   public @Nullable TierRanker createTierRanker() {
-    return scorer == null || !scorer.hasOnlyTerms() ? null : new TierRanker(this, context, scorer);
+    return scorer == null || !scorer.hasOnlyTerms() || scorer.leaves.size() > TierRanker.MAX_TERM_COUNT ? null : new TierRanker(this, context, scorer);
   }
 
   /**

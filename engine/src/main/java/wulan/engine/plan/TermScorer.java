@@ -30,7 +30,11 @@ final class TermScorer extends ScoringMatcher.Leaf {
   private static final class Remainder {
     int[] impacts = {};
     float maxScore = NO_MATCH;
-    Postings.@Nullable TopTier topTier;
+    
+ /** Whether the following two are set, which most segments never need. */
+ boolean hasTiers;
+
+ Postings.@Nullable TopTier topTier;
     float otherMaxScore = NO_MATCH;
   }
 
@@ -98,7 +102,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
 
   /** Returns the postings of the next tier, or a superset. The term has a tier left. */
   Postings getNextTier(PlanContext context) throws IOException {
-    Postings.TopTier topTier = getRemainder(context).topTier;
+    Postings.TopTier topTier = getTiers(context).topTier;
     return topTier != null
         ? topTier.docs()
         : requireNonNull(term.getPostings(context)).getApproximation();
@@ -106,12 +110,12 @@ final class TermScorer extends ScoringMatcher.Leaf {
 
   /** Returns the bound that remains after the next tier. */
   float getMaxScoreAfterTier(PlanContext context) throws IOException {
-    return getRemainder(context).otherMaxScore;
+    return getTiers(context).otherMaxScore;
   }
 
   void finishTier(PlanContext context) throws IOException {
-    Remainder remainder = getRemainder(context);
-    if (remainder.topTier != null) {
+    Remainder remainder = getTiers(context);
+ if (remainder.topTier != null) {
       remainder.impacts = remainder.topTier.otherImpacts();
     }
     remainder.topTier = null;
@@ -212,13 +216,20 @@ final class TermScorer extends ScoringMatcher.Leaf {
       remainder = new Remainder();
       remainder.impacts = postings.getBestImpacts();
       remainder.maxScore = computeMaxScore(context, remainder.impacts);
-      remainder.topTier = postings.findTopTier();
-      if (remainder.topTier != null) {
-        remainder.otherMaxScore =
-            Math.min(
-                remainder.maxScore, computeMaxScore(context, remainder.topTier.otherImpacts()));
-      }
       remaindersBySegment[context.segmentIndex] = remainder;
+    }
+    return remainder;
+  }
+
+  /** As {@link #getRemainder}, with its tiers. */
+  private Remainder getTiers(PlanContext context) throws IOException {
+    Remainder remainder = getRemainder(context);
+    if (!remainder.hasTiers) {
+      remainder.hasTiers = true;
+      remainder.topTier = requireNonNull(term.getPostings(context)).findTopTier();
+      if (remainder.topTier != null) {
+        remainder.otherMaxScore = Math.min(remainder.maxScore, computeMaxScore(context, remainder.topTier.otherImpacts()));
+      }
     }
     return remainder;
   }

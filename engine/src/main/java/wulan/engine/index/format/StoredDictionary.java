@@ -24,7 +24,10 @@ final class StoredDictionary implements TermTable {
   private static final long LOW_BITS = 0x0101_0101_0101_0101L;
   private static final long HIGH_BITS = LOW_BITS << (Byte.SIZE - 1);
 
-  private final Section section;
+  /** An automaton sees a term this often, so that it can seek or stop. */
+ private static final int MAX_SKIPPED_TERM_COUNT = 4096;
+
+ private final Section section;
   private final long entriesOffset;
   private final PackedArray entryStarts;
   private final @Nullable PackedArray slots;
@@ -55,14 +58,15 @@ final class StoredDictionary implements TermTable {
 
   /**
    * Returns the first ordinal from {@code start} on whose entry can contain {@code literal}, which
-   * has at least two bytes, or else the number of terms.
+   * has at least two bytes, or an earlier one; at the end, the number of terms.
    */
   int findCandidate(BytesRef literal, int start, Cancellation cancellation) {
     // The end of the last entry is not stored, so it is always a candidate.
     int last = getTermCount() - 1;
-    for (int first = start; first < last; first += SCANNED_TERM_COUNT) {
+    int limit = (int) Math.min(last, (long) start + MAX_SKIPPED_TERM_COUNT);
+ for (int first = start; first < limit; first += SCANNED_TERM_COUNT) {
       cancellation.countSteps(SCANNED_TERM_COUNT);
-      int end = Math.min(last, first + SCANNED_TERM_COUNT);
+      int end = Math.min(limit, first + SCANNED_TERM_COUNT);
       long found = searchBytes(literal, getEntryOffset(first), getEntryOffset(end));
       if (found >= 0) {
         int ordinal = first;
@@ -72,7 +76,7 @@ final class StoredDictionary implements TermTable {
         return ordinal;
       }
     }
-    return Math.max(start, last);
+    return Math.max(start, limit);
   }
 
   /**
