@@ -1,5 +1,7 @@
 # One executor, with bounds and cancellation
 
+The ranking that this entry describes has since been replaced: see [search-kernel.md](search-kernel.md).
+
 ## Problem
 
 Release 0.1.0 ran a search either on arrays or on Lucene's collectors, each with its own ranking, and could

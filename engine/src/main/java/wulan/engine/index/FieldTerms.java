@@ -69,7 +69,10 @@ public abstract class FieldTerms extends Terms {
       return super.intersect(compiled, startTerm);
     }
     BytesRef suffix = compiled.commonSuffixRef;
-    return new AutomatonScan(suffix != null && suffix.length > 1 ? skipToLiteral(suffix) : iterator(), compiled, startTerm);
+    return new AutomatonScan(
+        suffix != null && suffix.length > 1 ? skipToLiteral(suffix) : iterator(),
+        compiled,
+        startTerm);
   }
 
   /**

@@ -5,8 +5,8 @@ package wulan.engine.index;
  * so that the processor overlaps the cache misses of many blocks. Used by one thread.
  */
 final class RangeMatcher {
-  /** Filtering fewer blocks is faster than a search of the column's {@link ValueOrder}. */
-  private static final int MIN_BLOCK_COUNT_FOR_SEARCH = 64;
+  /** A search of the column's {@link ValueOrder} costs as much as listing this many runs. */
+  private static final int MIN_RUN_COUNT_FOR_SEARCH = 16;
 
   /** Comparing the codes of fewer blocks takes about as long as a cache miss on their bounds. */
   private static final int MIN_BLOCK_COUNT_FOR_BOUNDS = 64;
@@ -49,11 +49,11 @@ final class RangeMatcher {
     ValueOrder order = column.getValueOrder();
     int blockCount = docs.isSparse() ? docs.listBlocks() : docs.getEnd() - docs.getStart();
     if (order == null
-        || blockCount < MIN_BLOCK_COUNT_FOR_SEARCH
+        || order.countAffordableRuns(blockCount) < MIN_RUN_COUNT_FOR_SEARCH
         || !column.isNarrowRange(min, max)) {
       return;
     }
-    int maxRunCount = blockCount / ValueOrder.BLOCKS_PER_RUN;
+    int maxRunCount = order.countAffordableRuns(blockCount);
     int from = order.findFirstRun(min, 0, order.getRunCount());
     int to = order.findEndRun(max, from, Math.min(order.getRunCount(), from + maxRunCount + 1));
     if (to - from <= maxRunCount) {

@@ -7,10 +7,12 @@ package wulan.engine.index;
 public interface ValueOrder {
   int RUN_LENGTH = 32;
 
-  /** Listing the documents of one run costs about as much as filtering this many blocks. */
-  int BLOCKS_PER_RUN = 4;
-
   int getRunCount();
+
+  /**
+   * Returns how many runs can be listed in the time that filtering {@code blockCount} blocks takes.
+   */
+  int countAffordableRuns(int blockCount);
 
   /**
    * Returns the run from {@code from} to {@code to} before which all values are below {@code min}.

@@ -207,7 +207,11 @@ public final class QueryPlan {
 
   /** Returns the means to rank the bound group term by term, or null unless a few terms score. */
   public @Nullable TierRanker createTierRanker() {
-    return scorer == null || !scorer.hasOnlyTerms() || scorer.leaves.size() > TierRanker.MAX_TERM_COUNT ? null : new TierRanker(this, context, scorer);
+    return scorer == null
+            || !scorer.hasOnlyTerms()
+            || scorer.leaves.size() > TierRanker.MAX_TERM_COUNT
+        ? null
+        : new TierRanker(this, context, scorer);
   }
 
   /**

@@ -30,11 +30,11 @@ final class TermScorer extends ScoringMatcher.Leaf {
   private static final class Remainder {
     int[] impacts = {};
     float maxScore = NO_MATCH;
-    
- /** Whether the following two are set, which most segments never need. */
- boolean hasTiers;
 
- Postings.@Nullable TopTier topTier;
+    /** Whether the following two are set, which most segments never need. */
+    boolean hasTiers;
+
+    Postings.@Nullable TopTier topTier;
     float otherMaxScore = NO_MATCH;
   }
 
@@ -115,7 +115,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
 
   void finishTier(PlanContext context) throws IOException {
     Remainder remainder = getTiers(context);
- if (remainder.topTier != null) {
+    if (remainder.topTier != null) {
       remainder.impacts = remainder.topTier.otherImpacts();
     }
     remainder.topTier = null;
@@ -228,7 +228,9 @@ final class TermScorer extends ScoringMatcher.Leaf {
       remainder.hasTiers = true;
       remainder.topTier = requireNonNull(term.getPostings(context)).findTopTier();
       if (remainder.topTier != null) {
-        remainder.otherMaxScore = Math.min(remainder.maxScore, computeMaxScore(context, remainder.topTier.otherImpacts()));
+        remainder.otherMaxScore =
+            Math.min(
+                remainder.maxScore, computeMaxScore(context, remainder.topTier.otherImpacts()));
       }
     }
     return remainder;

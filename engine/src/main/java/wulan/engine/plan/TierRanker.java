@@ -17,8 +17,8 @@ import wulan.engine.index.Postings;
  * competitive in an earlier step. Used by one thread.
  */
 public final class TierRanker {
- /** With more terms, scoring a document again in each of its steps costs more than steps save. */
- static final int MAX_TERM_COUNT = 32;
+  /** With more terms, scoring a document again in each of its steps costs more than steps save. */
+  static final int MAX_TERM_COUNT = 32;
 
   /**
    * A step applies the risen threshold after about this many postings, and then at each doubling.

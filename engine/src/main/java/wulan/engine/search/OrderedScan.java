@@ -71,7 +71,7 @@ final class OrderedScan {
       throws IOException {
     int start = docs.getStart();
     int end = docs.getEnd();
-    int budget = MIN_RUN_COUNT + (end - start) / ValueOrder.BLOCKS_PER_RUN;
+    int budget = MIN_RUN_COUNT + order.countAffordableRuns(end - start);
     ColumnQuery.Range range = ranker.getCompetitiveValues();
     visitedFrom =
         descending

@@ -57,7 +57,12 @@ final class StoredColumn extends Column {
         parts.order() == null
             ? null
             : new StoredValueOrder(
-                section, parts.order().docs(), parts.order().runStarts(), minValue, maxValue);
+                section,
+                parts.order().docs(),
+                parts.order().runStarts(),
+                minValue,
+                maxValue,
+                codes != null);
     terms = parts.terms() == null ? null : new StoredDictionary(section, parts.terms());
   }
 

@@ -25,9 +25,9 @@ final class StoredDictionary implements TermTable {
   private static final long HIGH_BITS = LOW_BITS << (Byte.SIZE - 1);
 
   /** An automaton sees a term this often, so that it can seek or stop. */
- private static final int MAX_SKIPPED_TERM_COUNT = 4096;
+  private static final int MAX_SKIPPED_TERM_COUNT = 4096;
 
- private final Section section;
+  private final Section section;
   private final long entriesOffset;
   private final PackedArray entryStarts;
   private final @Nullable PackedArray slots;
@@ -64,7 +64,7 @@ final class StoredDictionary implements TermTable {
     // The end of the last entry is not stored, so it is always a candidate.
     int last = getTermCount() - 1;
     int limit = (int) Math.min(last, (long) start + MAX_SKIPPED_TERM_COUNT);
- for (int first = start; first < limit; first += SCANNED_TERM_COUNT) {
+    for (int first = start; first < limit; first += SCANNED_TERM_COUNT) {
       cancellation.countSteps(SCANNED_TERM_COUNT);
       int end = Math.min(limit, first + SCANNED_TERM_COUNT);
       long found = searchBytes(literal, getEntryOffset(first), getEntryOffset(end));

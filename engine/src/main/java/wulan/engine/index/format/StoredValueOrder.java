@@ -7,14 +7,32 @@ import wulan.engine.store.file.Section;
 
 /** The order of a column's documents in the section; see {@link IndexLayout.OrderParts}. */
 record StoredValueOrder(
-    Section section, PackedArray docs, PackedArray runStarts, long minValue, long maxValue)
+    Section section,
+    PackedArray docs,
+    PackedArray runStarts,
+    long minValue,
+    long maxValue,
+    boolean hasCodes)
     implements ValueOrder {
   /** A search reads one value less than this at a time, so that their cache misses overlap. */
   private static final int SEARCH_WIDTH = 8;
 
+  /**
+   * Listing the documents of one run costs about as much as comparing the codes of so many blocks.
+   */
+  private static final int FILTERED_BLOCKS_PER_RUN = 4;
+
+  /** Listing so many runs costs about as much as reading the values of one block. */
+  private static final int RUNS_PER_READ_BLOCK = 2;
+
   @Override
   public int getRunCount() {
     return runStarts.length();
+  }
+
+  @Override
+  public int countAffordableRuns(int blockCount) {
+    return hasCodes ? blockCount / FILTERED_BLOCKS_PER_RUN : blockCount * RUNS_PER_READ_BLOCK;
   }
 
   @Override
