@@ -42,6 +42,9 @@ computed for a page of 20, not measured:
 | 10 | 200 ranked, 9 more requests | 200 sources | 90 ranked, 50 sources, 0.1 more requests |
 | 34 | 680 ranked, 15 more requests | 680 sources | 170 ranked, 68 sources, 0.7 more requests |
 
+The margins have since been lowered; see `request-path.md`. The count limit is divided in the same way: a node counts its
+share plus 6 standard deviations, and is asked again only if it passed that while the sum is within `track_total_hits`.
+
 A wrong guess costs one more request to that node. Equal scores defeat the guess, because the first
 shard then holds the whole page; nodes with over a fifth of the shards therefore rank the whole page.
 

@@ -2,13 +2,22 @@ package wulan.server.security;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** Creates the pools that keep the cryptography of TLS handshakes off the event loops. */
 public final class HandshakeExecutors {
   private static final long IDLE_TIMEOUT_SECONDS = 10;
+
+  /** A connection that arrives after a burst of others does not wait for all their handshakes. */
+  @SuppressWarnings("serial")
+  private static final class NewestFirstQueue extends LinkedBlockingDeque<Runnable> {
+    @Override
+    public boolean offer(Runnable task) {
+      return offerFirst(task);
+    }
+  }
 
   private HandshakeExecutors() {}
 
@@ -25,7 +34,7 @@ public final class HandshakeExecutors {
             threadCount,
             IDLE_TIMEOUT_SECONDS,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
+            new NewestFirstQueue(),
             new DefaultThreadFactory(threadName, true));
     pool.allowCoreThreadTimeOut(true);
     return pool;
