@@ -77,13 +77,31 @@ final class ImportTest extends WriteTestBase {
   }
 
   @Test
+  void overloadRejectsSmallWritesAfterTwentyTimesTheDelay() {
+    setMaxQueueDelay("5ms");
+    primary.stores.setApplyNanos(Nanos.ofMillis(1));
+    List<Reply<WriteResponse.Outcome>> replies = new ArrayList<>();
+    while (replies.size() < 2000) {
+      replies.add(fixture.startWrite(primary, createIndexItem("id", "x".repeat(4000))));
+      fixture.simulation.runFor(Nanos.ofMillis(1) / 2);
+    }
+    replies.forEach(fixture::awaitReply);
+
+    assertThat(replies)
+        .filteredOn(ImportTest::isShed)
+        .extracting(
+            reply ->
+                ((WriteResponse.NotExecuted) reply.value)
+                    .failure()
+                    .details()
+                    .get("queue_delay_millis"))
+        .isNotEmpty()
+        .allMatch(millis -> Long.parseLong(millis) >= 100);
+  }
+
+  @Test
   void settingTurnsTheRejectionOff() {
-    Settings settings =
-        new Settings(
-            new TreeMap<>(Map.of("cluster.write.max_queue_delay", TextNode.valueOf("-1"))));
-    fixture.master.commitBatch(
-        builder -> builder.applyChange(new StateChange.PutSettings(settings, Settings.EMPTY)));
-    fixture.runForMillis(200);
+    setMaxQueueDelay("-1");
 
     sendImports(100, 0).forEach(this::awaitResults);
   }
@@ -101,6 +119,15 @@ final class ImportTest extends WriteTestBase {
 
     replies.forEach(this::awaitResults);
     assertThat(fixture.isActive(replica)).isFalse();
+  }
+
+  private void setMaxQueueDelay(String value) {
+    Settings settings =
+        new Settings(
+            new TreeMap<>(Map.of("cluster.write.max_queue_delay", TextNode.valueOf(value))));
+    fixture.master.commitBatch(
+        builder -> builder.applyChange(new StateChange.PutSettings(settings, Settings.EMPTY)));
+    fixture.runForMillis(200);
   }
 
   private List<Reply<WriteResponse.Outcome>> sendImports(int count, int intervalMillis) {
