@@ -88,6 +88,13 @@ in three rounds with all builds running at once on a busy machine, so only a dif
 | without the cache | 1.43 | 1.42 | 0.83 |
 | with the cache | 1.29 | 1.36 | 0.90 |
 
+## Reading a whole source
+
+With the files dropped from the page cache, whole-source hits read 33.9 GB from the disk for about 7.4 GB of values. A listing's four
+values are adjacent, and reading them one after the other looked sequential to the kernel, which then read ahead. One read for each
+run of adjacent values brought that to 3.5 GB for about 3.8. I had also blamed serial reads for a p99 of 1 s, but it is the same with
+everything cached, and reads and decompression are only a fifth of the nodes' CPU time there. Its cause is not known.
+
 ## Left for later
 
 Each copy compresses a new value itself, and the log has it uncompressed. Compressing once on the primary would halve
