@@ -104,4 +104,5 @@ threads used only about 0.1 of a node's 4 cores. One node at a time was saturate
 I first suspected cold blocks and bursts on the network. Neither explains why the saturated node changed during the rebuild, and the choice of copies does:
 while a shard has one copy, every search picks that copy's node first, and the first pick served all of its shards. In `DegradedSearchTest` that
 is 40% of all shard searches before the rebuild and 50% near its end. `ShardCover` now divides shared shards among the nodes that a search
-asks anyway, which lowers it to at most 35%. JIT compilation also rose by 0.2 to 0.4 cores a node for the first 20 s.
+asks anyway, which lowers it to at most 35%. Doing that in a healthy cluster too raised the hottest of five nodes by 15% in
+`NodeReplacementTest`, so it applies only while the first pick has no choice. JIT compilation also rose by 0.2 to 0.4 cores a node for the first 20 s.

@@ -79,7 +79,8 @@ public final class ShardCover {
       adjacent.and(unassigned);
       index = (adjacent.isEmpty() ? unassigned : adjacent).nextSetBit(0);
     }
-    if (overlapping) {
+    // A first pick that has a choice varies between searches, which balances the nodes better.
+    if (overlapping && candidates.get(firstIndex).size() == 1) {
       spreadSharedShards(candidates, cover, weights);
     }
     return cover;
