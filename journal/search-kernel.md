@@ -25,7 +25,8 @@ Four runs after 100 s of warm-up. The new build counts to 1,200, as a node with 
 | 0.1.0, median | 1,257 | 708 | 1,092 | 4,382 | 1,784 | 802 | 442 | 13,668 | **1,432** | 1,335 to 1,495 |
 | this kernel, median | 595 | 174 | 367 | 1,626 | 575 | 235 | 146 | 1,124 | **552** | 510 to 565 |
 
-That is **2.6 times** on the mix, and **12 times** with a decay. Both targets are missed.
+That is **2.6 times** on the mix, and **12 times** with a decay. Both targets are missed. Three later runs, at a load of 27 to 75, took
+401 to 469 µs against 1,009 to 1,217, which is the same ratio.
 
 ## Each part's own gain
 
@@ -101,6 +102,11 @@ for these kinds. The other searches were not measured at this size.
 |---|---|---|---|---|---|---|---|---|---|
 | 1 million listings | 287 | 64 | 100 | 534 | 252 | 113 | 66 | 598 | **225** |
 | 10 million listings | 1,366 | 125 | 353 | 4,448 | 877 | 191 | 136 | 2,835 | **1,155** |
+
+## The tests can fail
+
+`ExecutorEquivalenceTest` passed 20 seeds. Each of these scratch changes failed all three seeds that it ran: skipping the postings
+outside a top tier, ranking a scan's documents again after it stopped, and a bound on phrases that is 10% too strict.
 
 ## What is left
 
