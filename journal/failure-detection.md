@@ -17,7 +17,7 @@ The detector counts ticks of the master's control loop instead of time, so the m
 starved master is slower to evict. A node joins only after it has caught up, which is also after the worst of its JVM's
 start.
 
-A node in three failed pairs is quarantined, but only if both ends of each pair sent a heartbeat after the report and
+`slow-nodes.md` describes how the following rule was later changed. A node in three failed pairs is quarantined, but only if both ends of each pair sent a heartbeat after the report and
 neither was overdue in the last 5 s. Otherwise a node would be blamed for three dead peers, or quarantined for 10 s
 after a pause of one.
 

@@ -82,11 +82,25 @@ A model of the protocol found one more hole, which `WitnessQuorumTest` reproduce
 disk has also lost the marks that it held for the others, and a second old disk then looked current. The repaired voter now
 stores the other voters' sequence numbers as their marks before it is admitted.
 
-One stall remains, which seed 18730 of 30,000 found at 6c09c5d, and which the rule of 0.1.0 allows too. Three nodes had both roles.
+## Small witness sets
+
+Seed 18730 of 30,000 found a stall at 6c09c5d, which the rule of 0.1.0 allows too. Three nodes had both roles.
 One was wrongly marked offline for 4 ms, which left a second voter with the third node as its only witness, and the third node then lost
 power before the set had grown again. The first record after a change must be marked on the previous set, so nothing committed while that
 node stayed away. Keeping offline nodes in a small set would avoid this, but a voter could then not restart while another is down.
-Shrinking the set only after some seconds offline is the next thing to try.
 
-Seed 28545 has the same shape. One of the three nodes restarted while the check had powered another off, and a restarted voter with
-two witnesses needs both. The restart came 1.6 s after the faults had ended, probably from a pending graceful stop; we did not confirm that.
+| when an offline node leaves the set | outcome |
+|---|---|
+| at once | the stall above |
+| after some seconds | Rejected on paper: for that long after a real failure, a second voter cannot restart. |
+| once it does not answer the voter's ping, or after 5 s | 1 of 3,000 seeds stalled, after a wrong eviction of 10 s. |
+| **once it does not answer the voter's ping** | Chosen. A killed node leaves after one refused connection. |
+
+Seed 28545 was a fault of the check. Its trace shows a graceful stop whose kill came 1.6 s after the faults had ended, when the
+check had already powered off another of the three nodes. The check now waits for such kills. Two of three masters that fail
+within the detector's timeout still need both to return, because the last marks of the one can be on the other alone.
+
+## Marks on a full disk
+
+A mark was appended to a growing file, so two full data nodes and one dead master stopped every commit, including the deletion
+that would have freed the space. The file and its next version are now allocated at startup, 16 KB each.

@@ -56,6 +56,7 @@ public final class Node implements Closeable {
             options.isMasterEligible(),
             security == null ? ChannelSecurity.PLAINTEXT : security.createChannelSecurity(),
             haltAction);
+    new WarmUp(options).runWarmUp();
     LoopScheduler dataLoop = runtime.getScheduler(Lane.Kind.DATA);
     int httpThreadCount = Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_HTTP_THREAD;
     httpLoops =

@@ -1,5 +1,6 @@
 package wulan.server;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -140,6 +141,24 @@ public final class NodeOptions {
               + " /_ready was requested in the last minute.")
   String shutdownGrace = "7s";
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      description =
+          "How long the node serves generated requests before it joins, so that the JVM compiles its code."
+              + " auto is 20s for a data node that has 256 MB of shards or a master on another machine, and otherwise 0.")
+  String warmUp = "auto";
+
+  /** Returns null for {@code auto}. */
+  @Nullable Duration getWarmUpDuration() {
+    return warmUp.equals("auto") ? null : Duration.ofNanos(Units.parseNanos("--warm-up", warmUp));
+  }
+
+  /** Returns whether the node is configured for a cluster of several machines. */
+  boolean hasRemotePeers() {
+    return getMasterAddresses().stream().anyMatch(master -> !master.host().equals(transportAddress.host()));
+  }
+
   long getShutdownGraceNanos() {
     return Units.parseNanos("--shutdown-grace", shutdownGrace);
   }
@@ -197,6 +216,10 @@ public final class NodeOptions {
     if (createNodeMemory().blockCacheBytes() < NodeMemory.MIN_BLOCK_CACHE_BYTES) {
       throw new IllegalArgumentException(
           "--block-cache-size must be at least 32mb, but was " + blockCacheSize);
+    }
+    Duration warmUpDuration = getWarmUpDuration();
+    if (warmUpDuration != null && warmUpDuration.isNegative()) {
+      throw new IllegalArgumentException("--warm-up must be auto or not negative, but was " + warmUp);
     }
     if (getShutdownGraceNanos() < 0) {
       throw new IllegalArgumentException(

@@ -1,0 +1,59 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.Set;
+import java.nio.file.Path;
+import org.junit.jupiter.params.ParameterizedTest;
+import wulan.runtime.NodeAddress;
+import java.util.List;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.io.RandomAccessFile;
+
+class WarmUpTest {
+  @TempDir Path directory;
+
+  private NodeOptions createOptions() {
+    NodeOptions options = new NodeOptions();
+    options.dataDirectory = directory;
+    options.roles = Set.of(NodeOptions.Role.DATA);
+    return options;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesItsLoadAndRemovesItsFilesAndThoseOfAKilledWarmUp(boolean secured) throws Exception {
+    NodeOptions options = createOptions();
+    options.warmUp = "1s";
+    options.securityDirectory = secured ? directory.resolve("unread") : null;
+    Files.writeString(Files.createDirectories(directory.resolve("warm-up/warm-up-0")).resolve("node"), "torn");
+
+    assertThat(new WarmUp(options, Duration.ofMinutes(3)).runWarmUp()).isTrue();
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void isAutomaticOnlyForADataNodeWithMuchDataOrARemoteMaster() throws IOException {
+    NodeOptions options = createOptions();
+    assertThat(new WarmUp(options).selectDuration()).isZero();
+
+    options.masterAddresses = List.of(new NodeAddress("master-host", 9700));
+    assertThat(new WarmUp(options).selectDuration()).isPositive();
+    options.roles = Set.of(NodeOptions.Role.MASTER);
+    assertThat(new WarmUp(options).selectDuration()).isZero();
+
+    Path segment = Files.createDirectories(directory.resolve("shards/a")).resolve("segment");
+    try (RandomAccessFile sparseFile = new RandomAccessFile(segment.toFile(), "rw")) {
+      sparseFile.setLength(256L << 20);
+    }
+    options = createOptions();
+    assertThat(new WarmUp(options).selectDuration()).isPositive();
+    options.warmUp = "0";
+    assertThat(new WarmUp(options).selectDuration()).isZero();
+  }
+}
