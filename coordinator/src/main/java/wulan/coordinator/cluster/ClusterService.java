@@ -1,5 +1,6 @@
 package wulan.coordinator.cluster;
 
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class ClusterService {
   private final StateApplier applier;
   private final HeartbeatClient heartbeatClient;
   private final MasterClient masterClient;
+  private volatile LongSupplier delayNanos = () -> 0;
   private volatile boolean stopping;
   private volatile Supplier<@Nullable String> voterWaitReason = () -> null;
 
@@ -84,6 +86,7 @@ public final class ClusterService {
    */
   public void startService(Supplier<NodeReport> reportSupplier) {
     DelayMonitor monitor = new DelayMonitor(runtime, view, reportSupplier);
+    delayNanos = monitor::getDelayNanos;
     try {
       membership.recordBoot(monitor.createReport().walPosition());
     } catch (IOException exception) {
@@ -160,6 +163,7 @@ public final class ClusterService {
         appliedVersion,
         contact == null ? 0 : Math.max(0, contact.reply().version() - appliedVersion),
         view.hasLease(),
+        delayNanos.getAsLong(),
         stopping,
         voterWaitReason.get(),
         counters.deltaCount(),

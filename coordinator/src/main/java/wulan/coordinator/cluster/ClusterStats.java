@@ -10,6 +10,7 @@ import wulan.runtime.NodeAddress;
  * @param refusal why the node and the latest master that answered refuse each other, or null
  * @param masterAddress the master that answers this node's heartbeats, or null
  * @param versionLag how far the applied version is behind the master's latest heartbeat reply
+ * @param delayNanos the recent delay of the data loop or the disk, which heartbeats report
  * @param stopping whether the process has begun a graceful stop
  * @param voterWaitReason why this master-eligible node cannot vote, or null
  * @param applyNanos the total time spent decoding and applying {@code appliedDeltaCount} deltas
@@ -23,6 +24,7 @@ public record ClusterStats(
     long appliedVersion,
     long versionLag,
     boolean leaseValid,
+    long delayNanos,
     boolean stopping,
     @Nullable String voterWaitReason,
     long appliedDeltaCount,

@@ -58,18 +58,21 @@ final class DelayMonitor {
 
   /** Returns the latest report of the node's services, with the delays. */
   NodeReport createReport() {
-    List<Sample> window = samples;
-    NodeReport report = window.getLast().report();
+    NodeReport report = samples.getLast().report();
     return new NodeReport(
         report.walPosition(),
         report.oldestPendingSyncNanos(),
         report.diskUsage(),
-        window.stream().mapToLong(Sample::syncDelayNanos).reduce(getLoopDelayNanos(), Math::max),
+        getDelayNanos(),
         stalledTickCount * Leases.HEARTBEAT_INTERVAL_NANOS,
         // A late data loop has an outdated list.
         getLoopDelayNanos() < Leases.HEARTBEAT_INTERVAL_NANOS
             ? report.unreachablePeers()
             : List.of());
+  }
+
+  long getDelayNanos() {
+    return samples.stream().mapToLong(Sample::syncDelayNanos).reduce(getLoopDelayNanos(), Math::max);
   }
 
   long getLoopDelayNanos() {

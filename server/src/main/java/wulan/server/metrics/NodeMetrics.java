@@ -111,6 +111,10 @@ public final class NodeMetrics implements RequestObserver {
         "state_lease_valid",
         "1 while this node may serve clients",
         () -> stats.get().leaseValid() ? 1 : 0);
+    addGauge(
+        "node_delay_seconds",
+        "The longest recent wait for the data loop or for an fsync",
+        () -> (double) stats.get().delayNanos() / NANOS_PER_SECOND);
     addCounter(
         "state_applied_deltas",
         "State deltas applied",

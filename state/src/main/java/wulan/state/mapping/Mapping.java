@@ -1,5 +1,6 @@
 package wulan.state.mapping;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -57,6 +58,22 @@ public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMa
     changedFields.forEach(field -> newFields.put(field.path(), field));
     FieldMapping newRoot = requireNonNullElse(newFields.remove(""), root);
     return new Mapping(newVersion, newRoot, Collections.unmodifiableSortedMap(newFields));
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Mapping mapping
+        && version == mapping.version
+        && root.equals(mapping.root)
+        && fields.equals(mapping.fields);
+  }
+
+  /** Takes constant time, because every node hashes a mapping several times for each new field. */
+  @Override
+  public int hashCode() {
+    return fields.isEmpty()
+        ? Long.hashCode(version)
+        : Objects.hash(version, fields.size(), fields.firstKey(), fields.lastKey());
   }
 
   /** Returns the definition at {@code path}, without resolving an alias. */
