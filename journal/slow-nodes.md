@@ -25,6 +25,10 @@ data nodes and 200 writes a second:
 | **The primary pings the silent node on the control lane, and waits if the answer says that it is late** | Chosen. It needs no master. |
 | **A data loop has failed if it starts no task for 5 s** | Chosen. It costs one unsynchronized increment for each task. |
 
+A second path to the cascade appeared when other changes shifted the test's timing: two starved nodes were evicted for an fsync
+that had been "pending for 6 s". The disk had finished at once, and the callback that stopped its timer was in the loop's queue. I had
+first blamed my own pings. The timer now stops on the disk's thread.
+
 The cost is that writes now wait for a late node beyond the limit of slow nodes, where 0.1.0 moved on after 2.8 s.
 
 ## What happens to a slow node

@@ -1,5 +1,7 @@
 package wulan.server;
 
+import wulan.state.NodeInfo;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -45,6 +47,7 @@ record GracefulStop(
    */
   private static final long QUIET_NANOS = Nanos.ofSeconds(1);
 
+  private static final long PUBLICATION_NANOS = Nanos.ofMillis(200);
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(10);
 
   /** Writes to this node's replicas wait from the start of the last step until the exit. */
@@ -55,7 +58,8 @@ record GracefulStop(
     releaseClients();
     awaitStep("handing over primaries", startOnDataLoop(this::handOverPrimaries));
     MasterService masterService = services.getMasterService();
-    if (masterService != null) {
+    boolean endsQuorum = masterService != null && !remainsQuorum(masterService.getStats().voters());
+    if (masterService != null && !endsQuorum) {
       CompletableFuture<Unit> steppedDown = new CompletableFuture<>();
       masterService.transferMastership(() -> steppedDown.complete(Unit.INSTANCE));
       awaitStep("handing over mastership", steppedDown);
@@ -64,6 +68,9 @@ record GracefulStop(
     awaitStep(
         "recording the clean shutdown",
         startOnDataLoop(done -> services.recordCleanShutdown(SHUTDOWN_RECORD_TIMEOUT_NANOS, done)));
+    if (endsQuorum) {
+      awaitOtherStops();
+    }
     LOG.info("stopping on request");
   }
 
@@ -81,6 +88,32 @@ record GracefulStop(
         () -> requests.hasConnections() && requests.getIdleNanos() < QUIET_NANOS,
         STEP_TIMEOUT_NANOS);
     var _ = requests.closeConnections();
+  }
+
+  /** Returns whether most of {@code voters} are online, and are not stopping. */
+  private boolean remainsQuorum(List<NodeId> voters) {
+    return 2 * listOtherOnlineNodes().stream().filter(node -> !node.shuttingDown() && voters.contains(node.getId())).count()
+        > voters.size();
+  }
+
+  /** In a stop of the whole cluster, keeps the quorum until the others have recorded their shutdown. */
+  private void awaitOtherStops() {
+    // A node announces its stop only after its clients have been quiet.
+    waitWhile(() -> hasMaster() && !listOtherOnlineNodes().isEmpty(), 2 * QUIET_NANOS);
+    waitWhile(() -> hasMaster() && listOtherOnlineNodes().stream().anyMatch(NodeInfo::shuttingDown), STEP_TIMEOUT_NANOS);
+    // The last nodes have yet to learn that their records are committed.
+    waitWhile(() -> services.getClusterService().getClusterView().getState().nodes().size() > 1, PUBLICATION_NANOS);
+  }
+
+  private boolean hasMaster() {
+    return services.getClusterService().getStats().masterAddress() != null;
+  }
+
+  private List<NodeInfo> listOtherOnlineNodes() {
+    NodeId localId = services.getRuntime().getIdentity().id();
+    return services.getClusterService().getClusterView().getState().nodes().values().stream()
+        .filter(node -> node.online() && !node.getId().equals(localId))
+        .toList();
   }
 
   private static void waitWhile(BooleanSupplier condition, long timeoutNanos) {

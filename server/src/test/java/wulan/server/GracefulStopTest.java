@@ -1,5 +1,6 @@
 package wulan.server;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +16,29 @@ import org.junit.jupiter.api.io.TempDir;
 
 class GracefulStopTest {
   @TempDir Path directory;
+
+  /** Only a recorded clean shutdown lets one copy start without the other. */
+  @Test
+  void masterOutlastsTheDataNodesInAStopOfTheWholeCluster() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.sendOk("PUT", "/_cluster/drain/node-0", null);
+      cluster.sendOk("PUT", "/listings/_doc/1", "{}");
+      cluster.waitForGreen();
+      try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        for (int index : List.of(0, 1, 2)) {
+          var _ = executor.submit(
+              () -> {
+                cluster.stopNodeGracefully(index);
+                return null;
+              });
+        }
+      }
+
+      cluster.startNode(0);
+      cluster.startNode(1);
+      assertThat(cluster.sendOk("GET", "/listings/_doc/1", null).path("found").asBoolean()).isTrue();
+    }
+  }
 
   @Test
   void servesWithConnectionCloseWhileReadinessFailsAndThenClosesIdleConnections() throws Exception {

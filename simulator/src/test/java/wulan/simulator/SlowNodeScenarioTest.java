@@ -72,8 +72,8 @@ class SlowNodeScenarioTest {
     }
     runSeconds(30);
 
-    assertThat(listSlowNodes()).hasSize(1);
     assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
+    assertThat(listSlowNodes()).hasSize(1);
     assertThat(load.getInSyncRemovalCount()).isLessThanOrEqualTo(8);
   }
 

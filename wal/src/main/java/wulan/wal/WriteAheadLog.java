@@ -273,7 +273,14 @@ public final class WriteAheadLog {
 
   private void writeGroup(Group group) {
     syncExecutor.submitTask(
-        () -> writeAndSync(group),
+        () -> {
+          boolean synced = writeAndSync(group);
+          if (synced) {
+            // Not in the callback, or a busy loop would be reported as a stalled disk.
+            syncStartNanos = 0;
+          }
+          return synced;
+        },
         Callback.createCallback(
             synced -> {
               if (synced) {
@@ -302,7 +309,6 @@ public final class WriteAheadLog {
   }
 
   private void completeGroup(Group group) {
-    syncStartNanos = 0;
     writeFailing = false;
     if (frozen) {
       return;

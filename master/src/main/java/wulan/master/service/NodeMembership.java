@@ -218,7 +218,7 @@ final class NodeMembership implements MasterComponent {
       if (registered.online() || registered.cleanShutdown() != null) {
         return;
       }
-      node = registered;
+      node = registered.withSlow(false); // Another node can have taken its share of the marks.
     } else if (join.registeredBootId()
         != (registered == null ? 0 : registered.identity().bootId())) {
       throw WulanException.createIllegalArgument(
