@@ -21,6 +21,8 @@ Three data nodes behind HAProxy, `unique` at 2,500 operations/s. The figures cov
 | slow start alone | 1,517 | 4.6 / 2.8 s | 9 to 10 s |
 | **with a warm-up of 20 s** | 0 | 0.43 / 0.75 s | 26 to 27 s |
 
+On another machine at 1,500 operations/s, the refusals were 109 and 0, and the highest search p99 was 2.9 and 0.32 s.
+
 A slow start cannot protect what a cold node must do at once: it coordinates a third of all requests, and writes wait for its replicas.
 
 ## Restart of all nodes
@@ -55,5 +57,5 @@ Two nodes with 7 GB heaps and 2.7 million listings each, `production` at 3,000 o
 
 Shenandoah ran first, directly after the load, so its figures are not comparable. In the rolling restart it used 10% more CPU time than G1, with
 a longest pause of 4.5 ms against 380 ms, and the p99 was no better. G1's 1.9 s pause in 0.1.0 came from caches that are now outside the heap; the
-longest here was 0.55 s, and no run evicted a node. So G1 stays the default for now. ZGC is the candidate to replace it, but one run
+longest here was 0.55 s (1.07 s on an overloaded shared machine), and no run evicted a node. So G1 stays the default for now. ZGC is the candidate to replace it, but one run
 at low load does not show its cost near saturation, or with the small heaps of many nodes on one machine.

@@ -1,10 +1,9 @@
 package wulan.server;
 
-import wulan.state.NodeInfo;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -27,6 +26,7 @@ import wulan.runtime.Unit;
 import wulan.state.ClusterState;
 import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterClient;
+import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 
 /**
@@ -92,17 +92,26 @@ record GracefulStop(
 
   /** Returns whether most of {@code voters} are online, and are not stopping. */
   private boolean remainsQuorum(List<NodeId> voters) {
-    return 2 * listOtherOnlineNodes().stream().filter(node -> !node.shuttingDown() && voters.contains(node.getId())).count()
+    return 2
+            * listOtherOnlineNodes().stream()
+                .filter(node -> !node.shuttingDown() && voters.contains(node.getId()))
+                .count()
         > voters.size();
   }
 
-  /** In a stop of the whole cluster, keeps the quorum until the others have recorded their shutdown. */
+  /**
+   * In a stop of the whole cluster, keeps the quorum until the others have recorded their shutdown.
+   */
   private void awaitOtherStops() {
     // A node announces its stop only after its clients have been quiet.
     waitWhile(() -> hasMaster() && !listOtherOnlineNodes().isEmpty(), 2 * QUIET_NANOS);
-    waitWhile(() -> hasMaster() && listOtherOnlineNodes().stream().anyMatch(NodeInfo::shuttingDown), STEP_TIMEOUT_NANOS);
+    waitWhile(
+        () -> hasMaster() && listOtherOnlineNodes().stream().anyMatch(NodeInfo::shuttingDown),
+        STEP_TIMEOUT_NANOS);
     // The last nodes have yet to learn that their records are committed.
-    waitWhile(() -> services.getClusterService().getClusterView().getState().nodes().size() > 1, PUBLICATION_NANOS);
+    waitWhile(
+        () -> services.getClusterService().getClusterView().getState().nodes().size() > 1,
+        PUBLICATION_NANOS);
   }
 
   private boolean hasMaster() {

@@ -1,12 +1,12 @@
 package wulan.server;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,7 +146,7 @@ public final class NodeOptions {
       paramLabel = "TIME",
       description =
           "How long the node serves generated requests before it joins, so that the JVM compiles its code."
-              + " auto is 20s for a data node that has 256 MB of shards or a master on another machine, and otherwise 0.")
+              + " auto is 20s for a data node that has 256 MB of shards or a master on another machine, unless it is the only master.")
   String warmUp = "auto";
 
   /** Returns null for {@code auto}. */
@@ -156,7 +156,8 @@ public final class NodeOptions {
 
   /** Returns whether the node is configured for a cluster of several machines. */
   boolean hasRemotePeers() {
-    return getMasterAddresses().stream().anyMatch(master -> !master.host().equals(transportAddress.host()));
+    return getMasterAddresses().stream()
+        .anyMatch(master -> !master.host().equals(transportAddress.host()));
   }
 
   long getShutdownGraceNanos() {
@@ -219,7 +220,8 @@ public final class NodeOptions {
     }
     Duration warmUpDuration = getWarmUpDuration();
     if (warmUpDuration != null && warmUpDuration.isNegative()) {
-      throw new IllegalArgumentException("--warm-up must be auto or not negative, but was " + warmUp);
+      throw new IllegalArgumentException(
+          "--warm-up must be auto or not negative, but was " + warmUp);
     }
     if (getShutdownGraceNanos() < 0) {
       throw new IllegalArgumentException(

@@ -1,40 +1,40 @@
 package wulan.server;
 
-import wulan.runtime.Unit;
-import java.net.URI;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import java.util.Set;
-import wulan.server.security.SecurityDirectory;
-import java.nio.file.Path;
-import wulan.runtime.NodeMemory;
-import wulan.runtime.NodeAddress;
-import java.nio.file.NoSuchFileException;
-import org.slf4j.LoggerFactory;
-import java.util.List;
-import java.time.Instant;
-import java.net.InetAddress;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.concurrent.ExecutionException;
-import java.time.Duration;
-import java.util.Deque;
-import wulan.rest.security.CredentialGuard;
-import java.io.Closeable;
-import wulan.server.security.CertificateAuthority;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.slf4j.LoggerFactory;
+import wulan.rest.security.CredentialGuard;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeMemory;
+import wulan.runtime.Unit;
+import wulan.server.security.CertificateAuthority;
+import wulan.server.security.SecurityDirectory;
 
 /**
  * Has the JVM compile the paths of writes and searches before a node joins its cluster. It runs two
- * temporary nodes in this process, on loopback ports and in a subdirectory of the data directory, and
- * sends them a {@link WarmUpLoad}. See journal/cold-processes.md.
+ * temporary nodes in this process, on loopback ports and in a subdirectory of the data directory,
+ * and sends them a {@link WarmUpLoad}. See journal/cold-processes.md.
  */
 final class WarmUp {
   private static final org.slf4j.Logger LOG = LoggerFactory.getLogger(WarmUp.class);
@@ -65,7 +65,10 @@ final class WarmUp {
     this.directory = options.dataDirectory.resolve(DIRECTORY_NAME);
   }
 
-  /** Blocks for the time of {@code --warm-up}. Logs a failure and returns false; the node then starts cold. */
+  /**
+   * Blocks for the time of {@code --warm-up}. Logs a failure and returns false; the node then
+   * starts cold.
+   */
   boolean runWarmUp() {
     try {
       IOUtils.rm(directory); // A process can be killed during its warm-up.
@@ -89,7 +92,11 @@ final class WarmUp {
     if (configured != null) {
       return configured;
     }
-    return options.isDataNode() && (options.hasRemotePeers() || measureStoreBytes() >= MIN_LOCAL_STORE_BYTES)
+    // Without its only master a cluster cannot fail over, and a single node serves nothing.
+    boolean soleMaster = options.isMasterEligible() && options.getMasterAddresses().size() == 1;
+    return options.isDataNode()
+            && !soleMaster
+            && (options.hasRemotePeers() || measureStoreBytes() >= MIN_LOCAL_STORE_BYTES)
         ? AUTOMATIC_DURATION
         : Duration.ZERO;
   }
@@ -132,7 +139,9 @@ final class WarmUp {
     if (options.securityDirectory != null) {
       CertificateAuthority authority = new CertificateAuthority(directory.resolve("security"));
       credential =
-          CredentialGuard.ADMIN_NAME + ":" + authority.createFiles(List.of("127.0.0.1"), Duration.ofDays(365)).orElseThrow();
+          CredentialGuard.ADMIN_NAME
+              + ":"
+              + authority.createFiles(List.of("127.0.0.1"), Duration.ofDays(365)).orElseThrow();
       security = authority.getNodeDirectory();
     }
     List<URI> urls = new ArrayList<>();
@@ -162,7 +171,9 @@ final class WarmUp {
       while (sockets.size() < count) {
         sockets.add(new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1")));
       }
-      return sockets.stream().map(socket -> new NodeAddress("127.0.0.1", socket.getLocalPort())).toList();
+      return sockets.stream()
+          .map(socket -> new NodeAddress("127.0.0.1", socket.getLocalPort()))
+          .toList();
     }
   }
 }

@@ -1,19 +1,19 @@
 package wulan.server;
 
-import java.net.URI;
-import wulan.bench.workload.Traffic;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import wulan.server.launcher.NodeClient;
-import java.util.Map;
-import java.util.List;
-import java.time.Instant;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import wulan.bench.http.ClientSettings;
 import wulan.bench.run.Benchmark;
 import wulan.bench.run.Schedule;
 import wulan.bench.workload.Dataset;
+import wulan.bench.workload.Traffic;
+import wulan.server.launcher.NodeClient;
 
 /** Sends generated listings, edits and searches to a temporary cluster, as fast as it answers. */
 final class WarmUpLoad {
@@ -38,7 +38,8 @@ final class WarmUpLoad {
   private final ClientSettings settings;
   private final NodeClient client;
 
-  WarmUpLoad(List<URI> urls, @Nullable Path caCertificate, @Nullable String credential) throws IOException {
+  WarmUpLoad(List<URI> urls, @Nullable Path caCertificate, @Nullable String credential)
+      throws IOException {
     settings = new ClientSettings(urls, REQUEST_TIMEOUT, caCertificate, credential);
     client = new NodeClient(caCertificate, credential);
   }
@@ -58,7 +59,9 @@ final class WarmUpLoad {
       double rate = FIRST_RATE;
       for (int round = 0; Instant.now().isBefore(end); round++) {
         long startNanos = System.nanoTime();
-        benchmarks.get(round % benchmarks.size()).runSchedule(Schedule.createSchedule(rate, Duration.ZERO, ROUND_DURATION));
+        benchmarks
+            .get(round % benchmarks.size())
+            .runSchedule(Schedule.createSchedule(rate, Duration.ZERO, ROUND_DURATION));
         // A round ends with its last response, so it takes longer when the nodes fall behind.
         double speed = (double) ROUND_DURATION.toNanos() / (System.nanoTime() - startNanos);
         rate = Math.clamp(rate * speed * MAX_RATE_FACTOR, FIRST_RATE, MAX_RATE);
@@ -68,11 +71,13 @@ final class WarmUpLoad {
 
   private Benchmark createBenchmark(int number) {
     Dataset dataset = new Dataset(1, "warm-up-" + number + "-", 1, SHARD_COUNT, LISTINGS_PER_SHARD);
-    return new Benchmark(Benchmark.Settings.createSettings(settings, dataset, TRAFFICS.get(number)));
+    return new Benchmark(
+        Benchmark.Settings.createSettings(settings, dataset, TRAFFICS.get(number)));
   }
 
   private void sendRequest(String method, String path) throws IOException, InterruptedException {
-    NodeClient.Response response = client.sendRequest(method, settings.urls().getFirst() + path, null, REQUEST_TIMEOUT);
+    NodeClient.Response response =
+        client.sendRequest(method, settings.urls().getFirst() + path, null, REQUEST_TIMEOUT);
     if (response.status() != 200) {
       throw new IOException(method + " " + path + " answered " + response);
     }

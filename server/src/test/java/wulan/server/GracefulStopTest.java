@@ -1,6 +1,5 @@
 package wulan.server;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -26,17 +26,19 @@ class GracefulStopTest {
       cluster.waitForGreen();
       try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
         for (int index : List.of(0, 1, 2)) {
-          var _ = executor.submit(
-              () -> {
-                cluster.stopNodeGracefully(index);
-                return null;
-              });
+          var _ =
+              executor.submit(
+                  () -> {
+                    cluster.stopNodeGracefully(index);
+                    return null;
+                  });
         }
       }
 
       cluster.startNode(0);
       cluster.startNode(1);
-      assertThat(cluster.sendOk("GET", "/listings/_doc/1", null).path("found").asBoolean()).isTrue();
+      assertThat(cluster.sendOk("GET", "/listings/_doc/1", null).path("found").asBoolean())
+          .isTrue();
     }
   }
 

@@ -1,18 +1,19 @@
 package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.Set;
-import java.nio.file.Path;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.NodeAddress;
-import java.util.List;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.time.Duration;
-import java.io.RandomAccessFile;
 
 class WarmUpTest {
   @TempDir Path directory;
@@ -30,7 +31,8 @@ class WarmUpTest {
     NodeOptions options = createOptions();
     options.warmUp = "1s";
     options.securityDirectory = secured ? directory.resolve("unread") : null;
-    Files.writeString(Files.createDirectories(directory.resolve("warm-up/warm-up-0")).resolve("node"), "torn");
+    Files.writeString(
+        Files.createDirectories(directory.resolve("warm-up/warm-up-0")).resolve("node"), "torn");
 
     assertThat(new WarmUp(options, Duration.ofMinutes(3)).runWarmUp()).isTrue();
 
@@ -53,6 +55,9 @@ class WarmUpTest {
     }
     options = createOptions();
     assertThat(new WarmUp(options).selectDuration()).isPositive();
+    options.roles = Set.of(NodeOptions.Role.values());
+    assertThat(new WarmUp(options).selectDuration()).as("the only master").isZero();
+    options = createOptions();
     options.warmUp = "0";
     assertThat(new WarmUp(options).selectDuration()).isZero();
   }

@@ -1,9 +1,9 @@
 package wulan.coordinator.cluster;
 
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.consensus.MarkStore;

@@ -72,7 +72,9 @@ final class DelayMonitor {
   }
 
   long getDelayNanos() {
-    return samples.stream().mapToLong(Sample::syncDelayNanos).reduce(getLoopDelayNanos(), Math::max);
+    return samples.stream()
+        .mapToLong(Sample::syncDelayNanos)
+        .reduce(getLoopDelayNanos(), Math::max);
   }
 
   long getLoopDelayNanos() {
