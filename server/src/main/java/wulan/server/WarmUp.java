@@ -169,7 +169,7 @@ final class WarmUp {
     List<ServerSocket> sockets = new ArrayList<>();
     try (Closeable _ = () -> IOUtils.close(sockets)) {
       while (sockets.size() < count) {
-        sockets.add(new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1")));
+        sockets.add(new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1")));
       }
       return sockets.stream()
           .map(socket -> new NodeAddress("127.0.0.1", socket.getLocalPort()))
