@@ -96,4 +96,5 @@ The nodes were still compiling, and the best goodput of the run was 1,337, so th
 on the capacity.
 
 With the handshake pool in arrival order, 1,000 TLS connections at once gave the other traffic a p99 of 9.6 s, most likely because its
-own new connections waited behind them. The pool now takes the newest first.
+own new connections waited behind them. The pool now takes the newest first, which gave 53 ms for searches
+and 78 ms for writes. The burst itself takes 7 s on one thread, and longer on a cold node, so the handshake timeout is 60 s.

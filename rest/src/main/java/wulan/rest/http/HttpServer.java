@@ -8,6 +8,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeAddress;
@@ -32,6 +33,9 @@ public record HttpServer(
     @Nullable SslContext sslContext,
     Executor handshakeExecutor,
     long maxBodyBytes) {
+
+  /** Includes the wait for a thread, which a burst of connections takes past Netty's 10 s. */
+  private static final long HANDSHAKE_TIMEOUT_MILLIS = 60_000;
 
   private static final int MAX_REQUEST_LINE_BYTES = 16 * 1024;
 
@@ -59,9 +63,9 @@ public record HttpServer(
                   return;
                 }
                 if (sslContext != null) {
-                  channel
-                      .pipeline()
-                      .addLast(sslContext.newHandler(channel.alloc(), handshakeExecutor));
+                  SslHandler handler = sslContext.newHandler(channel.alloc(), handshakeExecutor);
+                  handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
+                  channel.pipeline().addLast(handler);
                 }
                 channel
                     .pipeline()
