@@ -97,4 +97,5 @@ on the capacity.
 
 With the handshake pool in arrival order, 1,000 TLS connections at once gave the other traffic a p99 of 9.6 s, most likely because its
 own new connections waited behind them. The pool now takes the newest first, which gave 53 ms for searches
-and 78 ms for writes. The burst itself takes 7 s on one thread, and longer on a cold node, so the handshake timeout is 60 s.
+and 78 ms for writes in one run, but 692 and 700 ms in a second, at twice the machine's load. I did not find the cause. The
+burst itself takes 6 to 10 s on one thread, and 24 s on a cold node, so the handshake timeout is 60 s.
