@@ -34,6 +34,18 @@ final class RateControllerTest {
     assertThat(rates.subList(150, 300)).allMatch(rate -> rate >= 75 && rate <= 140);
   }
 
+  /** The nominal rate of 128 MiB/s slows searches by 6.4%, which allows no higher rate. */
+  @Test
+  void settlesNearTheNominalRateIfOnlyAHigherOneSlowsSearchesByATenth() {
+    List<Long> rates = new ArrayList<>();
+    for (int window = 0; window < 300; window++) {
+      long rate = controller.getBytesPerSecond();
+      runWindow(1 + 0.1 * rate / (200 * MEGABYTE), rate);
+      rates.add(rate / MEGABYTE);
+    }
+    assertThat(rates.subList(150, 300)).allMatch(rate -> rate >= 96 && rate <= 179);
+  }
+
   @Test
   void stallsThatAlsoHappenWithoutRecoveryDoNotLowerTheRate() {
     for (int window = 0; window < 200; window++) {

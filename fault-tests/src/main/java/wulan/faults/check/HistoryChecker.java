@@ -66,7 +66,7 @@ public final class HistoryChecker {
     int status = event.call().status();
     // Only a compare-and-set token from before a live reindex fails, instead of being a conflict.
     boolean outdatedToken =
-        status == 409
+        event.call().isVersionConflict()
             && event instanceof Event.Write write
             && write.kind() == Event.WriteKind.COMPARE_AND_SET;
     return !event.succeeded()

@@ -23,6 +23,11 @@ public record Call(
   public static final int MALFORMED = 599;
 
   @JsonIgnore
+  public boolean isVersionConflict() {
+    return status == 409 && error.startsWith("version_conflict_engine_exception");
+  }
+
+  @JsonIgnore
   public long getLatencyMicros() {
     return endMicros - scheduledMicros;
   }

@@ -43,12 +43,14 @@ final class IndexClient {
   private final HttpSession session;
   private final String indexPath;
   private final int shardCount;
+  private final boolean liveReindex;
   private final Sources sources;
 
   IndexClient(HttpSession session, WorkloadOptions options) {
     this.session = session;
     this.indexPath = "/" + options.indexName;
     this.shardCount = options.shardCount;
+    this.liveReindex = options.liveReindex;
     this.sources = new Sources(options);
   }
 
@@ -298,17 +300,18 @@ final class IndexClient {
             revision));
   }
 
-  /** Follows the table of failed writes in docs/documents.md. */
   /** Such a conflict says nothing about the document's version. */
-  private static boolean isTokenFromEarlierIndex(Edit edit, Call call, JsonNode json) {
-    return call.status() == 409
+  private boolean isTokenFromEarlierIndex(Edit edit, Call call, JsonNode json) {
+    return liveReindex
+        && call.isVersionConflict()
         && edit.expected != null
         && edit.expected.computeGeneration()
             < LiveReindexClient.parseGeneration(json.at("/error/index").asText());
   }
 
+  /** Follows the table of failed writes in docs/documents.md. */
   private static Outcome classifyError(Call call) {
-    if (call.error().startsWith("version_conflict_engine_exception")) {
+    if (call.isVersionConflict()) {
       return Outcome.CONFLICT;
     } else if (call.error().startsWith("document_missing_exception")) {
       return Outcome.MISSING;

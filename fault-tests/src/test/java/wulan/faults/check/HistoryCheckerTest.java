@@ -305,6 +305,24 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsAFailureWithStatus409OnlyAsTheVersionConflictOfACompareAndSet() {
+    String conflict = "version_conflict_engine_exception";
+    assertValid(FIRST, createFailedWrite(COMPARE_AND_SET, conflict));
+    assertViolates(Rule.UNEXPECTED_ERROR, FIRST, createFailedWrite(INDEX, conflict));
+    assertViolates(
+        Rule.UNEXPECTED_ERROR,
+        FIRST,
+        createFailedWrite(COMPARE_AND_SET, "illegal_state_exception"));
+  }
+
+  @Test
+  void acceptsAnotherSequenceNumberOfAWriteOnlyAfterAnAliasSwap() {
+    assertValid(FIRST, createGetOfFirst(new Revision(1, 77, 10_001)));
+    assertViolates(Rule.REPEATED_WRITE, FIRST, createGetOfFirst(new Revision(1, 77, 2)));
+    assertViolates(Rule.REPEATED_WRITE, FIRST, createGetOfFirst(new Revision(2, 77, 10_001)));
+  }
+
+  @Test
   void detectsAPartialSearchThatNamesAnotherShard() {
     Document document = createDocument(101, 1);
     CopyScan scan = createScan("a", document);
@@ -495,6 +513,15 @@ class HistoryCheckerTest {
         outcome,
         false,
         createRevision(version));
+  }
+
+  private static Write createFailedWrite(WriteKind kind, String errorType) {
+    Call call = new Call("a", 20, 20, 25, 409, errorType + ": reason");
+    return new Write(call, KEY, 200, kind, 1, FAILED, false, null);
+  }
+
+  private static Get createGetOfFirst(Revision revision) {
+    return new Get(createCall(2, 200), KEY, true, new Document(KEY, revision, 101, 101, true));
   }
 
   private static Write createNoOp(long time, long version) {
