@@ -93,7 +93,9 @@ in three rounds with all builds running at once on a busy machine, so only a dif
 With the files dropped from the page cache, whole-source hits read 33.9 GB from the disk for about 7.4 GB of values. A listing's four
 values are adjacent, and reading them one after the other looked sequential to the kernel, which then read ahead. One read for each
 run of adjacent values brought that to 3.5 GB for about 3.8. I had also blamed serial reads for a p99 of 1 s, but it is the same with
-everything cached, and reads and decompression are only a fifth of the nodes' CPU time there. Its cause is not known.
+everything cached, and reads and decompression are only a fifth of the nodes' CPU time there. It appeared in seven of nine runs
+with a warm-up of 3 to 5 s, also on warm nodes, and in none of five with 20 s or more. So it is most likely the backlog of the load
+generator's own cold JVM.
 
 ## Left for later
 
