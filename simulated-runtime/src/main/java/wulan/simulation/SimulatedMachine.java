@@ -31,6 +31,7 @@ public final class SimulatedMachine {
   private long extraTaskNanos;
   private CpuModel cpuModel = CpuModel.FREE;
   private long syncNanos;
+  private long searchPoolDelayNanos;
 
   SimulatedMachine(Simulation simulation, NodeAddress address) {
     this.simulation = simulation;
@@ -163,6 +164,15 @@ public final class SimulatedMachine {
     long nanos = extraTaskNanos;
     extraTaskNanos = 0;
     return nanos;
+  }
+
+  /** Returns the sum of the random delays of the tasks in the SEARCH and REQUEST pools. */
+  public long getSearchPoolDelayNanos() {
+    return searchPoolDelayNanos;
+  }
+
+  void recordSearchPoolDelay(long delayNanos) {
+    searchPoolDelayNanos += delayNanos;
   }
 
   CpuModel getCpuModel() {

@@ -225,6 +225,10 @@ final class SimulatedProcess implements NodeRuntime {
         pool == Pool.BACKGROUND || pool == Pool.COPY || pool == Pool.REPOSITORY
             ? 5_000_000
             : 500_000;
-    return random.nextLong(random.nextInt(50) == 0 ? 20 * boundNanos : boundNanos);
+    long delayNanos = random.nextLong(random.nextInt(50) == 0 ? 20 * boundNanos : boundNanos);
+    if (pool == Pool.SEARCH || pool == Pool.REQUEST) {
+      machine.recordSearchPoolDelay(delayNanos);
+    }
+    return delayNanos;
   }
 }

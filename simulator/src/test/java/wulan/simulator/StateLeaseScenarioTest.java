@@ -85,18 +85,17 @@ class StateLeaseScenarioTest {
     cluster.listMasters().forEach(this::stopNode);
     stopNode(primary);
 
-    List<Long> durations = new ArrayList<>();
     for (int second = 0; second < 30; second++) {
       long startNanos = simulation.getNanos();
+      long startDelayNanos = replica.getMachine().getSearchPoolDelayNanos();
       assertThat(searchCopy(replica, replica)).containsExactly(0L);
-      durations.add(simulation.getNanos() - startNanos);
+      long durationNanos = simulation.getNanos() - startNanos;
+      long injectedNanos = replica.getMachine().getSearchPoolDelayNanos() - startDelayNanos;
+      assertThat(durationNanos - injectedNanos)
+          .as("nanoseconds of a search without the injected pool delays")
+          .isLessThan(Nanos.ofMillis(1));
       simulation.runFor(Nanos.ofSeconds(1));
     }
-
-    // A simulated pool task has two delays, of which one in fifty is up to 10 ms. A search that
-    // waits for its copy is retried only after 60 ms.
-    assertThat(durations).allMatch(nanos -> nanos < Nanos.ofMillis(21));
-    assertThat(durations).filteredOn(nanos -> nanos >= Nanos.ofMillis(2)).hasSizeLessThan(5);
   }
 
   @Test
