@@ -54,7 +54,12 @@ Only the first copy downloads, and the replica is then copied from it. Downloadi
 repository, and would add a state in which a copy still restores while the shard already has a primary.
 
 A restored shard's term starts a million above the snapshot's. With the next term instead, a compare-and-set token that the
-source issued after the snapshot could match a different write.
+source issued after the snapshot could match a different write. A random increment is added, because two restores of one snapshot
+otherwise issue equal tokens.
+
+A review found two more faults. A deletion checked only its own node's state for a running restore, so one that raced a restore onto a
+closed index left neither the index nor the snapshot; the master now orders the two. And equal values share their bytes in a pack, so one
+short read could restore over 2 GiB, whose count overflowed and stopped the node; a step is now bounded by the values' lengths.
 
 The first version of retention deleted at most two snapshots by age in each cleanup, against a clock that jumps ahead. The simulator
 deleted four, because a cleanup can run twice for one snapshot. Ages now count up to the second latest snapshot, so one wrong

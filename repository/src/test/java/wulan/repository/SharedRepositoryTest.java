@@ -90,6 +90,14 @@ class SharedRepositoryTest {
   }
 
   @Test
+  void restoresManyEqualValuesInBoundedSteps() throws IOException {
+    first.takeSnapshot();
+    first.addEqualValues(20_000);
+
+    assertThat(first.verifySnapshot(first.takeSnapshot().id())).isEqualTo(VALUE_COUNT + 20_000);
+  }
+
+  @Test
   void createsNoRootBesideExistingSnapshots() throws IOException {
     first.takeSnapshot();
     repository.store().deleteRegister("root");

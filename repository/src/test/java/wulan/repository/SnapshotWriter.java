@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import wulan.coordinator.repository.Repository;
 import wulan.coordinator.repository.ShardDownload;
@@ -67,6 +68,11 @@ final class SnapshotWriter {
       seeds.remove(List.copyOf(seeds.keySet()).get(random.nextInt(seeds.size())));
       seeds.put(nextId++, random.nextLong());
     }
+  }
+
+  /** Adds {@code count} values that all equal the first one. */
+  void addEqualValues(int count) {
+    IntStream.range(0, count).forEach(_ -> seeds.put(nextId++, seeds.firstEntry().getValue()));
   }
 
   BackupRun.Snapshot registerSnapshot() throws IOException {
@@ -144,7 +150,7 @@ final class SnapshotWriter {
   private static ShardOutcome runTransfer(ShardTransfer transfer) throws IOException {
     try (transfer) {
       while (transfer.findOutcome() == null) {
-        transfer.runStep();
+        assertThat(transfer.runStep()).as("the bytes of one step").isLessThan(17 << 20);
       }
       return transfer.findOutcome();
     }

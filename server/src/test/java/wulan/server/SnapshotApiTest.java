@@ -8,10 +8,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Assumptions;
@@ -225,6 +228,50 @@ class SnapshotApiTest {
             .formatted(later.path("_seq_no"), later.path("_primary_term")),
         "{}");
     cluster.sendExpecting(200, "DELETE", "/closed", null);
+  }
+
+  @Test
+  void keepsAClosedIndexOrRestoresItWhenItsSnapshotIsDeletedAtTheSameTime() throws Exception {
+    registerRepository("fs", "raced");
+    createListings("raced", 1);
+    Map<String, JsonNode> expected = readListings(cluster, "raced");
+
+    for (int delayMillis = 0; delayMillis < 6; delayMillis++) {
+      String path = "/_snapshot/raced/s" + delayMillis;
+      takeSnapshot("raced", "s" + delayMillis, "raced");
+      cluster.sendExpecting(200, "POST", "/raced/_close", null);
+      CompletableFuture<TestCluster.Response> restore =
+          CompletableFuture.supplyAsync(
+              () ->
+                  cluster.sendRequest(
+                      1, "POST", path + "/_restore?wait_for_completion=true", null));
+      Thread.sleep(delayMillis);
+      cluster.sendRequest(2, "DELETE", path, null);
+
+      assertThat(restore.get().parseJson().at("/snapshot/shards/failed").asInt()).isZero();
+      cluster.sendExpecting(200, "POST", "/raced/_open", null);
+      cluster.waitForGreen();
+      assertThat(readListings(cluster, "raced")).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void givesTwoRestoresOfASnapshotDifferentTerms() {
+    registerRepository("fs", "twice");
+    createListings("twice", 1);
+    takeSnapshot("twice", "first", "twice");
+    Set<Long> terms = new HashSet<>();
+
+    for (String index : List.of("twice-a", "twice-b")) {
+      restoreAs("twice", "first", index);
+      terms.add(
+          cluster
+              .sendExpecting(201, "PUT", "/" + index + "/_doc/new", "{}")
+              .path("_primary_term")
+              .asLong());
+    }
+
+    assertThat(terms).hasSize(2);
   }
 
   @Test

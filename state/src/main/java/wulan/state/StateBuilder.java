@@ -266,7 +266,8 @@ public final class StateBuilder {
     }
   }
 
-  private static <T> PVector<T> appendBounded(PVector<T> values, T value, int maxCount) {
+  /** Appends {@code value}, and drops the oldest element if there are {@code maxCount}. */
+  public static <T> PVector<T> appendBounded(PVector<T> values, T value, int maxCount) {
     return (values.size() < maxCount ? values : values.minus(0)).plus(value);
   }
 

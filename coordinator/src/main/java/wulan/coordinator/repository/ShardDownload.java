@@ -83,8 +83,12 @@ public final class ShardDownload extends ShardTransfer {
             .toList();
     List<Step> reads = new ArrayList<>();
     for (int from = 0, to = 1; from < values.size(); from = to++) {
-      while (to < values.size() && continuesRange(values.get(to - 1), values.get(to))) {
-        to++;
+      // Equal values share their bytes in a pack, so a short range can hold any number of them.
+      long valueBytes = values.get(from).value().length();
+      while (to < values.size()
+          && valueBytes < RepositoryFormat.BLOB_BYTES
+          && continuesRange(values.get(to - 1), values.get(to))) {
+        valueBytes += values.get(to++).value().length();
       }
       List<PackedValue> range = values.subList(from, to);
       reads.add(() -> readValues(range));

@@ -102,7 +102,8 @@ public record RestoreSpec(
     }
     GlobalContent global = includeGlobalState ? repository.readGlobalState(contentName) : null;
     return new BackupRequest.StartRestore(
-        new BackupRun.Restore(runId, repositoryName, snapshotName, nowMillis, restored),
+        new BackupRun.Restore(
+            runId, repositoryName, snapshotName, entry.runId(), nowMillis, restored),
         List.copyOf(indices.values()),
         settingChanges,
         global == null ? null : global.settings(),

@@ -272,7 +272,9 @@ public final class ShardTransfers {
           definition,
           _ -> current.runStep(),
           Callback.createCallback(
-              bytes -> copies.awaitPermit(Math.toIntExact(bytes), () -> runStep(current)),
+              bytes ->
+                  copies.awaitPermit(
+                      Math.clamp(bytes, 0, Integer.MAX_VALUE), () -> runStep(current)),
               this::failAttempt));
     }
 

@@ -12,9 +12,6 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
-import java.util.TreeSet;
-import wulan.coordinator.repository.RepositoryRoot;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Ids;
 import wulan.runtime.WulanException;
@@ -77,11 +74,12 @@ public final class SnapshotSchedules {
    * age counts up to the start of the snapshot before that one, so one wrong clock reading expires
    * none.
    */
-  static Set<Long> listExpiredRuns(ClusterState state, String repository, RepositoryRoot root) {
-    Set<Long> expired = new TreeSet<>();
+  static List<SnapshotEntry> listExpired(
+      ClusterState state, String repository, List<SnapshotEntry> snapshots) {
+    List<SnapshotEntry> expired = new ArrayList<>();
     for (SnapshotPolicy policy : state.backups().policies().values()) {
       List<SnapshotEntry> latestFirst =
-          root.listSnapshots().reversed().stream()
+          snapshots.reversed().stream()
               .filter(
                   entry ->
                       entry.clusterUuid() == state.clusterUuid()
@@ -98,24 +96,25 @@ public final class SnapshotSchedules {
             || isBeingRestored(state, repository, entry)) {
           continue;
         } else if (newerCount >= policy.maxCount()) {
-          expired.add(entry.runId());
+          expired.add(entry);
         } else if (newerCount >= policy.minCount()
             && referenceMillis - entry.startMillis() > policy.maxAgeMillis()) {
           aged.add(entry);
         }
         newerCount += entry.getState() == SnapshotEntry.State.SUCCESS ? 1 : 0;
       }
-      aged.reversed().stream().limit(MAX_AGED_COUNT).forEach(entry -> expired.add(entry.runId()));
+      aged.reversed().stream().limit(MAX_AGED_COUNT).forEach(expired::add);
     }
     return expired;
   }
 
-  static boolean isBeingRestored(ClusterState state, String repository, SnapshotEntry entry) {
+  private static boolean isBeingRestored(
+      ClusterState state, String repository, SnapshotEntry entry) {
     return state.backups().listRuns(BackupRun.Restore.class).stream()
         .anyMatch(
             run ->
                 run.repository().equals(repository)
-                    && run.snapshotName().equals(entry.name())
+                    && run.snapshotRunId() == entry.runId()
                     && !state.backups().isFinished(run));
   }
 

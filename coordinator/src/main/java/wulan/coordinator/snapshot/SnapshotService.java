@@ -1,20 +1,15 @@
 package wulan.coordinator.snapshot;
 
-import java.io.IOException;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.repository.BlobStore;
-import wulan.coordinator.repository.Repository;
 import wulan.coordinator.repository.RepositorySweep;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.replication.backup.BackupAccess;
 import wulan.runtime.Callback;
-import wulan.runtime.Failure;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
@@ -23,7 +18,6 @@ import wulan.runtime.Unit;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
-import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
@@ -49,7 +43,7 @@ public final class SnapshotService {
 
   /** Lets a master-eligible node supervise the snapshots whenever it is elected. */
   public void startSupervisor(ClusterView view) {
-    new SnapshotSupervisor(runtime, view, masterClient, client).startTimers();
+    new SnapshotSupervisor(runtime, view, masterClient, this).startTimers();
   }
 
   /** Lets a data node upload and restore its shards, in at most {@code maxHeapBytes}. */
@@ -107,47 +101,41 @@ public final class SnapshotService {
                   failure.getMessage());
               callback.onSuccess(Unit.INSTANCE);
             });
+    definition.checkWritable();
     client.runTask(
         definition,
-        repository -> dropSnapshots(repository, state, select),
+        repository ->
+            select.apply(repository.readRoot().listSnapshots()).stream()
+                .map(SnapshotEntry::runId)
+                .toList(),
         callback.onResult(
-            runIds -> {
-              Iterator<Long> running =
-                  runIds.stream().filter(state.backups().runs()::containsKey).iterator();
-              abortRuns(
-                  running,
-                  timeoutNanos,
-                  callback.onResult(_ -> client.sweepRepository(definition, false, swept)));
-            }));
+            runIds ->
+                dropSnapshots(
+                    definition,
+                    runIds,
+                    timeoutNanos,
+                    callback.onResult(_ -> client.sweepRepository(definition, false, swept)))));
   }
 
-  private static Set<Long> dropSnapshots(
-      Repository repository, ClusterState state, UnaryOperator<List<SnapshotEntry>> select)
-      throws IOException {
-    String repositoryName = repository.definition().name();
-    Set<Long> runIds = new TreeSet<>();
-    for (SnapshotEntry entry : select.apply(repository.readRoot().listSnapshots())) {
-      if (SnapshotSchedules.isBeingRestored(state, repositoryName, entry)) {
-        throw BackupFailures.createConflict(
-            repositoryName, entry.name(), "cannot be deleted while it is restored");
-      }
-      runIds.add(entry.runId());
-    }
-    repository.dropSnapshots(runIds);
-    return runIds;
-  }
-
-  private void abortRuns(Iterator<Long> runIds, long timeoutNanos, Callback<Unit> callback) {
-    if (!runIds.hasNext()) {
+  /** The master decides first, because only it knows every restore that has started. */
+  private void dropSnapshots(
+      RepositoryDefinition definition,
+      List<Long> runIds,
+      long timeoutNanos,
+      Callback<Unit> callback) {
+    if (runIds.isEmpty()) {
       callback.onSuccess(Unit.INSTANCE);
       return;
     }
     masterClient.submitRequest(
-        new BackupRequest.EndSnapshot(
-            runIds.next(),
-            new Failure(500, "snapshot_exception", "the snapshot was deleted while it ran")),
+        new BackupRequest.DropSnapshots(definition.name(), runIds),
         MasterClient.Completion.APPLIED_LOCALLY,
         timeoutNanos,
-        callback.onResult(_ -> abortRuns(runIds, timeoutNanos, callback)));
+        callback.onResult(
+            _ ->
+                client.runAction(
+                    definition,
+                    repository -> repository.dropSnapshots(Set.copyOf(runIds)),
+                    callback)));
   }
 }

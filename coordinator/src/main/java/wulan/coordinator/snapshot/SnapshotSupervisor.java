@@ -11,7 +11,6 @@ import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.repository.Repository;
-import wulan.coordinator.repository.RepositorySweep;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
@@ -20,6 +19,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
@@ -70,6 +70,7 @@ final class SnapshotSupervisor {
   private final Scheduler scheduler;
   private final ClusterView view;
   private final MasterClient masterClient;
+  private final SnapshotService service;
   private final RepositoryClient client;
   private final Map<Long, RunState> runStates = new TreeMap<>();
   private final SortedSet<String> dirtyRepositories = new TreeSet<>();
@@ -78,12 +79,13 @@ final class SnapshotSupervisor {
   private boolean scheduling;
 
   SnapshotSupervisor(
-      NodeRuntime runtime, ClusterView view, MasterClient masterClient, RepositoryClient client) {
+      NodeRuntime runtime, ClusterView view, MasterClient masterClient, SnapshotService service) {
     nodeId = runtime.getIdentity().id();
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.view = view;
     this.masterClient = masterClient;
-    this.client = client;
+    this.service = service;
+    client = service.getClient();
   }
 
   void startTimers() {
@@ -197,21 +199,25 @@ final class SnapshotSupervisor {
           cleaning = false;
           advanceRuns();
         };
-    Callback<RepositorySweep> end =
+    Callback<Unit> end =
         Callback.createCallback(
             _ -> resume.run(),
             failure -> {
-              LOG.warn("cannot delete the unused blobs of a repository: {}", failure.getMessage());
+              LOG.warn(
+                  "cannot delete the expired snapshots of a repository: {}", failure.getMessage());
               resume.run();
             });
     client.runAction(
         definition,
-        repository -> {
-          repository.failAbandonedSnapshots(state, nowMillis);
-          repository.dropSnapshots(
-              SnapshotSchedules.listExpiredRuns(state, definition.name(), repository.readRoot()));
-        },
-        end.onResult(_ -> client.sweepRepository(definition, false, end)));
+        repository -> repository.failAbandonedSnapshots(state, nowMillis),
+        end.onResult(
+            _ ->
+                service.deleteSnapshots(
+                    state,
+                    definition.name(),
+                    snapshots -> SnapshotSchedules.listExpired(state, definition.name(), snapshots),
+                    REQUEST_TIMEOUT_NANOS,
+                    end)));
   }
 
   private void startScheduledSnapshot() {

@@ -15,6 +15,7 @@ import wulan.master.ChangeCursor;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.master.metadata.IndexCreation;
+import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
@@ -68,6 +69,9 @@ public final class BackupComponent implements MasterComponent {
    */
   private static final long RESTORE_TERM_INCREMENT = 1_000_000;
 
+  /** The range of a further random increment, so that two restores of a snapshot share no term. */
+  private static final long RESTORE_TERM_SPREAD = 1 << 30;
+
   private final MasterContext context;
   private final IndexValidator validator;
   private final ChangeCursor changeCursor = new ChangeCursor();
@@ -105,6 +109,7 @@ public final class BackupComponent implements MasterComponent {
         }
       }
       case EndSnapshot end -> endSnapshot(builder, end);
+      case BackupRequest.DropSnapshots drop -> dropSnapshots(builder, drop);
       case ReportOutcome report ->
           report.shardIds().forEach(shardId -> recordOutcome(builder, sender, report, shardId));
       case StartRestore start ->
@@ -253,10 +258,36 @@ public final class BackupComponent implements MasterComponent {
     }
   }
 
+  /** Orders the deletion against restores, one of which could replace a closed index by nothing. */
+  private static void dropSnapshots(StateBuilder builder, BackupRequest.DropSnapshots drop) {
+    BackupState backups = builder.getState().backups();
+    for (BackupRun.Restore run : backups.listRuns(BackupRun.Restore.class)) {
+      if (run.repository().equals(drop.repository())
+          && drop.runIds().contains(run.snapshotRunId())
+          && !backups.isFinished(run)) {
+        throw BackupFailures.createConflict(
+            run.repository(), run.snapshotName(), "cannot be deleted while it is restored");
+      }
+    }
+    Failure abortion =
+        new Failure(500, "snapshot_exception", "the snapshot was deleted while it ran");
+    for (long runId : drop.runIds()) {
+      applyChange(builder, new BackupChange.DropSnapshot(drop.repository(), runId));
+      endSnapshot(builder, new EndSnapshot(runId, abortion));
+    }
+  }
+
   private List<StateChange> startRestore(ClusterState state, StartRestore start) {
     BackupRun.Restore run = start.run();
     state.backups().getRepository(run.repository());
     checkRunCount(state, run.repository(), run.snapshotName());
+    if (state
+        .backups()
+        .droppedSnapshots()
+        .contains(new BackupChange.DropSnapshot(run.repository(), run.snapshotRunId()))) {
+      throw BackupFailures.createRestoreFailure(
+          run.repository(), run.snapshotName(), "the snapshot is being deleted");
+    }
     StateBuilder trial = new StateBuilder(state);
     applyChange(trial, new BackupChange.PutRun(run));
     for (IndexMetadata metadata : start.indices()) {
@@ -334,7 +365,9 @@ public final class BackupComponent implements MasterComponent {
                       routing.copies().stream()
                           .map(other -> other == copy ? restored : other)
                           .toList())
-                  .withPrimary(outcome.lastTerm() + RESTORE_TERM_INCREMENT, copy.allocationId())));
+                  .withPrimary(
+                      outcome.lastTerm() + RESTORE_TERM_INCREMENT + run.id() % RESTORE_TERM_SPREAD,
+                      copy.allocationId())));
     }
     applyChange(builder, new BackupChange.PutOutcome(run.id(), shardId, outcome));
   }

@@ -23,6 +23,12 @@ public sealed interface BackupChange {
   @TypeId(4)
   record PutOutcome(long runId, ShardId shardId, ShardOutcome outcome) implements BackupChange {}
 
+  /**
+   * Records that the snapshot of {@code runId} is about to be deleted, so that no restore starts.
+   */
+  @TypeId(6)
+  record DropSnapshot(String repository, long runId) implements BackupChange {}
+
   /** Removes a run. {@code failure} says why a snapshot was not recorded in its repository. */
   @TypeId(5)
   record EndRun(long runId, @Nullable Failure failure) implements BackupChange {}

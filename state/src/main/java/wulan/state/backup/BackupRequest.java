@@ -39,6 +39,12 @@ public sealed interface BackupRequest extends MasterRequest {
   record RecordRegistration(long runId, long sequence, SortedMap<IndexUuid, String> parents)
       implements BackupRequest {}
 
+  /**
+   * Permits the deletion of snapshots, unless one is being restored, and aborts the running ones.
+   */
+  @TypeId(28809)
+  record DropSnapshots(String repository, List<Long> runIds) implements BackupRequest {}
+
   /** Ends a snapshot, which its repository has recorded unless there is a {@code failure}. */
   @TypeId(28806)
   record EndSnapshot(long runId, @Nullable Failure failure) implements BackupRequest {}

@@ -103,6 +103,7 @@ public sealed interface BackupRun {
       long id,
       String repository,
       String snapshotName,
+      long snapshotRunId,
       long startMillis,
       SortedMap<IndexUuid, RestoredIndex> indices)
       implements BackupRun {}

@@ -9,6 +9,7 @@ import org.pcollections.TreePMap;
 import org.pcollections.TreePVector;
 import wulan.runtime.ShardId;
 import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
 import wulan.state.backup.BackupChange.EndRun;
 
 /**
@@ -17,53 +18,86 @@ import wulan.state.backup.BackupChange.EndRun;
  *
  * @param outcomes the finished shards of each run
  * @param endedRuns the latest ends, oldest first, for the requests that wait for them
+ * @param droppedSnapshots the latest deletions, oldest first
  */
 public record BackupState(
     PSortedMap<String, RepositoryDefinition> repositories,
     PSortedMap<String, SnapshotPolicy> policies,
     PSortedMap<Long, BackupRun> runs,
     PSortedMap<Long, PSortedMap<ShardId, ShardOutcome>> outcomes,
-    PVector<EndRun> endedRuns) {
+    PVector<EndRun> endedRuns,
+    PVector<BackupChange.DropSnapshot> droppedSnapshots) {
   public static final BackupState EMPTY =
       new BackupState(
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
           TreePMap.empty(),
+          TreePVector.empty(),
           TreePVector.empty());
 
   private static final int MAX_ENDED_RUN_COUNT = 64;
+
+  /** Far more than are deleted between a restore's read of the repository and its start. */
+  private static final int MAX_DROPPED_COUNT = 4096;
 
   public BackupState applyChange(BackupChange change) {
     return switch (change) {
       case BackupChange.PutRepository(String name, RepositoryDefinition definition) ->
           new BackupState(
-              replaceEntry(repositories, name, definition), policies, runs, outcomes, endedRuns);
+              replaceEntry(repositories, name, definition),
+              policies,
+              runs,
+              outcomes,
+              endedRuns,
+              droppedSnapshots);
       case BackupChange.PutPolicy(String name, SnapshotPolicy policy) ->
           new BackupState(
-              repositories, replaceEntry(policies, name, policy), runs, outcomes, endedRuns);
+              repositories,
+              replaceEntry(policies, name, policy),
+              runs,
+              outcomes,
+              endedRuns,
+              droppedSnapshots);
       case BackupChange.PutRun(BackupRun run) ->
-          new BackupState(repositories, policies, runs.plus(run.id(), run), outcomes, endedRuns);
+          new BackupState(
+              repositories,
+              policies,
+              runs.plus(run.id(), run),
+              outcomes,
+              endedRuns,
+              droppedSnapshots);
       case BackupChange.PutOutcome(long runId, ShardId shardId, ShardOutcome outcome) ->
           new BackupState(
               repositories,
               policies,
               runs,
               outcomes.plus(runId, getOutcomes(runId).plus(shardId, outcome)),
-              endedRuns);
+              endedRuns,
+              droppedSnapshots);
       case EndRun end ->
           new BackupState(
               repositories,
               policies,
               runs.minus(end.runId()),
               outcomes.minus(end.runId()),
-              (endedRuns.size() < MAX_ENDED_RUN_COUNT ? endedRuns : endedRuns.minus(0)).plus(end));
+              StateBuilder.appendBounded(endedRuns, end, MAX_ENDED_RUN_COUNT),
+              droppedSnapshots);
+      case BackupChange.DropSnapshot drop ->
+          new BackupState(
+              repositories,
+              policies,
+              runs,
+              outcomes,
+              endedRuns,
+              StateBuilder.appendBounded(droppedSnapshots, drop, MAX_DROPPED_COUNT));
     };
   }
 
   /** Returns the changes that lead from {@link #EMPTY} to this state. */
   public List<BackupChange> listChanges() {
     List<BackupChange> changes = new ArrayList<>(endedRuns);
+    changes.addAll(droppedSnapshots);
     repositories.forEach((name, value) -> changes.add(new BackupChange.PutRepository(name, value)));
     policies.forEach((name, policy) -> changes.add(new BackupChange.PutPolicy(name, policy)));
     for (BackupRun run : runs.values()) {
