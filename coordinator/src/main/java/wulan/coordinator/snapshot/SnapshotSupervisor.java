@@ -8,9 +8,12 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.repository.Repository;
+import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
@@ -24,6 +27,7 @@ import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.ShardRouting;
+import wulan.state.backup.BackupChange;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
@@ -40,6 +44,7 @@ import wulan.state.backup.SnapshotPolicy;
 final class SnapshotSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSupervisor.class);
   private static final long TICK_NANOS = Nanos.ofSeconds(1);
+  private static final long CLEANUP_RETRY_NANOS = Nanos.ofSeconds(30);
   private static final long SCAN_NANOS = Nanos.ofSeconds(5);
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
@@ -74,6 +79,7 @@ final class SnapshotSupervisor {
   private final RepositoryClient client;
   private final Map<Long, RunState> runStates = new TreeMap<>();
   private final SortedSet<String> dirtyRepositories = new TreeSet<>();
+  private List<BackupChange.DropSnapshot> knownDrops = List.of();
   private boolean elected;
   private boolean cleaning;
   private boolean scheduling;
@@ -105,7 +111,9 @@ final class SnapshotSupervisor {
     if (!elected) {
       runStates.clear();
       return;
-    } else if (!wasElected) {
+    } else if (!wasElected || backups.droppedSnapshots() != knownDrops) {
+      // The node that asked for a deletion can fail before it has changed the repository.
+      knownDrops = backups.droppedSnapshots();
       dirtyRepositories.addAll(backups.repositories().keySet());
     }
     for (Long runId : List.copyOf(runStates.keySet())) {
@@ -205,6 +213,12 @@ final class SnapshotSupervisor {
             failure -> {
               LOG.warn(
                   "cannot delete the expired snapshots of a repository: {}", failure.getMessage());
+              scheduler.scheduleTask(
+                  CLEANUP_RETRY_NANOS,
+                  () -> {
+                    dirtyRepositories.add(definition.name());
+                    advanceRuns();
+                  });
               resume.run();
             });
     client.runAction(
@@ -215,9 +229,26 @@ final class SnapshotSupervisor {
                 service.deleteSnapshots(
                     state,
                     definition.name(),
-                    snapshots -> SnapshotSchedules.listExpired(state, definition.name(), snapshots),
+                    snapshots -> listDeletable(state, definition.name(), snapshots),
                     REQUEST_TIMEOUT_NANOS,
                     end)));
+  }
+
+  /**
+   * Returns the snapshots whose deletion has started, and those that a policy no longer retains.
+   */
+  private static List<SnapshotEntry> listDeletable(
+      ClusterState state, String repository, List<SnapshotEntry> snapshots) {
+    Map<Boolean, List<SnapshotEntry>> byDropped =
+        snapshots.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    entry -> state.backups().isDropped(repository, entry.runId())));
+    return Stream.concat(
+            requireNonNull(byDropped.get(true)).stream(),
+            SnapshotSchedules.listExpired(state, repository, requireNonNull(byDropped.get(false)))
+                .stream())
+        .toList();
   }
 
   private void startScheduledSnapshot() {

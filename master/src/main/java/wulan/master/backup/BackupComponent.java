@@ -272,7 +272,9 @@ public final class BackupComponent implements MasterComponent {
     Failure abortion =
         new Failure(500, "snapshot_exception", "the snapshot was deleted while it ran");
     for (long runId : drop.runIds()) {
-      applyChange(builder, new BackupChange.DropSnapshot(drop.repository(), runId));
+      if (!backups.isDropped(drop.repository(), runId)) {
+        applyChange(builder, new BackupChange.DropSnapshot(drop.repository(), runId));
+      }
       endSnapshot(builder, new EndSnapshot(runId, abortion));
     }
   }
@@ -281,10 +283,7 @@ public final class BackupComponent implements MasterComponent {
     BackupRun.Restore run = start.run();
     state.backups().getRepository(run.repository());
     checkRunCount(state, run.repository(), run.snapshotName());
-    if (state
-        .backups()
-        .droppedSnapshots()
-        .contains(new BackupChange.DropSnapshot(run.repository(), run.snapshotRunId()))) {
+    if (state.backups().isDropped(run.repository(), run.snapshotRunId())) {
       throw BackupFailures.createRestoreFailure(
           run.repository(), run.snapshotName(), "the snapshot is being deleted");
     }

@@ -100,6 +100,10 @@ public final class SnapshotClient {
 
   public @Nullable String findRemainingRun() {
     BackupState backups = checker.getLatestState().backups();
+    if (readRoot().listSnapshots().stream()
+        .anyMatch(entry -> backups.isDropped(DEFINITION.name(), entry.runId()))) {
+      return "a deletion has not ended: " + backups.droppedSnapshots();
+    }
     return backups.runs().isEmpty()
         ? history.findUnansweredRequest()
         : "runs have not ended: " + backups.runs() + ", " + backups.outcomes();

@@ -132,6 +132,11 @@ public record BackupState(
     return runs.values().stream().filter(type::isInstance).map(type::cast).toList();
   }
 
+  /** Returns whether the deletion of the snapshot of {@code runId} has started recently. */
+  public boolean isDropped(String repository, long runId) {
+    return droppedSnapshots.contains(new BackupChange.DropSnapshot(repository, runId));
+  }
+
   public @Nullable EndRun findEnd(long runId) {
     return endedRuns.stream().filter(end -> end.runId() == runId).findAny().orElse(null);
   }
