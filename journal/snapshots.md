@@ -65,6 +65,11 @@ The first version of retention deleted at most two snapshots by age in each clea
 deleted four, because a cleanup can run twice for one snapshot. Ages now count up to the second latest snapshot, so one wrong
 reading deletes none.
 
+The worst fault appeared only in a benchmark under writes. An export opens the value files of its commit a second time, and a later
+change made opening a value file truncate its uncommitted end, to free a full disk. So a snapshot cut values off the live file, and after a
+failover it did the same to the other copy. No test had written a value between a commit and its export.
+Only the opening of a store truncates now, and `LargeValueTest` exports a store that has uncommitted values.
+
 ## Measured
 
 One master and two data nodes of each system, with 1 GB of heap, on a shared and busy 32-core virtual machine. 8,000 listings of

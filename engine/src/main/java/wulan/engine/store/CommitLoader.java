@@ -60,6 +60,7 @@ final class CommitLoader implements AutoCloseable {
     Manifest manifest = commits.recoverManifest();
     files.deleteUnreferencedFiles();
     for (ValueFileEntry entry : manifest.valueFiles()) {
+      ValueFile.truncateUncommitted(files.getDirectory(), entry);
       valueFiles.add(new ValueFile(files, entry));
     }
     for (SegmentEntry entry : manifest.segments()) {

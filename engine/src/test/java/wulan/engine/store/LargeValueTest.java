@@ -28,6 +28,7 @@ import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.OperationReader;
 import wulan.replication.StoreRefusedException;
+import wulan.replication.backup.StoreExport;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Json;
@@ -249,6 +250,23 @@ class LargeValueTest {
     reopenStore();
 
     assertThat(sumFileBytes(VALUES)).isEqualTo(committedBytes);
+  }
+
+  @Test
+  void anExportKeepsTheValuesThatFollowItsCommit() throws IOException {
+    store.applyOperations(INDEX, List.of(history.addOperation("id1", "photo")));
+    store.commitStore(new byte[0]);
+    store.applyOperations(INDEX, List.of(history.addOperation("id2", "photo")));
+    byte[] expected = store.getDocument("id2", true).source();
+
+    try (StoreExport export = store.exportLastCommit()) {
+      StoreExport.Value value = export.listValues(100).getFirst();
+      export.readValue(value, new byte[value.length()], 0);
+    }
+    store.commitStore(new byte[0]);
+    reopenStore();
+
+    assertThat(store.getDocument("id2", true).source()).isEqualTo(expected);
   }
 
   @Test

@@ -16,6 +16,7 @@ import wulan.engine.store.file.FileFormat;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.ReferenceCount;
 import wulan.engine.store.file.Section;
+import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
 import wulan.replication.CorruptRecordException;
 import wulan.runtime.CorruptDataException;
@@ -42,8 +43,8 @@ public final class ValueFile {
   private volatile @Nullable String damage;
 
   /**
-   * Opens a file without reading a value, and frees the space of what a crash has left after {@code
-   * entry.length()}. The caller holds the first reference.
+   * Opens the prefix that {@code entry} describes, without reading a value or changing the file, to
+   * which a store can still append. The caller holds the first reference.
    */
   public ValueFile(StoreFiles files, ValueFileEntry entry) throws IOException {
     this.entry = entry;
@@ -56,8 +57,6 @@ public final class ValueFile {
       if (length < entry.length()) {
         throw new CorruptDataException(
             "%s must have at least %d bytes, but has %d".formatted(file, entry.length(), length));
-      } else if (length > entry.length()) {
-        files.getDirectory().truncateFile(entry.name(), entry.length());
       }
       if (entry.compacted()) {
         BlockFile blocks =
@@ -81,6 +80,16 @@ public final class ValueFile {
     file = appended;
     table = null;
     references = files.retainOpenFile(entry.name(), List.of(appended));
+  }
+
+  /** Frees what follows the committed prefix. Only a store that is being opened may call it. */
+  public static void truncateUncommitted(StoreDirectory directory, ValueFileEntry entry)
+      throws IOException {
+    try (ReadableFile file = new ReadableFile(directory, entry.name())) {
+      if (file.readLength() > entry.length()) {
+        directory.truncateFile(entry.name(), entry.length());
+      }
+    }
   }
 
   /** The ID is part of the checksum, so that the intact frame of another value does not match. */
