@@ -260,7 +260,7 @@ class LargeValueTest {
     byte[] expected = store.getDocument("id2", true).source();
 
     try (StoreExport export = store.exportLastCommit()) {
-      StoreExport.Value value = export.listValues(100).getFirst();
+      StoreExport.Value value = export.listValues(Integer.MAX_VALUE).getFirst();
       export.readValue(value, new byte[value.length()], 0);
     }
     store.commitStore(new byte[0]);
