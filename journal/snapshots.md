@@ -85,7 +85,13 @@ the page cache. Three alternating runs, in seconds:
 So the lead with default settings, 7 and 18 times, is that of an adaptive throttle over a fixed one of 40 MB/s on an idle cluster.
 Without its throttles, OpenSearch takes a snapshot twice as fast, although it writes more.
 
-Under 450 operations/s on 8 cores, search p99 was 15 and 19 ms in two runs of 25 s without a snapshot, and 23 ms in one run
-with a whole snapshot of 5 s. That is above the target of 1.1 times, but the machine was too busy to separate it from noise. Two
-likely causes are untested: the throttle admits a blob of 16 MiB at a time, and a repository on the same disk syncs those
-blobs beside the WAL.
+Under 450 operations/s on 12 cores, with a build running beside them, three pairs of 15 s alternated. A whole snapshot took 2.5 to 3.4 s
+of the second run of each pair:
+
+| p99 in ms | without a snapshot | with one |
+|---|---|---|
+| search | 11.5, 14.3, 11.1 | 11.7, 11.3, 21.1 |
+| write | 25.9, 26.6, 25.9 | 29.7, 27.0, 48.9 |
+
+Two pairs are within the target of 1.1 times for searches, and one is not. A snapshot that lasts for a whole run has not been measured. Two
+possible causes are untested: the throttle admits a blob of 16 MiB at a time, and a repository on the same disk syncs those blobs beside the WAL.
