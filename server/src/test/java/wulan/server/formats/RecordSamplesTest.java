@@ -9,9 +9,11 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.runtime.Unit;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.Declarations;
 import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.RecordCodec;
 
 /** Decodes the bytes that a released build has written for every stored type. */
@@ -19,9 +21,10 @@ class RecordSamplesTest {
   private static final Path DIRECTORY = Path.of("src/test/resources/formats");
 
   @ParameterizedTest(name = "format version {0}")
-  @ValueSource(ints = 1)
+  @ValueSource(ints = {1, 2})
   @SuppressWarnings("unchecked")
   void decodesSamplesOfEveryStoredType(int version) throws IOException {
+    MessageTypes.registerTypes(Unit.class);
     List<String> lines = Files.readAllLines(DIRECTORY.resolve("samples-" + version + ".txt"));
     for (String line : lines) {
       String[] columns = line.split(" ", 3);
@@ -50,6 +53,12 @@ class RecordSamplesTest {
   }
 
   private static List<String> listNames(List<String> lines) {
-    return lines.stream().map(line -> line.split(" ", 2)[0]).distinct().sorted().toList();
+    // The transport sends the bytes of a chunk without a codec.
+    return lines.stream()
+        .map(line -> line.split(" ", 2)[0])
+        .filter(name -> !name.equals("runtime.ByteChunk"))
+        .distinct()
+        .sorted()
+        .toList();
   }
 }
