@@ -1,6 +1,7 @@
 package wulan.runtime;
 
 import java.util.Collection;
+import java.util.List;
 
 /** Matches names against patterns in which {@code *} stands for any run of characters. */
 public final class Wildcards {
@@ -28,6 +29,19 @@ public final class Wildcards {
     }
     String suffix = literals[literals.length - 1];
     return name.length() - offset >= suffix.length() && name.endsWith(suffix);
+  }
+
+  /** Matches {@code name} against wildcards, {@code _all} and exclusions. No patterns match all. */
+  public static boolean matchesExpression(List<String> patterns, String name) {
+    boolean matched = patterns.isEmpty();
+    for (String pattern : patterns) {
+      if (pattern.startsWith("-")) {
+        matched &= !matchesPattern(pattern.substring(1), name);
+      } else {
+        matched |= pattern.equals("_all") || matchesPattern(pattern, name);
+      }
+    }
+    return matched;
   }
 
   public static boolean matchesAny(Collection<String> patterns, String name) {

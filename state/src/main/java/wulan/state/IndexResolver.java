@@ -5,17 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
-import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.state.IndexSelection.Purpose;
 
 /** Resolves index expressions: names, aliases, wildcards, exclusions and {@code _all}. */
 public final class IndexResolver {
@@ -48,13 +45,24 @@ public final class IndexResolver {
   /** Returns the indices of {@code expression} in name order. An empty expression means all. */
   public static List<IndexState> resolveIndices(
       ClusterState state, List<String> expression, IndexOptions options) {
-    return List.copyOf(collectIndices(state, expandNames(state, expression, options, true)));
+    return new IndexSelection(state, expression, options, Purpose.READ).listIndices();
   }
 
-  /** As {@link #resolveIndices}, but wildcards skip aliases, and naming an alias is a 400. */
+  /**
+   * As {@link #resolveIndices}, for a request that changes the indices or their documents. An
+   * exclusion that matches an index or one of its aliases, but leaves it selected, is a 400.
+   */
+  public static List<IndexState> resolveChangedIndices(
+      ClusterState state, List<String> expression, IndexOptions options) {
+    return new IndexSelection(state, expression, options, Purpose.CHANGE).listIndices();
+  }
+
+  /**
+   * As {@link #resolveChangedIndices}, but wildcards skip aliases, and naming an alias is a 400.
+   */
   public static List<IndexState> resolveConcreteIndices(
       ClusterState state, List<String> expression, IndexOptions options) {
-    return List.copyOf(collectIndices(state, expandNames(state, expression, options, false)));
+    return new IndexSelection(state, expression, options, Purpose.CHANGE_CONCRETE).listIndices();
   }
 
   /**
@@ -74,9 +82,10 @@ public final class IndexResolver {
           ? List.of(new SearchTarget(namedIndex, List.of(), requestRouting))
           : List.of();
     }
-    Set<String> names = expandNames(state, expression, options, true);
+    IndexSelection selection = new IndexSelection(state, expression, options, Purpose.READ);
     List<SearchTarget> targets = new ArrayList<>();
-    for (IndexState index : collectIndices(state, names)) {
+    for (IndexState index : selection.listIndices()) {
+      Set<String> names = selection.getSelectingNames(index);
       SearchTarget target =
           names.contains(index.metadata().name())
               ? new SearchTarget(index, List.of(), requestRouting)
@@ -191,78 +200,5 @@ public final class IndexResolver {
         index,
         unfiltered ? List.of() : filters,
         unrouted ? requestRouting : List.copyOf(aliasRouting));
-  }
-
-  private static Collection<IndexState> collectIndices(ClusterState state, Set<String> names) {
-    SortedMap<String, IndexState> indices = new TreeMap<>();
-    for (String name : names) {
-      IndexState namedIndex = state.getIndex(name);
-      for (IndexState index :
-          namedIndex != null ? List.of(namedIndex) : state.getAliasedIndices(name)) {
-        indices.put(index.metadata().name(), index);
-      }
-    }
-    return indices.values();
-  }
-
-  /** Returns the existing index and alias names that {@code expression} selects. */
-  private static Set<String> expandNames(
-      ClusterState state, List<String> expression, IndexOptions options, boolean includeAliases) {
-    Set<String> names = new TreeSet<>();
-    boolean wildcardSeen = false;
-    boolean selectsAll = expression.isEmpty() || expression.equals(List.of("_all"));
-    for (String part : selectsAll ? List.of("*") : expression) {
-      if (wildcardSeen && part.startsWith("-")) {
-        names.removeIf(name -> Wildcards.matchesPattern(part.substring(1), name));
-      } else if (part.startsWith("_")) {
-        throw IndexNames.createInvalidIndexName(part, "must not start with '_'.");
-      } else if (Wildcards.isPattern(part)) {
-        wildcardSeen = true;
-        List<String> matches = matchNames(state, part, options, includeAliases && !selectsAll);
-        if (matches.isEmpty() && !options.allowNoIndices()) {
-          throw createIndexNotFound(selectsAll ? "_all" : part);
-        }
-        names.addAll(matches);
-      } else if (state.getIndex(part) != null
-          || (includeAliases && state.aliasIndices().containsKey(part))) {
-        names.add(part);
-      } else if (!options.ignoreUnavailable()) {
-        throw state.aliasIndices().containsKey(part)
-            ? WulanException.createIllegalArgument(
-                "The provided expression ["
-                    + part
-                    + "] matches an alias, specify the corresponding concrete indices instead.")
-            : createIndexNotFound(part);
-      }
-    }
-    if (names.isEmpty() && !options.allowNoIndices()) {
-      throw createIndexNotFound(String.join(",", expression));
-    }
-    return names;
-  }
-
-  private static List<String> matchNames(
-      ClusterState state, String pattern, IndexOptions options, boolean includeAliases) {
-    List<String> matches = new ArrayList<>();
-
-    boolean includeHidden = options.expandHidden() || pattern.startsWith(".");
-    for (IndexState index : state.indices().values()) {
-      IndexMetadata metadata = index.metadata();
-      if (!(IndexBlock.CLOSED.isSet(metadata) ? options.expandClosed() : options.expandVisible())) {
-        continue;
-      }
-      if (Wildcards.matchesPattern(pattern, metadata.name())
-          && (includeHidden || !IndexSettings.HIDDEN.getValue(metadata.settings()))) {
-        matches.add(metadata.name());
-      }
-      for (Alias alias : metadata.aliases().values()) {
-        if (includeAliases
-            && Wildcards.matchesPattern(pattern, alias.name())
-            && (includeHidden || !Boolean.TRUE.equals(alias.hidden()))) {
-          matches.add(alias.name());
-        }
-      }
-    }
-    return matches;
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.IndexUuid;
 import wulan.state.mapping.Mapping;
 
@@ -49,6 +50,13 @@ class IndexResolverTest {
         "cabins|cabins",
         "b*,cars,-bo*|cars",
         "veh*|boats,cars",
+        "*,-cars|boats",
+        "veh*,-boats|cars",
+        "*s,-ch*|boats",
+        "*,-cars,cars|boats,cars",
+        "veh*,-vehicles|''",
+        "vehicles,x*,-veh*|''",
+        "cabins,b*,-cab*|boats",
         "x*|''"
       })
   void resolvesExpressions(String expression, String expectedNames) {
@@ -67,6 +75,47 @@ class IndexResolverTest {
     assertThat(resolveNames("ca*,x", IndexOptions.LENIENT)).isEqualTo("cabins,cars");
     assertThat(resolveNames("*", IndexOptions.DEFAULT.withExpandWildcards(List.of("none"))))
         .isEmpty();
+  }
+
+  @Test
+  void reachesNoHiddenOrClosedIndexThroughAnAlias() {
+    Alias alias = new Alias("vehicles", null, null, null, null, null);
+    addIndex("bikes", Settings.EMPTY.withSetting("index.hidden", true), alias);
+    addIndex("vans", Settings.EMPTY.withSetting(IndexBlock.CLOSED.getKey(), true), alias);
+
+    assertThat(resolveNames("*", IndexOptions.DEFAULT)).isEqualTo("boats,cars");
+    assertThat(resolveNames("veh*,-bi*", IndexOptions.DEFAULT)).isEqualTo("boats,cars");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "c*,-carz|no such index [carz]",
+        "c*,-|no such index []",
+        "c*,-<cars-{now/d}>|date math",
+        "<cars-{now/d}*>|date math"
+      })
+  void refusesANameThatNamesNothing(String expression, String expectedMessage) {
+    assertThatThrownBy(() -> resolveNames(expression, IndexOptions.DEFAULT))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"car*,-vehicles", "vehicles,x*,-cars", "cars,boats,-cars"})
+  void refusesAChangeOfAnIndexThatAnExclusionMatches(String expression) {
+    assertThatThrownBy(
+            () ->
+                IndexResolver.resolveChangedIndices(
+                    builder.getState(), List.of(expression.split(",")), IndexOptions.LENIENT))
+        .hasMessageContaining("would not exclude");
+  }
+
+  @Test
+  void dropsOnlyTheFilterOfAnExcludedAlias() {
+    assertThat(resolveTargets(List.of("*ea*", "-nearby"), List.of()))
+        .singleElement()
+        .satisfies(target -> assertThat(target.filters()).containsExactly(CHEAP));
   }
 
   @Test

@@ -68,6 +68,11 @@ final class JobPlanner {
   }
 
   private void addSources(List<SearchedShard> shards) {
+    // This refuses an exclusion that a search would ignore.
+    IndexResolver.resolveChangedIndices(
+        context.clusterView().getState(),
+        parameters.scope().indices(),
+        parameters.scope().options());
     for (SearchedShard shard : shards) {
       sources.put(new ShardId(shard.index().uuid(), shard.number()), shard.index());
       if (shard.aliasFilter() != null) {

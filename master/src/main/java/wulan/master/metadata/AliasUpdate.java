@@ -30,11 +30,15 @@ import wulan.state.admin.AliasAction;
 
 /** Turns a list of alias actions into state changes, after checking their combined result. */
 final class AliasUpdate {
+  /** Each action needs an index, and its wildcards skip closed indices. */
+  private static final IndexOptions OPTIONS = new IndexOptions(false, false, true, false, false);
+
+  private record AddedAlias(IndexUuid index, String name) {}
 
   private final ClusterState state;
   private final Map<IndexUuid, SortedMap<String, Alias>> aliasesByIndex = new TreeMap<>();
   private final Set<IndexUuid> removedIndices = new TreeSet<>();
-  private final Set<String> addedAliasNames = new TreeSet<>();
+  private final Set<AddedAlias> addedAliases = new LinkedHashSet<>();
   private final Set<String> missingAliasPatterns = new LinkedHashSet<>();
   private boolean hasEffect;
 
@@ -77,12 +81,14 @@ final class AliasUpdate {
 
   private void applyAction(AliasAction action) {
     List<IndexState> indices =
-        IndexResolver.resolveConcreteIndices(state, action.indexExpression(), IndexOptions.UPDATE);
+        IndexResolver.resolveConcreteIndices(state, action.indexExpression(), OPTIONS);
     indices.forEach(index -> IndexBlock.READ_ONLY.checkNotSet(index.metadata()));
     switch (action) {
       case AliasAction.Add(_, Alias alias) -> {
-        indices.forEach(index -> getAliases(index).put(alias.name(), alias));
-        addedAliasNames.add(alias.name());
+        for (IndexState index : indices) {
+          getAliases(index).put(alias.name(), alias);
+          addedAliases.add(new AddedAlias(index.metadata().uuid(), alias.name()));
+        }
         hasEffect = true;
       }
       case AliasAction.Remove remove -> removeAliases(indices, remove);
@@ -93,13 +99,22 @@ final class AliasUpdate {
     }
   }
 
+  /** A removal selects among the aliases that existed before the request. */
   private void removeAliases(List<IndexState> indices, AliasAction.Remove action) {
     for (String pattern : action.aliasPatterns()) {
-      String wildcard = pattern.equals("_all") ? "*" : pattern;
+      if (pattern.startsWith("-")) {
+        checkExclusion(pattern.substring(1));
+        continue;
+      }
       boolean matched = false;
       for (IndexState index : indices) {
-        matched |=
-            getAliases(index).keySet().removeIf(name -> Wildcards.matchesPattern(wildcard, name));
+        for (String name : index.metadata().aliases().keySet()) {
+          if (Wildcards.matchesExpression(List.of(pattern), name)
+              && Wildcards.matchesExpression(action.aliasPatterns(), name)) {
+            matched = true;
+            removeAlias(index, name, action);
+          }
+        }
       }
       if (matched) {
         hasEffect = true;
@@ -108,6 +123,22 @@ final class AliasUpdate {
       } else if (action.mustExist()) {
         throw createAliasesNotFound(List.of(pattern));
       }
+    }
+  }
+
+  /** A wildcard keeps what the request has added, so a repeated swap does not drop the alias. */
+  private void removeAlias(IndexState index, String name, AliasAction.Remove action) {
+    if (!addedAliases.contains(new AddedAlias(index.metadata().uuid(), name))
+        || (action.indexExpression().contains(index.metadata().name())
+            && action.aliasPatterns().contains(name))) {
+      getAliases(index).remove(name);
+    }
+  }
+
+  /** A mistyped exclusion would remove the alias that it is meant to keep. */
+  private void checkExclusion(String pattern) {
+    if (!Wildcards.isPattern(pattern) && !state.aliasIndices().containsKey(pattern)) {
+      throw createAliasesNotFound(List.of(pattern));
     }
   }
 
@@ -131,7 +162,8 @@ final class AliasUpdate {
             throw IndexResolver.createIndexNotFound(metadata.name());
           }
         });
-    validateAliases(trial.getState(), addedAliasNames);
+    validateAliases(
+        trial.getState(), new TreeSet<>(addedAliases.stream().map(AddedAlias::name).toList()));
     return trial.getChanges();
   }
 

@@ -174,6 +174,7 @@ final class HttpExchange {
     if (queryIndex != null) {
       parameters.putIfAbsent("index", queryIndex);
     }
+    RestRouter.checkIndexList(path, parameters.get("index"));
     body.readHeaders(request);
   }
 

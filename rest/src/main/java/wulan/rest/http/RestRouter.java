@@ -84,14 +84,11 @@ public final class RestRouter {
             RequestTarget.decodeSegment(segments.get(i)));
       }
     }
-    if (route.access() == Access.WRITE || route.access() == Access.ADMIN) {
-      checkIndexList(rawPath, parameters.get("index"));
-    }
     return route;
   }
 
   /** A list of unset variables, as in {@code /$A,$B/_close}, would otherwise select every index. */
-  private static void checkIndexList(String rawPath, @Nullable String indexList) {
+  static void checkIndexList(String rawPath, @Nullable String indexList) {
     if (indexList != null && indexList.startsWith(",") && indexList.split(",").length == 0) {
       throw WulanException.createIllegalArgument(
           "the index list in uri ["

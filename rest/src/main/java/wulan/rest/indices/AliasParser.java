@@ -81,6 +81,11 @@ final class AliasParser {
     if (names.isEmpty() || names.contains("")) {
       throw WulanException.createIllegalArgument("[" + key + "] can't be empty");
     }
+    if (names.stream().anyMatch(name -> name.contains(","))) {
+      throw WulanException.createIllegalArgument(
+          "[%s] does not support a comma-separated list, but was %s; send an array as [%s]"
+              .formatted(key, names, plural));
+    }
     return names;
   }
 

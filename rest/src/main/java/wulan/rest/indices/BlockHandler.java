@@ -37,7 +37,8 @@ public record BlockHandler(AdminContext context, Operation operation) implements
             : IndexBlock.CLOSED;
     boolean opens = operation == Operation.OPEN;
     var resolveIndices =
-        IndexParameters.parseIndices(request, new IndexOptions(false, true, !opens, false, opens));
+        IndexParameters.parseChangedIndices(
+            request, new IndexOptions(false, true, !opens, false, opens));
     // No copy stops or starts, so there is nothing to wait for.
     request.markReadIfEqual("wait_for_active_shards", "0");
     request.markReadIfEqual("wait_for_active_shards", "1");

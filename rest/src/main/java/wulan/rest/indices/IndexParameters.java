@@ -25,8 +25,9 @@ public final class IndexParameters {
             defaults.expandVisible(),
             defaults.expandHidden(),
             defaults.expandClosed());
-    List<String> expandWildcards = request.getList("expand_wildcards");
-    return expandWildcards.isEmpty() ? options : options.withExpandWildcards(expandWildcards);
+    return request.getString("expand_wildcards") == null
+        ? options
+        : options.withExpandWildcards(request.getList("expand_wildcards"));
   }
 
   /** Reads the {@code index} expression and its options, to be resolved against a state later. */
@@ -37,17 +38,17 @@ public final class IndexParameters {
     return state -> IndexResolver.resolveIndices(state, expression, options);
   }
 
+  /** As {@link #parseIndices}, for a request that changes the indices. */
+  static Function<ClusterState, List<IndexState>> parseChangedIndices(
+      RestRequest request, IndexOptions defaults) {
+    List<String> expression = request.getList("index");
+    IndexOptions options = parseOptions(request, defaults);
+    return state -> IndexResolver.resolveChangedIndices(state, expression, options);
+  }
+
   /** Matches {@code name} against wildcards, {@code _all} and exclusions. No patterns match all. */
   public static boolean matchName(List<String> patterns, String name) {
-    boolean matched = patterns.isEmpty();
-    for (String pattern : patterns) {
-      if (pattern.startsWith("-")) {
-        matched &= !Wildcards.matchesPattern(pattern.substring(1), name);
-      } else {
-        matched |= pattern.equals("_all") || Wildcards.matchesPattern(pattern, name);
-      }
-    }
-    return matched;
+    return Wildcards.matchesExpression(patterns, name);
   }
 
   static List<IndexUuid> listUuids(List<IndexState> indices) {

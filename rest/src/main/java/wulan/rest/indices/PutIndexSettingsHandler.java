@@ -21,7 +21,7 @@ public record PutIndexSettingsHandler(AdminContext context) implements RestHandl
     if (changes.values().isEmpty()) {
       throw WulanException.createValidationError("no settings to update");
     }
-    var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.UPDATE);
+    var resolveIndices = IndexParameters.parseChangedIndices(request, IndexOptions.UPDATE);
     boolean preserveExisting = request.getBoolean("preserve_existing", false);
     request.getBoolean("flat_settings", false); // The response has no settings to format.
     return context.prepareUpdate(

@@ -6,6 +6,7 @@ import java.util.List;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
+import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexOptions;
@@ -31,16 +32,25 @@ public record PutMappingHandler(AdminContext context) implements RestHandler {
         request,
         state -> {
           List<String> names =
-              writeIndexOnly ? replaceByWriteIndices(state, expression) : expression;
+              writeIndexOnly ? replaceByWriteIndices(state, expression, options) : expression;
           return new PutMappingRequest(
-              IndexParameters.listUuids(IndexResolver.resolveIndices(state, names, options)),
+              IndexParameters.listUuids(IndexResolver.resolveChangedIndices(state, names, options)),
               patch);
         });
   }
 
-  private static List<String> replaceByWriteIndices(ClusterState state, List<String> expression) {
+  private static List<String> replaceByWriteIndices(
+      ClusterState state, List<String> expression, IndexOptions options) {
     List<String> names = new ArrayList<>();
-    for (String name : expression) {
+    for (String name : expression.isEmpty() ? List.of("_all") : expression) {
+      if (!name.startsWith("-")
+          && (name.equals("_all") || Wildcards.isPattern(name))
+          && IndexResolver.resolveIndices(state, List.of(name), options).size() > 1) {
+        throw WulanException.createIllegalArgument(
+            "with [write_index_only], each name must have one write index, but ["
+                + name
+                + "] matches several indices; name the alias");
+      }
       IndexResolver.DocumentTarget target = IndexResolver.findWriteTarget(state, name, null);
       names.add(target == null ? name : target.index().metadata().name());
     }

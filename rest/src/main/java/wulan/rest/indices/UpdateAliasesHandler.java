@@ -28,10 +28,20 @@ public record UpdateAliasesHandler(
           .authorizeRequest(Access.ADMIN, String.join(",", action.indexExpression()));
       if (action instanceof AliasAction.Add add) {
         request.getAuthorizer().authorizeRequest(Access.ADMIN, add.alias().name());
+      } else if (action instanceof AliasAction.Remove remove) {
+        request
+            .getAuthorizer()
+            .authorizeRequest(Access.ADMIN, String.join(",", remove.aliasPatterns()));
       }
     }
     return context.prepareUpdate(
-        request, _ -> new MetadataRequest.UpdateAliases(context.generateId(), actions));
+        request,
+        state -> {
+          actions.stream()
+              .filter(AliasAction.RemoveIndex.class::isInstance)
+              .forEach(action -> IndexParameters.checkDestructive(state, action.indexExpression()));
+          return new MetadataRequest.UpdateAliases(context.generateId(), actions);
+        });
   }
 
   /** Parses {@code POST /_aliases}. */
@@ -69,6 +79,9 @@ public record UpdateAliasesHandler(
   public static List<AliasAction> parseDelete(RestRequest request) {
     if (request.getList("index").isEmpty()) {
       throw WulanException.createValidationError("index is missing");
+    }
+    if (request.getList("name").isEmpty()) {
+      throw WulanException.createValidationError("alias is missing");
     }
     return List.of(new AliasAction.Remove(request.getList("index"), request.getList("name"), null));
   }

@@ -18,6 +18,10 @@ record WriteByQueryHandler(JobService jobs, boolean deletes) implements RestHand
   @Override
   public Action prepareAction(RestRequest request) {
     request.getAuthorizer().authorizeRequest(Access.READ, request.getRequiredString("index"));
+    if (request.getString("routing") != null && request.getList("routing").isEmpty()) {
+      throw WulanException.createValidationError(
+          "[routing] is empty; give a value, or omit the parameter to write to all shards");
+    }
     JsonOptions body =
         new JsonOptions(deletes ? "delete_by_query" : "update_by_query", request.getJsonBody());
     JsonNode bodyQuery = body.findNode("query");
