@@ -103,6 +103,7 @@ public final class NodeServices {
                 dependencies.masters,
                 dependencies.clusterName,
                 dependencies.entriesPerSnapshot,
+                MasterService.DEFAULT_REQUEST_TABLE_SIZE,
                 context ->
                     List.of(
                         new MetadataComponent(context, dependencies.validator),

@@ -111,7 +111,7 @@ final class MappingUpdater {
 
   private void submitPatch(PendingWrite write, JsonNode patch, Callback<ClusterState> callback) {
     context.masterClient.submitRequest(
-        new PutMappingRequest(List.of(indexUuid), patch),
+        new PutMappingRequest(List.of(indexUuid), patch, true),
         MasterClient.Completion.APPLIED_LOCALLY,
         Math.max(1, write.call.deadlineNanos - context.scheduler.getNanos()),
         callback);

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.state.PutMappingRequest;
 
 /** The fields that the items of one request add to the mapping. */
 final class DynamicMappingTest {
@@ -44,5 +45,13 @@ final class DynamicMappingTest {
                     new WriteItem.Update(toBytes("{'size':42,'year':2020}"), null, true, false)),
                 createIndexItem("c", "{'size':'XL'}")))
         .containsExactly(true, false, false, true);
+  }
+
+  @Test
+  void newFieldsAreSubmittedAsADynamicPatch() {
+    writeItems(createIndexItem("a", "{'year':2019}"));
+    assertThat(fixture.master.executedRequests)
+        .singleElement()
+        .isInstanceOfSatisfying(PutMappingRequest.class, put -> assertThat(put.dynamic()).isTrue());
   }
 }

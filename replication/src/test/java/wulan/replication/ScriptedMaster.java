@@ -1,12 +1,10 @@
 package wulan.replication;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import wulan.master.MasterContext;
 import wulan.master.shard.ShardSupervisor;
-import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
@@ -17,6 +15,7 @@ import wulan.runtime.Rpc;
 import wulan.runtime.Scheduler;
 import wulan.simulation.Simulation;
 import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
 import wulan.state.MasterRequest;
 import wulan.state.NodeReport;
 import wulan.state.PutMappingRequest;
@@ -83,8 +82,10 @@ final class ScriptedMaster implements MasterContext {
 
   void executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
     executedRequests.add(request);
-    if (request instanceof PutMappingRequest(List<IndexUuid> indices, JsonNode patch)) {
-      builder.applyChange(new StateChange.MergeMapping(indices.getFirst(), patch));
+    if (request instanceof PutMappingRequest put) {
+      IndexMetadata metadata = builder.getState().getIndex(put.indices().getFirst()).metadata();
+      builder.applyChange(
+          StateChange.PutFields.createChange(metadata, put.applyPatch(metadata.mapping())));
     } else {
       supervisor.executeRequest(builder, sender, request);
     }

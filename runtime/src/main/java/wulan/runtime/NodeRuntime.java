@@ -1,5 +1,7 @@
 package wulan.runtime;
 
+import java.io.UncheckedIOException;
+
 /**
  * Everything that a node's deterministic modules use of the outside world. Components are
  * constructed on one thread before any message is delivered; a constructor may register handlers
@@ -54,4 +56,18 @@ public interface NodeRuntime {
    * Stops the node as a crash would, for example after a failed fsync. Callable from any thread.
    */
   void haltNode(String reason);
+
+  /**
+   * Calls {@link NodeFormat#raiseVersion}. If the version cannot be stored, halts the node and
+   * returns false.
+   */
+  default boolean raiseFormatVersion(long clusterUuid, int version) {
+    try {
+      getFormat().raiseVersion(clusterUuid, version);
+      return true;
+    } catch (UncheckedIOException exception) {
+      haltNode("cannot store format version " + version + ": " + exception.getCause());
+      return false;
+    }
+  }
 }

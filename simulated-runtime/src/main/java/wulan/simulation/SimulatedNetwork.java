@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import wulan.runtime.BootRecord;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
@@ -113,6 +114,7 @@ public final class SimulatedNetwork {
       return;
     }
     SimulatedEndpoint.Link link = source.getLink(destination);
+    BootRecord senderFormat = source.process.getFormat().getBootRecord();
     for (int copyCount = drawEvent(conditions.repeatProbability) ? 2 : 1;
         copyCount > 0;
         copyCount--) {
@@ -125,7 +127,7 @@ public final class SimulatedNetwork {
       lastArrivalNanos = Math.max(lastArrivalNanos, link.lastArrivalNanos + heldNanos);
       simulation.scheduleEvent(
           link.lastArrivalNanos + heldNanos - simulation.getNanos(),
-          () -> deliverMessage(source, link, destination, message));
+          () -> deliverMessage(source, link, destination, message, senderFormat));
     }
   }
 
@@ -150,7 +152,8 @@ public final class SimulatedNetwork {
       SimulatedEndpoint source,
       SimulatedEndpoint.Link link,
       NodeAddress destination,
-      Message message) {
+      Message message,
+      BootRecord senderFormat) {
     NodeIdentity sender = source.process.getIdentity();
     SimulatedMachine machine = simulation.findMachine(destination);
     SimulatedProcess receiver = machine == null ? null : machine.getProcess();
@@ -172,13 +175,19 @@ public final class SimulatedNetwork {
     endpoint.loop.runTask(
         () -> {
           link.unreadCount--;
-          endpoint.dispatchMessage(sender, encodingMessages ? copyThroughCodec(message) : message);
+          int version = senderFormat.formatVersion();
+          if (!receiver.raiseFormatVersion(senderFormat.formatClusterUuid(), version)) {
+            return;
+          }
+          endpoint.dispatchMessage(
+              sender, encodingMessages ? copyThroughCodec(message, version) : message);
         });
   }
 
-  private static Message copyThroughCodec(Message message) {
+  private static Message copyThroughCodec(Message message, int formatVersion) {
     MessageTypes.registerTypes(message.getClass());
-    return MessageTypes.CODEC.decodeValue(MessageTypes.CODEC.encodeValue(message));
+    return MessageTypes.CODEC.decodeValue(
+        MessageTypes.CODEC.encodeValue(message, formatVersion), formatVersion);
   }
 
   private void sendReset(NodeAddress source, SimulatedEndpoint destination) {

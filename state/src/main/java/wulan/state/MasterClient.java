@@ -20,8 +20,8 @@ public interface MasterClient {
   /**
    * Submits {@code request}. On success, the callback gets an applied state at or past the version
    * that holds the outcome. A handler's refusal is passed on after that version is applied too. A
-   * timeout is a 503, and leaves the outcome unknown. A retry can execute a request twice, so each
-   * request is idempotent or conditional.
+   * timeout is a 503, and leaves the outcome unknown. The request takes effect at most once, and
+   * never after it has been refused.
    */
   void submitRequest(
       MasterRequest request,

@@ -28,8 +28,8 @@ import wulan.state.mapping.Mapping;
 
 /** Applies changes to a state one at a time and records them. Not thread-safe. */
 public final class StateBuilder {
-  /** Far more metadata requests than can be executed while one of them is still being retried. */
-  private static final int MAX_RECENT_REQUEST_COUNT = 1024;
+  /** The capacity of {@link ClusterState#recentRequestIds}. */
+  public static final int MAX_RECENT_REQUEST_COUNT = 1024;
 
   /** A node that misses more deletions than this keeps the files of the earlier ones. */
   private static final int MAX_DELETED_INDEX_COUNT = 4096;

@@ -255,7 +255,7 @@ final class HeartbeatClient {
     contact = new Contact(sender.address(), reply, lane.scheduler().getNanos());
     if (previous == null || reply.term() > highestTerm) {
       LOGGER.info("the master is {} in term {}", sender.address(), reply.term());
-      caller.setMaster(sender.address());
+      caller.setMaster(sender.address(), reply.term());
     }
     highestTerm = reply.term();
     previousMasterVersion = previous == null ? Long.MAX_VALUE : previous.reply().version();
@@ -268,7 +268,7 @@ final class HeartbeatClient {
     LOGGER.warn("lost master {}: {}", lost.master(), reason);
     contact = null;
     nextWarningNanos = lane.scheduler().getNanos() + WARNING_INTERVAL_NANOS;
-    caller.setMaster(null);
+    caller.setMaster(null, highestTerm);
   }
 
   private void recordRefusal(String reason) {

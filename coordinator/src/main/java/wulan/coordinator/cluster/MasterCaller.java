@@ -3,6 +3,7 @@ package wulan.coordinator.cluster;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
@@ -15,6 +16,7 @@ import wulan.runtime.Request;
 import wulan.runtime.Rpc;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.state.ClusterState;
 
 /** Sends calls to the elected master, again after each failure or election. State loop only. */
 final class MasterCaller {
@@ -24,20 +26,27 @@ final class MasterCaller {
   private static final int MAX_BACKOFF_SHIFT = 3;
 
   private final Lane lane;
+  private final Supplier<ClusterState> appliedState;
   private final Set<Call<?>> calls = new LinkedHashSet<>();
   private @Nullable NodeAddress master;
+  private long masterTerm;
   private long nextRequestId;
 
-  MasterCaller(Lane lane) {
+  MasterCaller(Lane lane, Supplier<ClusterState> appliedState) {
     this.lane = lane;
+    this.appliedState = appliedState;
   }
 
-  /** Directs all calls to {@code address}, or holds them if null. Callable from any thread. */
-  void setMaster(@Nullable NodeAddress address) {
+  /**
+   * Directs all calls to the leader of {@code term} at {@code address}, or holds them if that is
+   * null. Callable from any thread.
+   */
+  void setMaster(@Nullable NodeAddress address, long term) {
     lane.scheduler()
         .executeTask(
             () -> {
               master = address;
+              masterTerm = term;
               if (address != null) {
                 List.copyOf(calls).forEach(Call::restartCall);
               }
@@ -46,29 +55,59 @@ final class MasterCaller {
 
   void submitRequest(
       EncodedMessage request, long timeoutNanos, Callback<MasterCalls.Outcome> callback) {
-    callMaster(new MasterCalls.Submit(nextRequestId++, request), timeoutNanos, callback);
+    startCall(new SubmitAttempts(nextRequestId++, request), timeoutNanos, callback);
   }
 
   <R extends Message> void callMaster(Request<R> request, long timeoutNanos, Callback<R> callback) {
+    startCall(() -> request, timeoutNanos, callback);
+  }
+
+  private <R extends Message> void startCall(
+      Supplier<Request<R>> attempts, long timeoutNanos, Callback<R> callback) {
     if (calls.size() >= MAX_CALL_COUNT) {
       callback.onFailure(
           WulanException.createRejection(MAX_CALL_COUNT + " requests wait for the master"));
       return;
     }
-    Call<R> call = new Call<>(request, timeoutNanos, callback);
+    Call<R> call = new Call<>(attempts, timeoutNanos, callback);
     calls.add(call);
     call.sendRequest();
   }
 
+  /** Creates each attempt of one request, with what the master needs to recognize a repetition. */
+  private final class SubmitAttempts implements Supplier<Request<MasterCalls.Outcome>> {
+    private final long requestId;
+    private final EncodedMessage request;
+    private long firstTerm;
+    private long precedingRequestId;
+
+    SubmitAttempts(long requestId, EncodedMessage request) {
+      this.requestId = requestId;
+      this.request = request;
+    }
+
+    @Override
+    public Request<MasterCalls.Outcome> get() {
+      if (firstTerm == 0) {
+        ClusterState state = appliedState.get();
+        // A term before that of an applied state commits nothing more.
+        firstTerm = Math.max(masterTerm, state.term());
+        List<Long> recentIds = state.recentRequestIds();
+        precedingRequestId = recentIds.isEmpty() ? 0 : recentIds.getLast();
+      }
+      return new MasterCalls.Submit(requestId, request, masterTerm, firstTerm, precedingRequestId);
+    }
+  }
+
   private final class Call<R extends Message> {
-    private final Request<R> request;
+    private final Supplier<Request<R>> attempts;
     private final Callback<R> callback;
     private final Cancellable deadline;
     private Cancellable attempt = () -> {};
     private int backoffShift;
 
-    Call(Request<R> request, long timeoutNanos, Callback<R> callback) {
-      this.request = request;
+    Call(Supplier<Request<R>> attempts, long timeoutNanos, Callback<R> callback) {
+      this.attempts = attempts;
       this.callback = callback;
       deadline = lane.scheduler().scheduleTask(timeoutNanos, () -> expireCall(timeoutNanos));
     }
@@ -85,7 +124,7 @@ final class MasterCaller {
             lane.rpc()
                 .callNode(
                     master,
-                    request,
+                    attempts.get(),
                     FIRST_TIMEOUT_NANOS << backoffShift,
                     Callback.createCallback(
                         result -> finishCall().onSuccess(result), this::handleFailure));

@@ -176,7 +176,9 @@ final class StateApplier {
   }
 
   private void setState(ClusterState newState, @Nullable List<StateChange> changes) {
-    runtime.getFormat().raiseVersion(newState.clusterUuid(), newState.formatVersion());
+    if (!runtime.raiseFormatVersion(newState.clusterUuid(), newState.formatVersion())) {
+      return;
+    }
     state = newState;
     joined |= newState.findProcess(runtime.getIdentity()) != null;
     if (joined) {

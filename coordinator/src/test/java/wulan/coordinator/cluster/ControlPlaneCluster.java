@@ -67,6 +67,10 @@ final class ControlPlaneCluster {
   @TypeId(60002)
   record ApplyChanges(List<StateChange> changes) implements MasterRequest {}
 
+  /** Increments the cluster setting {@code key}, unless that named {@code guardKey} is odd. */
+  @TypeId(60006)
+  record IncrementCounter(String key, String guardKey) implements MasterRequest {}
+
   @TypeId(60003)
   record CountIndices() implements Request<IndexCount> {}
 
@@ -103,6 +107,7 @@ final class ControlPlaneCluster {
                   listedMasters,
                   clusterName,
                   MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
+                  requestTableSize,
                   TestComponent::createComponents)
               : null;
       NodeInfo info =
@@ -224,6 +229,15 @@ final class ControlPlaneCluster {
             throw WulanException.createIllegalArgument("index " + add.name() + " exists");
           }
         }
+        case IncrementCounter(String key, String guardKey) -> {
+          Settings counters = builder.getState().persistentSettings();
+          if (counters.getInt(guardKey, 0) % 2 == 1) {
+            throw WulanException.createIllegalArgument("counter [" + guardKey + "] is odd");
+          }
+          builder.applyChange(
+              new StateChange.PutSettings(
+                  counters.withSetting(key, counters.getInt(key, 0) + 1), Settings.EMPTY));
+        }
         case PutRouting put ->
             builder.applyChange(new StateChange.PutShard(put.shardId(), put.routing()));
         case ApplyChanges apply -> apply.changes().forEach(builder::applyChange);
@@ -248,6 +262,7 @@ final class ControlPlaneCluster {
   final Set<String> committedNames = new LinkedHashSet<>();
   private final List<NodeAddress> masterAddresses = new ArrayList<>();
   private final Map<List<Long>, Long> hashes = new HashMap<>();
+  int requestTableSize = MasterService.DEFAULT_REQUEST_TABLE_SIZE;
   private String lastAcknowledgedName;
   private long nextIndexUuid = 1L << 47;
 

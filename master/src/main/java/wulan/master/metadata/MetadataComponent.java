@@ -139,7 +139,7 @@ public final class MetadataComponent implements MasterComponent {
     List<StateChange> changes = new ArrayList<>();
     for (IndexUuid uuid : request.indices()) {
       IndexMetadata metadata = requireMetadata(state, uuid);
-      Mapping merged = metadata.mapping().mergePatch(request.patch());
+      Mapping merged = request.applyPatch(metadata.mapping());
       if (!merged.equals(metadata.mapping())) {
         IndexBlock.READ_ONLY.checkNotSet(metadata);
         validator.validateIndex(metadata.withMapping(merged));

@@ -19,4 +19,9 @@ public record JoinRequest(
     implements MasterRequest {
   /** The type of the refusal of a process that has run beside another with its node ID. */
   public static final String CLONED_DIRECTORY = "cloned_data_directory_exception";
+
+  @Override
+  public boolean isConditional() {
+    return true;
+  }
 }

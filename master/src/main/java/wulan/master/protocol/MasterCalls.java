@@ -8,7 +8,9 @@ import wulan.runtime.Request;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.state.ClusterState;
 import wulan.state.CreateIndexRequest;
 import wulan.state.ExcludeNodeRequest;
 import wulan.state.FinalizeUpgradeRequest;
@@ -31,6 +33,9 @@ public final class MasterCalls {
   /** The failure type of a call to send again: there is no leadership, or no capacity, here. */
   public static final String RETRY = "cluster_manager_unavailable_exception";
 
+  /** The type of the 503 for a request of which the master cannot tell whether it has executed. */
+  public static final String OUTCOME_UNKNOWN = "request_outcome_unknown_exception";
+
   /** The requests that a {@link Submit} can hold. A sealed type stands for its subtypes. */
   public static final List<Class<? extends MasterRequest>> REQUEST_TYPES =
       List.of(
@@ -51,9 +56,27 @@ public final class MasterCalls {
           RecordShutdownRequest.class,
           ShardRequest.class);
 
-  /** Executes a {@link MasterRequest}, at most once a term for a recent {@code requestId}. */
+  /**
+   * One attempt of a {@link MasterRequest}, which takes effect at most once. Format version 2 sends
+   * 0 for the last three components.
+   *
+   * @param requestId increases with each request of the sending process
+   * @param term the only term in which this attempt can execute
+   * @param firstTerm no earlier term can have executed an attempt of the request
+   * @param precedingRequestId the last of {@link ClusterState#recentRequestIds} that the sender had
+   *     applied before the first attempt, or 0
+   */
   @TypeId(511)
-  public record Submit(long requestId, EncodedMessage request) implements Request<Outcome> {}
+  public record Submit(
+      long requestId,
+      EncodedMessage request,
+      @Since(value = 3, droppable = true) long term,
+      @Since(value = 3, droppable = true) long firstTerm,
+      @Since(value = 3, droppable = true) long precedingRequestId)
+      implements Request<Outcome> {
+    /** The first format version that has {@link #term}. */
+    public static final int TERM_FORMAT_VERSION = 3;
+  }
 
   /** The committed version that holds the outcome, and the handler's refusal if there was one. */
   @TypeId(508)
@@ -75,5 +98,14 @@ public final class MasterCalls {
 
   public static WulanException createRetryFailure(String reason) {
     return new WulanException(503, RETRY, reason);
+  }
+
+  /** Returns the 503 for an attempt that is not executed, because an earlier one may have been. */
+  public static WulanException createUnknownOutcomeFailure() {
+    return new WulanException(
+        503,
+        OUTCOME_UNKNOWN,
+        "the master has discarded the records that show whether this request has executed, and"
+            + " does not execute it now; check whether it took effect before repeating it");
   }
 }

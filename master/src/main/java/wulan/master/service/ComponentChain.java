@@ -32,21 +32,16 @@ final class ComponentChain {
     return failureCount;
   }
 
-  /** Returns the refusal of {@code request}, or null if it succeeded. */
-  @Nullable Failure executeRequest(
-      StateBuilder builder, NodeIdentity sender, MasterRequest request) {
-    return runGuarded(
-        request.getClass(),
-        () -> {
-          components.forEach(component -> component.checkRequest(builder.getState(), request));
-          for (MasterComponent component : components) {
-            if (component.executeRequest(builder, sender, request)) {
-              return;
-            }
-          }
-          throw WulanException.createIllegalArgument(
-              "the master has no handler for " + request.getClass().getSimpleName());
-        });
+  /** Executes {@code request}, or throws its refusal. The caller uses {@link #runGuarded}. */
+  void executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    components.forEach(component -> component.checkRequest(builder.getState(), request));
+    for (MasterComponent component : components) {
+      if (component.executeRequest(builder, sender, request)) {
+        return;
+      }
+    }
+    throw WulanException.createIllegalArgument(
+        "the master has no handler for " + request.getClass().getSimpleName());
   }
 
   /** Calls every component in order, and repeats until none adds a change. */

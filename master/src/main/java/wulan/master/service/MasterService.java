@@ -32,6 +32,7 @@ import wulan.state.ClusterState;
  */
 public final class MasterService {
   public static final int DEFAULT_ENTRIES_PER_SNAPSHOT = 1000;
+  public static final int DEFAULT_REQUEST_TABLE_SIZE = 16_384;
 
   private static final long TICK_NANOS = Nanos.ofMillis(100);
 
@@ -61,6 +62,7 @@ public final class MasterService {
    * @param masters the transport addresses of all master-eligible nodes, this one included
    * @param clusterName the name of the cluster, if this master is the first to give it one
    * @param entriesPerSnapshot the number of entries after which the Raft log is compacted
+   * @param requestTableSize the maximum number of executed requests whose retries are recognized
    * @param componentFactory creates the components at the start of each term of leadership
    */
   public MasterService(
@@ -68,6 +70,7 @@ public final class MasterService {
       List<NodeAddress> masters,
       String clusterName,
       int entriesPerSnapshot,
+      int requestTableSize,
       Function<MasterContext, List<MasterComponent>> componentFactory) {
     Lane stateLane = runtime.getLane(Lane.Kind.STATE);
     this.controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
@@ -99,7 +102,8 @@ public final class MasterService {
             nodeProgress,
             otherMasters,
             clusterName,
-            rollbackConsent);
+            rollbackConsent,
+            requestTableSize);
     raftStatus = raft.getStatus();
     voterWaitReason = raft.findVoterWaitReason();
     stats = computeStats();
@@ -191,7 +195,9 @@ public final class MasterService {
   @SuppressWarnings("ReferenceEquality") // Versions share their unchanged parts.
   private void handleStateChanged() {
     ClusterState state = committed.getState();
-    dependencies.runtime().getFormat().raiseVersion(state.clusterUuid(), state.formatVersion());
+    if (!dependencies.runtime().raiseFormatVersion(state.clusterUuid(), state.formatVersion())) {
+      return;
+    }
     nodeProgress.retainState(state);
     reachSurvey.setState(state);
     if (state.term() != witnessedState.term()) {

@@ -29,6 +29,7 @@ import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.MessageTypes;
 import wulan.state.ClusterState;
+import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 import wulan.state.NodeReport;
 import wulan.state.StateBuilder;
@@ -54,7 +55,8 @@ final class MasterTerm implements MasterContext {
       NodeProgressTable nodeProgress,
       List<NodeAddress> otherMasters,
       String clusterName,
-      RollbackConsent rollbackConsent) {}
+      RollbackConsent rollbackConsent,
+      int requestTableSize) {}
 
   private final Dependencies dependencies;
   private final long term;
@@ -64,7 +66,8 @@ final class MasterTerm implements MasterContext {
   private final Publisher publisher;
   private final AcknowledgementTracker acknowledgements;
   private final NodeMembership membership;
-  private final RequestQueue requests = new RequestQueue();
+  private final RequestQueue requests;
+  private final EarlierRequests earlierRequests;
   private final Map<NodeId, NodeReport> reports = new HashMap<>();
   private final Map<Class<?>, Rpc.Handler<Message, Message>> queryHandlers = new HashMap<>();
   private ComponentChain components = new ComponentChain(List.of());
@@ -83,6 +86,8 @@ final class MasterTerm implements MasterContext {
     scheduler = lane.scheduler();
     controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
     committed = dependencies.committed();
+    requests = new RequestQueue(dependencies.requestTableSize());
+    earlierRequests = new EarlierRequests(committed.getState(), dependencies.requestTableSize());
     publisher =
         new Publisher(
             lane, committed, runtime.getIdentity().address(), dependencies.otherMasters());
@@ -134,6 +139,13 @@ final class MasterTerm implements MasterContext {
 
   void handleSubmit(
       NodeIdentity sender, MasterCalls.Submit submit, Callback<MasterCalls.Outcome> reply) {
+    // Another term can have answered the request since an attempt for an earlier term was sent.
+    if (submit.term() != term
+        && (submit.term() != 0
+            || committed.getState().formatVersion() >= MasterCalls.Submit.TERM_FORMAT_VERSION)) {
+      throw MasterCalls.createRetryFailure(
+          "the request names term " + submit.term() + ", but this node leads term " + term);
+    }
     requests.addRequest(sender, submit, reply);
     scheduleBatch();
   }
@@ -286,6 +298,29 @@ final class MasterTerm implements MasterContext {
     }
   }
 
+  /**
+   * Executes {@code request} unless it has taken effect in an earlier term, and returns its refusal
+   * or null. A request that changes nothing needs no record: its sender either has the outcome and
+   * sends no further attempt, or has none and accepts that of a later execution.
+   */
+  private @Nullable Failure executeOnce(
+      StateBuilder builder, NodeIdentity sender, MasterCalls.Submit submit, MasterRequest request) {
+    return components.runGuarded(
+        request.getClass(),
+        () -> {
+          if (request.isConditional()) {
+            components.executeRequest(builder, sender, request);
+          } else if (!earlierRequests.hasTakenEffect(sender, submit)) {
+            int changeCount = builder.getChanges().size();
+            components.executeRequest(builder, sender, request);
+            if (builder.getChanges().size() > changeCount) {
+              builder.applyChange(
+                  new StateChange.RecordRequest(EarlierRequests.computeRecordId(sender, submit)));
+            }
+          }
+        });
+  }
+
   private void runBatch() {
     if (batchInFlight || ended) {
       return;
@@ -304,7 +339,7 @@ final class MasterTerm implements MasterContext {
     membership.reconcileState(builder);
     boolean hasRequests =
         requests.executeBatch(
-            (sender, request) -> components.executeRequest(builder, sender, request));
+            (sender, submit, request) -> executeOnce(builder, sender, submit, request));
     components.reconcileAll(builder);
     RaftNode raft = dependencies.raft();
     if (!builder.getChanges().isEmpty() || proposalNeeded) {

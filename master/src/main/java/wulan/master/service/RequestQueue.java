@@ -1,6 +1,7 @@
 package wulan.master.service;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,18 +16,17 @@ import wulan.state.MasterRequest;
 
 /**
  * The requests of one term, from arrival to outcome. A repeated request is executed once and gets
- * the same outcome, while it is among the latest. State loop only.
+ * the same outcome while that is among the latest, and is refused afterwards. State loop only.
  */
 final class RequestQueue {
   /** Beyond this, senders are told to retry. */
   private static final int CAPACITY = 32_768;
 
-  private static final int RETAINED_OUTCOME_COUNT = 16_384;
-
   /** Executes a request, and returns its refusal or null. */
   @FunctionalInterface
   interface RequestExecutor {
-    @Nullable Failure executeRequest(NodeIdentity sender, MasterRequest request);
+    @Nullable Failure executeRequest(
+        NodeIdentity sender, MasterCalls.Submit submit, MasterRequest request);
   }
 
   static {
@@ -36,18 +36,29 @@ final class RequestQueue {
   private record Key(NodeIdentity sender, long requestId) {}
 
   private static final class PendingRequest {
+    final MasterCalls.Submit submit;
     final MasterRequest request;
     final List<Callback<MasterCalls.Outcome>> replies = new ArrayList<>(1);
     @Nullable Failure refusal;
 
-    PendingRequest(MasterRequest request) {
-      this.request = request;
+    PendingRequest(MasterCalls.Submit submit) {
+      this.submit = submit;
+      request = submit.request().decodeMessage(MasterRequest.class);
     }
   }
 
+  private final int maxOutcomeCount;
   private final LinkedHashMap<Key, MasterCalls.Outcome> outcomes = new LinkedHashMap<>();
+
+  /** The highest request ID of each process whose outcome has been discarded. */
+  private final Map<NodeIdentity, Long> discardedRequestIds = new HashMap<>();
+
   private Map<Key, PendingRequest> queued = new LinkedHashMap<>();
   private Map<Key, PendingRequest> executed = new LinkedHashMap<>();
+
+  RequestQueue(int maxOutcomeCount) {
+    this.maxOutcomeCount = maxOutcomeCount;
+  }
 
   int getQueuedCount() {
     return queued.size();
@@ -63,10 +74,12 @@ final class RequestQueue {
     }
     PendingRequest pending = executed.getOrDefault(key, queued.get(key));
     if (pending == null) {
-      if (queued.size() >= CAPACITY) {
+      if (submit.requestId() <= discardedRequestIds.getOrDefault(sender, -1L)) {
+        throw MasterCalls.createUnknownOutcomeFailure();
+      } else if (queued.size() >= CAPACITY) {
         throw MasterCalls.createRetryFailure("the master's queue holds " + CAPACITY + " requests");
       }
-      pending = new PendingRequest(submit.request().decodeMessage(MasterRequest.class));
+      pending = new PendingRequest(submit);
       queued.put(key, pending);
     }
     pending.replies.add(reply);
@@ -77,7 +90,9 @@ final class RequestQueue {
     executed = queued;
     queued = new LinkedHashMap<>();
     executed.forEach(
-        (key, pending) -> pending.refusal = executor.executeRequest(key.sender(), pending.request));
+        (key, pending) ->
+            pending.refusal =
+                executor.executeRequest(key.sender(), pending.submit, pending.request));
     return !executed.isEmpty();
   }
 
@@ -87,8 +102,9 @@ final class RequestQueue {
         (key, pending) -> {
           MasterCalls.Outcome outcome = new MasterCalls.Outcome(version, pending.refusal);
           outcomes.put(key, outcome);
-          if (outcomes.size() > RETAINED_OUTCOME_COUNT) {
-            outcomes.pollFirstEntry();
+          if (outcomes.size() > maxOutcomeCount) {
+            Key discarded = outcomes.pollFirstEntry().getKey();
+            discardedRequestIds.merge(discarded.sender(), discarded.requestId(), Math::max);
           }
           pending.replies.forEach(reply -> reply.onSuccess(outcome));
         });

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.master.allocation.ModelMaster;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
@@ -19,6 +21,8 @@ import wulan.state.PutMappingRequest;
 import wulan.state.Settings;
 import wulan.state.admin.AliasAction;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.mapping.FieldMapping;
+import wulan.state.mapping.Mapping;
 
 class MetadataComponentTest {
   private final ModelMaster master = new ModelMaster(1);
@@ -118,5 +122,54 @@ class MetadataComponentTest {
 
   private IndexMetadata getMetadata(IndexUuid uuid) {
     return requireNonNull(master.getState().getIndex(uuid)).metadata();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'properties':{'car':{'properties':{'brand':{'type':'text','copy_to':'all'}}}}}",
+        "{'properties':{'car.brand':{'type':'text','fields':{'keyword':{'type':'keyword','ignore_above':9}}}}}",
+        "{'properties':{'car':{'dynamic':'true','properties':{'brand':{'type':'text'}}}}}"
+      })
+  void dynamicFieldsChangeNoExistingDefinition(String explicitMapping) {
+    IndexUuid index =
+        master.createIndex("cars", Settings.EMPTY, explicitMapping.replace('\'', '"'));
+    Mapping explicit = getMetadata(index).mapping();
+
+    master.executeRequest(createDynamicRequest(index));
+
+    Mapping merged = getMetadata(index).mapping();
+    assertThat(merged.listChangedFields(explicit))
+        .map(FieldMapping::path)
+        .containsExactly("car.year");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'dynamic':'strict'}",
+        "{'dynamic':'false','properties':{'car':{'type':'object'}}}",
+        "{'properties':{'car':{'enabled':false}}}",
+        "{'properties':{'car':{'type':'keyword'}}}"
+      })
+  void dynamicFieldsThatTheMappingExcludesAreRefused(String explicitMapping) {
+    IndexUuid index =
+        master.createIndex("cars", Settings.EMPTY, explicitMapping.replace('\'', '"'));
+
+    assertThatThrownBy(() -> master.executeRequest(createDynamicRequest(index)))
+        .isInstanceOfSatisfying(
+            WulanException.class,
+            failure -> assertThat(failure.getFailure().status()).isEqualTo(400));
+  }
+
+  private static PutMappingRequest createDynamicRequest(IndexUuid index) {
+    return new PutMappingRequest(
+        List.of(index),
+        Json.parseJson(
+            """
+            {"properties": {"car": {"type": "object"}, "car.year": {"type": "long"},
+              "car.brand": {"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}}}}
+            """),
+        true);
   }
 }

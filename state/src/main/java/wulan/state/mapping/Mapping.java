@@ -40,7 +40,16 @@ public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMa
    * them.
    */
   public Mapping mergePatch(JsonNode patch) {
-    return new MappingMerger(this).mergePatch(patch);
+    return new MappingMerger(this, false).mergePatch(patch);
+  }
+
+  /**
+   * As {@link #mergePatch}, for a {@code patch} that was inferred from a document under an earlier
+   * version. Existing definitions stay as they are. Throws a 400 if one has another type, or if an
+   * object no longer accepts new fields.
+   */
+  public Mapping addDynamicFields(JsonNode patch) {
+    return new MappingMerger(this, true).mergePatch(patch);
   }
 
   /** Returns the definitions, the root's among them, that differ from those of {@code previous}. */

@@ -17,11 +17,16 @@ import wulan.runtime.WulanException;
 /** Merges one patch in OpenSearch's JSON form into a mapping. Single use. */
 final class MappingMerger {
   private final Mapping base;
+
+  /** Whether the patch only adds fields, and leaves the definitions of {@link #base} unchanged. */
+  private final boolean dynamic;
+
   private final long nextVersion;
   private final SortedMap<String, FieldMapping> fields;
 
-  MappingMerger(Mapping base) {
+  MappingMerger(Mapping base, boolean dynamic) {
     this.base = base;
+    this.dynamic = dynamic;
     nextVersion = base.version() + 1;
     fields = new TreeMap<>(base.fields());
   }
@@ -112,9 +117,42 @@ final class MappingMerger {
               + type.getTypeName()
               + "]");
     }
-    fields.put(path, mergeParameters(path, type, multiField, existing, definition));
+    if (!dynamic || base.getField(path) == null) {
+      FieldMapping merged = mergeParameters(path, type, multiField, existing, definition);
+      if (dynamic) {
+        checkParentAcceptsField(merged);
+      }
+      fields.put(path, merged);
+    } else if (!type.isContainer()) {
+      return; // The multi-fields are part of the existing definition.
+    }
     mergeChildren(
         path, definition.path(type.isContainer() ? "properties" : "fields"), !type.isContainer());
+  }
+
+  /** Throws a 400 if the parent of {@code field} is in {@link #base} and maps no dynamic field. */
+  private void checkParentAcceptsField(FieldMapping field) {
+    FieldMapping parent = findBaseParent(field);
+    FieldMapping ancestor = parent;
+    while (ancestor != null && ancestor.findString("dynamic") == null) {
+      ancestor = findBaseParent(ancestor);
+    }
+    String mode = ancestor == null ? null : ancestor.findString("dynamic");
+    if ("strict".equals(mode)
+        || "false".equals(mode)
+        || (parent != null && !parent.getBoolean("enabled", true))) {
+      throw createParsingError(
+          "[dynamic] or [enabled] of an enclosing object excludes the new field ["
+              + field.path()
+              + "]");
+    }
+  }
+
+  private @Nullable FieldMapping findBaseParent(FieldMapping field) {
+    if (field.path().isEmpty()) {
+      return null;
+    }
+    return field.getParentPath().isEmpty() ? base.root() : base.getField(field.getParentPath());
   }
 
   private static FieldType parseType(

@@ -8,4 +8,9 @@ public sealed interface ShardRequest extends MasterRequest
         HandOverRequest,
         AnnounceRemovalRequest,
         ReportCopiesRequest,
-        AcceptDataLossRequest {}
+        AcceptDataLossRequest {
+  @Override
+  default boolean isConditional() {
+    return !(this instanceof AcceptDataLossRequest);
+  }
+}
