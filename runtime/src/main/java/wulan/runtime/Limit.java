@@ -81,6 +81,10 @@ public final class Limit {
     return defaultText;
   }
 
+  public boolean isDuration() {
+    return kind == Kind.NANOS;
+  }
+
   public long getValue() {
     return value;
   }
@@ -99,7 +103,7 @@ public final class Limit {
     long parsed =
         switch (kind) {
           case COUNT -> text.matches("\\d{1,18}") ? Long.parseLong(text) : -1;
-          case NANOS -> Units.parseNanos(key, text);
+          case NANOS -> Units.parseStoredNanos(key, text);
           // Whether a percentage is valid must not depend on the heap of the node that checks it.
           case BYTES ->
               text.matches("[1-9]\\d?(\\.\\d+)?%")

@@ -35,8 +35,21 @@ public final class Units {
 
   private Units() {}
 
-  /** Returns the nanoseconds of a value such as {@code 30s}, or -1 for {@code -1}. */
+  /**
+   * Returns the nanoseconds of a value such as {@code 30s}, or -1 for {@code -1}. The unit {@code M}
+   * is refused, because it is a month in date math, while {@code m} is a minute.
+   */
   public static long parseNanos(String name, String text) {
+    if (text.strip().endsWith("M")) {
+      throw WulanException.createIllegalArgument(
+          "failed to parse setting [%s] with value [%s] as a time value: the unit [M] is ambiguous; use [m] for minutes, or [d] for days"
+              .formatted(name, text));
+    }
+    return parseStoredNanos(name, text);
+  }
+
+  /** As {@link #parseNanos}, for a stored setting. Its unit can be {@code M}, which is a minute. */
+  public static long parseStoredNanos(String name, String text) {
     return Math.min(
         MAX_NANOS, parseQuantity(name, text, NANOS_BY_UNIT, "a time value such as 30s"));
   }

@@ -137,6 +137,7 @@ public final class ClusterSettings {
   }
 
   private static Setting<Long> toSetting(Limit limit) {
-    return Setting.ofScalar(limit.getKey(), limit.getDefaultText(), limit::parseValue);
+    Setting<Long> setting = Setting.ofScalar(limit.getKey(), limit.getDefaultText(), limit::parseValue);
+    return limit.isDuration() ? setting.asDuration() : setting;
   }
 }

@@ -16,9 +16,15 @@ import wulan.runtime.WulanException;
  * @param defaultText the default, in the form that a client would send
  * @param dynamic whether the value can change after the index is created
  * @param parser converts a value, and throws a 400 if it is invalid
+ * @param duration whether it is a time value, so that a new value must pass {@link
+ *     Units#parseNanos}
  */
 public record Setting<T>(
-    String key, String defaultText, boolean dynamic, Function<JsonNode, T> parser) {
+    String key, String defaultText, boolean dynamic, Function<JsonNode, T> parser, boolean duration) {
+  public Setting(String key, String defaultText, boolean dynamic, Function<JsonNode, T> parser) {
+    this(key, defaultText, dynamic, parser, false);
+  }
+
   /** Parses the value in {@code settings}, or the default. Hot paths cache the result. */
   public T getValue(Settings settings) {
     JsonNode value = settings.values().get(key);
@@ -35,7 +41,12 @@ public record Setting<T>(
 
   /** Returns this setting, but fixed when the index is created. */
   public Setting<T> asStatic() {
-    return new Setting<>(key, defaultText, false, parser);
+    return new Setting<>(key, defaultText, false, parser, duration);
+  }
+
+  /** Returns this setting, marked as a time value. */
+  Setting<T> asDuration() {
+    return new Setting<>(key, defaultText, dynamic, parser, true);
   }
 
   public static Setting<Integer> ofInt(String key, int defaultValue, int minimum, int maximum) {
@@ -81,7 +92,7 @@ public record Setting<T>(
 
   /** Defines a duration in nanoseconds, which is -1 for the value {@code -1}. */
   public static Setting<Long> ofNanos(String key, String defaultText) {
-    return ofScalar(key, defaultText, text -> Units.parseNanos(key, text));
+    return ofScalar(key, defaultText, text -> Units.parseStoredNanos(key, text)).asDuration();
   }
 
   /** Defines a size in bytes, which is -1 for the value {@code -1}. */

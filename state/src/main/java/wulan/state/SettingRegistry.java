@@ -1,5 +1,6 @@
 package wulan.state;
 
+import wulan.runtime.Units;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -43,6 +44,24 @@ public final class SettingRegistry {
 
   /** Throws a 400 for the first unknown key or invalid value. A null value is a removal. */
   public void validateSettings(Settings settings) {
+    validateStoredSettings(settings);
+    validateDurations(settings);
+  }
+
+  /** Throws a 400 for the first time value that is valid only as a stored one. */
+  public void validateDurations(Settings settings) {
+    settings
+        .values()
+        .forEach(
+            (key, value) -> {
+              if (value.isTextual() && getSetting(key).duration()) {
+                Units.parseNanos(key, value.asText());
+              }
+            });
+  }
+
+  /** As {@link #validateSettings}, for settings that can come from a stored template. */
+  public void validateStoredSettings(Settings settings) {
     settings
         .values()
         .forEach(

@@ -43,7 +43,7 @@ public record Settings(SortedMap<String, JsonNode> values) {
 
   public long getNanos(String key, long defaultNanos) {
     String text = getString(key);
-    return text == null ? defaultNanos : Units.parseNanos(key, text);
+    return text == null ? defaultNanos : Units.parseStoredNanos(key, text);
   }
 
   public Settings withSetting(String key, Object value) {

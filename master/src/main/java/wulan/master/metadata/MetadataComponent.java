@@ -88,6 +88,7 @@ public final class MetadataComponent implements MasterComponent {
       return List.of();
     }
     IndexCreation.checkName(state, request.name());
+    IndexSettings.REGISTRY.validateDurations(request.settings());
     StateBuilder trial = new StateBuilder(state);
     IndexCreation.addIndex(trial, buildMetadata(IndexTemplates.applyTemplates(state, request)));
     return trial.getChanges();
@@ -97,7 +98,7 @@ public final class MetadataComponent implements MasterComponent {
   private IndexMetadata buildMetadata(CreateIndexRequest request) {
     String name = request.name();
     Settings settings = Settings.EMPTY.applyChanges(request.settings());
-    IndexSettings.REGISTRY.validateSettings(settings);
+    IndexSettings.REGISTRY.validateStoredSettings(settings);
     IndexSettings.checkRequiredCopyCount(settings);
     if (settings.getString(IndexSettings.CREATION_DATE.key()) == null) {
       settings =

@@ -1,5 +1,6 @@
 package wulan.rest.snapshot;
 
+import wulan.runtime.Units;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
@@ -115,7 +116,7 @@ record PolicyRoutes(AdminContext context) {
             "metadata");
     Settings limits = SettingsJson.parseSettings(condition, "");
     int maxCount = Setting.ofInt("max_count", Integer.MAX_VALUE, 1).getValue(limits);
-    long maxAgeNanos = limits.getNanos("max_age", -1);
+    long maxAgeNanos = Units.parseNanos("max_age", Objects.requireNonNullElse(limits.getString("max_age"), "-1"));
     return new SnapshotPolicy(
         name,
         Objects.requireNonNullElse(JsonFields.findString(body, "description"), ""),
