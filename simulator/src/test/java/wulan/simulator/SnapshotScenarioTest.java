@@ -1,5 +1,8 @@
 package wulan.simulator;
 
+import wulan.state.admin.MetadataRequest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -107,6 +110,23 @@ class SnapshotScenarioTest {
         .startsWith(SnapshotEntry.State.SUCCESS, SnapshotEntry.State.PARTIAL);
     assertThat(checked.checker.getLatestState().backups().policies().get("minutely").lastFailure())
         .contains("no primary");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 86400000", "100, 90000"})
+  void expiresNoSnapshotOfAnIndexBySnapshotsWithoutOne(int maxCount, long maxAgeMillis)
+      throws IOException {
+    putPolicy(maxCount, maxAgeMillis);
+    checked.simulation.runFor(2 * MINUTE_NANOS + Nanos.ofSeconds(5));
+    List<SnapshotEntry> withData = listSnapshots();
+    submitRequest(
+        new MetadataRequest.DeleteIndices(
+            List.copyOf(checked.checker.getLatestState().indices().keySet())));
+
+    checked.simulation.runFor(6 * MINUTE_NANOS);
+
+    assertThat(withData).hasSize(2);
+    assertThat(listSnapshots()).containsAll(withData).hasSizeBetween(4, 5);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package wulan.coordinator.snapshot;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
@@ -69,53 +71,67 @@ public final class SnapshotSchedules {
   }
 
   /**
-   * Returns the snapshots that the policies of {@code state} no longer retain. Only those before a
-   * policy's latest successful snapshot expire, so failures never replace the last good one. Their
-   * age counts up to the start of the snapshot before that one, so one wrong clock reading expires
-   * none.
+   * Returns the snapshots that the policies of {@code state} no longer retain. A snapshot without an
+   * index expires only others without one, so it never replaces a snapshot that has data.
    */
   static List<SnapshotEntry> listExpired(
       ClusterState state, String repository, List<SnapshotEntry> snapshots) {
     List<SnapshotEntry> expired = new ArrayList<>();
     for (SnapshotPolicy policy : state.backups().policies().values()) {
-      List<SnapshotEntry> latestFirst =
-          snapshots.reversed().stream()
+      if (!policy.spec().repository().equals(repository)) {
+        continue;
+      }
+      List<SnapshotEntry> scheduled =
+          snapshots.stream()
               .filter(
                   entry ->
                       entry.clusterUuid() == state.clusterUuid()
                           && policy.name().equals(entry.policyName()))
-              .dropWhile(entry -> entry.getState() != SnapshotEntry.State.SUCCESS)
-              .filter(_ -> policy.spec().repository().equals(repository))
               .toList();
-      long referenceMillis =
-          latestFirst.stream().limit(2).mapToLong(SnapshotEntry::startMillis).min().orElse(0);
-      List<SnapshotEntry> aged = new ArrayList<>();
-      int newerCount = 0;
-      for (SnapshotEntry entry : latestFirst) {
-        if (entry.getState() == SnapshotEntry.State.IN_PROGRESS
-            || isBeingRestored(state, repository, entry)) {
-          continue;
-        } else if (newerCount >= policy.maxCount()) {
-          expired.add(entry);
-        } else if (newerCount >= policy.minCount()
-            && referenceMillis - entry.startMillis() > policy.maxAgeMillis()) {
-          aged.add(entry);
-        }
-        newerCount += entry.getState() == SnapshotEntry.State.SUCCESS ? 1 : 0;
-      }
-      aged.reversed().stream().limit(MAX_AGED_COUNT).forEach(expired::add);
+      Predicate<SnapshotEntry> hasIndex = entry -> !entry.indices().isEmpty();
+      expired.addAll(
+          applyRetention(state, policy, scheduled.stream().filter(hasIndex).toList(), hasIndex));
+      expired.addAll(applyRetention(state, policy, scheduled, hasIndex.negate()));
     }
     return expired;
   }
 
-  private static boolean isBeingRestored(
-      ClusterState state, String repository, SnapshotEntry entry) {
-    return state.backups().listRuns(BackupRun.Restore.class).stream()
-        .anyMatch(
-            run ->
-                run.repository().equals(repository)
-                    && run.snapshotRunId() == entry.runId()
-                    && !state.backups().isFinished(run));
+  /**
+   * Returns those of {@code snapshots} that exceed the limits of {@code policy} and match {@code
+   * isDeletable}. Only those before the latest successful snapshot expire, so failures never replace
+   * the last good one. Their age counts up to the start of the snapshot before that one, so one
+   * wrong clock reading expires none.
+   */
+  private static List<SnapshotEntry> applyRetention(
+      ClusterState state,
+      SnapshotPolicy policy,
+      List<SnapshotEntry> snapshots,
+      Predicate<SnapshotEntry> isDeletable) {
+    List<SnapshotEntry> latestFirst =
+        snapshots.reversed().stream()
+            .dropWhile(entry -> entry.getState() != SnapshotEntry.State.SUCCESS)
+            .toList();
+    long referenceMillis =
+        latestFirst.stream().limit(2).mapToLong(SnapshotEntry::startMillis).min().orElse(0);
+    List<SnapshotEntry> surplus = new ArrayList<>();
+    List<SnapshotEntry> aged = new ArrayList<>();
+    int newerCount = 0;
+    for (SnapshotEntry entry : latestFirst) {
+      if (entry.getState() == SnapshotEntry.State.IN_PROGRESS
+          || state.backups().findRunningRestore(entry.runId()) != null) {
+        continue;
+      } else if (newerCount >= policy.maxCount()) {
+        surplus.add(entry);
+      } else if (newerCount >= policy.minCount()
+          && referenceMillis - entry.startMillis() > policy.maxAgeMillis()) {
+        aged.add(entry);
+      }
+      newerCount += entry.getState() == SnapshotEntry.State.SUCCESS ? 1 : 0;
+    }
+    return Stream.concat(
+            surplus.stream().filter(isDeletable),
+            aged.reversed().stream().filter(isDeletable).limit(MAX_AGED_COUNT))
+        .toList();
   }
 
   private static ZonedDateTime toPolicyTime(SnapshotPolicy policy, long millis) {

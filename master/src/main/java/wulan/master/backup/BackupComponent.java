@@ -261,10 +261,9 @@ public final class BackupComponent implements MasterComponent {
   /** Orders the deletion against restores, one of which could replace a closed index by nothing. */
   private static void dropSnapshots(StateBuilder builder, BackupRequest.DropSnapshots drop) {
     BackupState backups = builder.getState().backups();
-    for (BackupRun.Restore run : backups.listRuns(BackupRun.Restore.class)) {
-      if (run.repository().equals(drop.repository())
-          && drop.runIds().contains(run.snapshotRunId())
-          && !backups.isFinished(run)) {
+    for (long runId : drop.runIds()) {
+      BackupRun.Restore run = backups.findRunningRestore(runId);
+      if (run != null) {
         throw BackupFailures.createConflict(
             run.repository(), run.snapshotName(), "cannot be deleted while it is restored");
       }

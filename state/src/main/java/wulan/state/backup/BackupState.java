@@ -137,6 +137,17 @@ public record BackupState(
     return droppedSnapshots.contains(new BackupChange.DropSnapshot(repository, runId));
   }
 
+  /**
+   * Returns a restore that still reads the snapshot of {@code snapshotRunId}, or null. That ID
+   * identifies the snapshot under every name of its repository.
+   */
+  public BackupRun.@Nullable Restore findRunningRestore(long snapshotRunId) {
+    return listRuns(BackupRun.Restore.class).stream()
+        .filter(run -> run.snapshotRunId() == snapshotRunId && !isFinished(run))
+        .findFirst()
+        .orElse(null);
+  }
+
   public @Nullable EndRun findEnd(long runId) {
     return endedRuns.stream().filter(end -> end.runId() == runId).findAny().orElse(null);
   }
