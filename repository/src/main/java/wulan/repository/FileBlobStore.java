@@ -13,6 +13,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -79,7 +80,11 @@ final class FileBlobStore implements BlobStore {
     SortedMap<String, Long> lengths = new TreeMap<>();
     for (String name : listNames(root.resolve(directory))) {
       try {
-        lengths.put(name, Files.size(root.resolve(directory).resolve(name)));
+        BasicFileAttributes attributes =
+            Files.readAttributes(root.resolve(directory).resolve(name), BasicFileAttributes.class);
+        if (!attributes.isDirectory()) {
+          lengths.put(name, attributes.size());
+        }
       } catch (NoSuchFileException _) {
         // Another node has deleted it since the listing.
       }

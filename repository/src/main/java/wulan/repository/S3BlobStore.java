@@ -73,7 +73,8 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
         () -> {
           SortedMap<String, Long> lengths = new TreeMap<>();
           client
-              .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(keyPrefix))
+              .listObjectsV2Paginator(
+                  request -> request.bucket(bucket).prefix(keyPrefix).delimiter("/"))
               .contents()
               .forEach(
                   object -> lengths.put(object.key().substring(keyPrefix.length()), object.size()));

@@ -92,6 +92,16 @@ class BlobStoreTest {
     assertThat(store.readRegister("counter")).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"fs", "s3"})
+  void listsNoSubdirectory(String type) throws IOException {
+    BlobStore store = openStore(type, "backups");
+    store.writeBlob("snapshots/blob", new byte[1], 1);
+    store.writeBlob("snapshots/1-nested/blob", new byte[1], 1);
+
+    assertThat(store.listBlobs("snapshots")).containsOnlyKeys("blob");
+  }
+
   @Test
   void reportsAnErrorOfTheServerWithoutTheCredentials() throws IOException {
     BlobStore store = openStore("s3", "absent-bucket");

@@ -98,6 +98,44 @@ class SharedRepositoryTest {
   }
 
   @Test
+  void deletesNoFileThatASnapshotHasNotWritten() throws IOException {
+    BackupRun.Snapshot run = first.takeSnapshot();
+    Path pack = findPack();
+    List<Path> foreignFiles =
+        List.of(
+            pack.resolveSibling(pack.getFileName() + ".bak"),
+            directory.resolve("snapshots/1-notes.txt"),
+            directory.resolve("snapshots/1-nested/root"));
+    for (Path file : foreignFiles) {
+      Files.createDirectories(file.getParent());
+      Files.createFile(file);
+    }
+
+    deleteSnapshot(run.id());
+
+    assertThat(foreignFiles).allMatch(Files::exists);
+    assertThat(pack).doesNotExist();
+    assertThat(repository.readRoot().entries()).isEmpty();
+  }
+
+  @Test
+  void replacesACorruptPackWhoseBytesManyValuesShare() throws IOException {
+    BackupRun.Snapshot parent = first.takeSnapshot();
+    first.addEqualValues(20_000);
+    Path pack = findPack();
+    byte[] bytes = Files.readAllBytes(pack);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(pack, bytes);
+
+    BackupRun.Snapshot child = first.takeSnapshot();
+    deleteSnapshot(parent.id());
+
+    assertThat(first.verifySnapshot(child.id())).isEqualTo(VALUE_COUNT + 20_000);
+    assertThat(pack).doesNotExist();
+    assertThat(sumPackBytes()).isEqualTo(bytes.length);
+  }
+
+  @Test
   void createsNoRootBesideExistingSnapshots() throws IOException {
     first.takeSnapshot();
     repository.store().deleteRegister("root");
@@ -176,6 +214,15 @@ class SharedRepositoryTest {
       sweep.sweepIndex(index);
     }
     sweep.finishSweep();
+  }
+
+  private Path findPack() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths
+          .filter(path -> path.getFileName().toString().contains("-values-"))
+          .findAny()
+          .orElseThrow();
+    }
   }
 
   private long sumPackBytes() throws IOException {

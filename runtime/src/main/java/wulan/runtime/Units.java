@@ -36,8 +36,8 @@ public final class Units {
   private Units() {}
 
   /**
-   * Returns the nanoseconds of a value such as {@code 30s}, or -1 for {@code -1}. The unit {@code M}
-   * is refused, because it is a month in date math, while {@code m} is a minute.
+   * Returns the nanoseconds of a value such as {@code 30s}, or -1 for {@code -1}. The unit {@code
+   * M} is refused, because it is a month in date math, while {@code m} is a minute.
    */
   public static long parseNanos(String name, String text) {
     if (text.strip().endsWith("M")) {

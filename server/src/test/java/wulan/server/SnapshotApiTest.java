@@ -192,6 +192,28 @@ class SnapshotApiTest {
     assertThat(readListings(cluster, "lost-copy")).isEqualTo(readListings(cluster, "lost"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"-file-", "-values-", "-table-", "-manifest-", "-index-"})
+  void reusesNoCorruptBlobOfThePreviousSnapshot(String blobKind) throws IOException {
+    String name = "reused" + blobKind + "blob";
+    registerRepository("fs", name);
+    createListings(name, 1);
+    takeSnapshot(name, "first", name);
+    for (Path blob : listFiles(name, blobKind)) {
+      byte[] bytes = Files.readAllBytes(blob);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(blob, bytes);
+    }
+
+    JsonNode snapshot = takeSnapshot(name, "second", name);
+    cluster.sendExpecting(200, "DELETE", "/_snapshot/" + name + "/first", null);
+    JsonNode shards = restoreAs(name, "second", name + "-copy").at("/snapshot/shards");
+
+    assertThat(snapshot.path("state").asText()).isEqualTo("SUCCESS");
+    assertThat(shards.path("failed").asInt()).isZero();
+    assertThat(readListings(cluster, name + "-copy")).isEqualTo(readListings(cluster, name));
+  }
+
   @Test
   void replacesOnlyAClosedIndex() {
     registerRepository("fs", "closed");
@@ -378,6 +400,7 @@ class SnapshotApiTest {
 
     cluster.sendExpecting(400, "POST", path, policy.formatted("61 0 1 1 *"));
     cluster.sendExpecting(400, "POST", path, policy.formatted("0 0 30 2 *"));
+    cluster.sendExpecting(400, "POST", path, policy.formatted("0 3 1 1 *").replace("7d", "1M"));
     cluster.sendExpecting(201, "POST", path, policy.formatted("0 3 1 1 *"));
     cluster.sendExpecting(409, "POST", path, policy.formatted("0 3 1 1 *"));
 

@@ -1,8 +1,5 @@
 package wulan.simulator;
 
-import wulan.state.admin.MetadataRequest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.coordinator.repository.Repository;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Callback;
@@ -24,6 +23,7 @@ import wulan.simulator.cluster.SimulatedNode;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 import wulan.state.Settings;
+import wulan.state.admin.MetadataRequest;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.SnapshotPolicy;

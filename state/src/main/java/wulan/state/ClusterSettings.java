@@ -137,7 +137,8 @@ public final class ClusterSettings {
   }
 
   private static Setting<Long> toSetting(Limit limit) {
-    Setting<Long> setting = Setting.ofScalar(limit.getKey(), limit.getDefaultText(), limit::parseValue);
+    Setting<Long> setting =
+        Setting.ofScalar(limit.getKey(), limit.getDefaultText(), limit::parseValue);
     return limit.isDuration() ? setting.asDuration() : setting;
   }
 }

@@ -20,7 +20,11 @@ import wulan.runtime.WulanException;
  *     Units#parseNanos}
  */
 public record Setting<T>(
-    String key, String defaultText, boolean dynamic, Function<JsonNode, T> parser, boolean duration) {
+    String key,
+    String defaultText,
+    boolean dynamic,
+    Function<JsonNode, T> parser,
+    boolean duration) {
   public Setting(String key, String defaultText, boolean dynamic, Function<JsonNode, T> parser) {
     this(key, defaultText, dynamic, parser, false);
   }

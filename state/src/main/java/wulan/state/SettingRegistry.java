@@ -1,6 +1,5 @@
 package wulan.state;
 
-import wulan.runtime.Units;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import wulan.runtime.Invariants;
 import wulan.runtime.Json;
+import wulan.runtime.Units;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 

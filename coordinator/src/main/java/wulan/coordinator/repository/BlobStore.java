@@ -30,7 +30,7 @@ public interface BlobStore {
   /** Reads exactly {@code length} bytes from {@code offset} into the start of {@code target}. */
   void readRange(String name, long offset, byte[] target, int length) throws IOException;
 
-  /** Returns the size of each blob under {@code directory}, by its name relative to it. */
+  /** Returns the size of each blob in {@code directory} by its name, without subdirectories. */
   SortedMap<String, Long> listBlobs(String directory) throws IOException;
 
   /** Deletes those of {@code names} that exist. */

@@ -187,7 +187,8 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
       if (next.entries().equals(current.entries())) {
         return current;
       } else if (register == null
-          && !store.listBlobs(RepositoryFormat.SNAPSHOT_DIRECTORY).isEmpty()) {
+          && store.listBlobs(RepositoryFormat.SNAPSHOT_DIRECTORY).keySet().stream()
+              .anyMatch(name -> RepositoryFormat.parseSequence(name) > 0)) {
         // A new root would reuse their sequence numbers, unless another writer has just created it.
         if (store.readRegister(RepositoryFormat.ROOT_NAME) == null) {
           throw new CorruptDataException("the repository has snapshots, but its root is missing");

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ public final class RepositoryFormat {
 
   /** The size of a part of a file, and about that of a pack of values. */
   static final int BLOB_BYTES = 16 << 20;
+
+  /** The last segment of the name of every blob that a snapshot writes, and of nothing else. */
+  private static final Pattern BLOB_NAME =
+      Pattern.compile(
+          "\\d{1,18}-[0-9a-f]{12}-(started|global|index-[0-9a-f]{12}|(file|values|table|manifest)-\\d+)");
 
   static final Codec<RepositoryRoot> ROOT = RecordCodec.getCodec(RepositoryRoot.class);
   static final Codec<IndexContent> INDEX = RecordCodec.getCodec(IndexContent.class);
@@ -85,7 +91,9 @@ public final class RepositoryFormat {
 
   /** Returns the sequence number that starts {@code name}, or -1 if no snapshot has written it. */
   static long parseSequence(String name) {
-    return name.matches("\\d{1,18}-.*") ? Long.parseLong(name.substring(0, name.indexOf('-'))) : -1;
+    return BLOB_NAME.matcher(name).matches()
+        ? Long.parseLong(name.substring(0, name.indexOf('-')))
+        : -1;
   }
 
   /** Every node that can write to the snapshot's repository sees this blob while it runs. */

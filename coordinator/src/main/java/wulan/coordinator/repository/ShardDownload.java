@@ -1,7 +1,6 @@
 package wulan.coordinator.repository;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,7 +10,6 @@ import wulan.coordinator.repository.RepositoryFormat.ShardManifest;
 import wulan.coordinator.repository.RepositoryFormat.StoredFile;
 import wulan.replication.StoreFile;
 import wulan.replication.backup.StoreImport;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.ShardId;
 import wulan.state.backup.ShardOutcome;
 
@@ -52,7 +50,7 @@ public final class ShardDownload extends ShardTransfer {
       long offset = 0;
       for (Blob part : file.parts()) {
         long partOffset = offset;
-        steps.add(() -> readPart(file.file(), partOffset, part));
+        steps.add(() -> restorePart(file.file(), partOffset, part));
         offset += part.length();
       }
     }
@@ -61,15 +59,9 @@ public final class ShardDownload extends ShardTransfer {
     return 0;
   }
 
-  private long readPart(StoreFile file, long fileOffset, Blob part) throws IOException {
-    int length = (int) part.length();
-    byte[] buffer = getBuffer(length);
-    repository.store().readRange(resolveBlob(part.name()), 0, buffer, length);
-    if (file.countIntactBytes(fileOffset, ByteBuffer.wrap(buffer, 0, length)) < length) {
-      throw createCorruption(part);
-    }
-    target.writeFile(file, buffer, length);
-    return length;
+  private long restorePart(StoreFile file, long fileOffset, Blob part) throws IOException {
+    target.writeFile(file, readPart(file, fileOffset, part), (int) part.length());
+    return part.length();
   }
 
   /** Puts the reads of one table's values before the next table, so that one is in memory. */
@@ -91,7 +83,7 @@ public final class ShardDownload extends ShardTransfer {
         valueBytes += values.get(to++).value().length();
       }
       List<PackedValue> range = values.subList(from, to);
-      reads.add(() -> readValues(range));
+      reads.add(() -> restoreValues(range));
     }
     reads.reversed().forEach(steps::addFirst);
     return table.length();
@@ -103,20 +95,11 @@ public final class ShardDownload extends ShardTransfer {
         && next.offset() - previous.offset() - previous.value().length() <= MAX_GAP_BYTES;
   }
 
-  private long readValues(List<PackedValue> range) throws IOException {
-    Blob pack = packs.get(range.getFirst().packIndex());
-    int startOffset = range.getFirst().offset();
-    int length = range.getLast().offset() + range.getLast().value().length() - startOffset;
-    byte[] buffer = getBuffer(length);
-    repository.store().readRange(resolveBlob(pack.name()), startOffset, buffer, length);
+  private long restoreValues(List<PackedValue> range) throws IOException {
+    byte[] buffer = readValues(packs.get(range.getFirst().packIndex()), range);
     long valueBytes = 0;
     for (PackedValue packed : range) {
-      int offset = packed.offset() - startOffset;
-      if (RepositoryFormat.computeChecksum(buffer, offset, packed.value().length())
-          != packed.checksum()) {
-        throw createCorruption(pack);
-      }
-      target.writeValue(packed.value(), buffer, offset);
+      target.writeValue(packed.value(), buffer, packed.offset() - range.getFirst().offset());
       valueBytes += packed.value().length();
     }
     return valueBytes;
@@ -126,9 +109,5 @@ public final class ShardDownload extends ShardTransfer {
     target.installStore();
     setOutcome(new ShardOutcome("", stored.lastTerm(), stored.total(), stored.total(), 0, 0, null));
     return 0;
-  }
-
-  private CorruptDataException createCorruption(Blob blob) {
-    return new CorruptDataException("blob [" + resolveBlob(blob.name()) + "] fails its checksum");
   }
 }

@@ -2,10 +2,16 @@ package wulan.coordinator.repository;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import wulan.coordinator.repository.RepositoryFormat.Blob;
+import wulan.coordinator.repository.RepositoryFormat.PackedValue;
+import wulan.replication.StoreFile;
+import wulan.runtime.CorruptDataException;
 import wulan.runtime.ShardId;
 import wulan.state.backup.ShardOutcome;
 
@@ -67,6 +73,40 @@ public abstract class ShardTransfer implements Closeable {
 
   final String resolveBlob(String name) {
     return directory + "/" + name;
+  }
+
+  /** Returns a buffer that starts with the verified {@code part} of {@code file}. */
+  final byte[] readPart(StoreFile file, long fileOffset, Blob part) throws IOException {
+    int length = (int) part.length();
+    byte[] bytes = getBuffer(length);
+    repository.store().readRange(resolveBlob(part.name()), 0, bytes, length);
+    if (file.countIntactBytes(fileOffset, ByteBuffer.wrap(bytes, 0, length)) < length) {
+      throw createCorruption(part);
+    }
+    return bytes;
+  }
+
+  /**
+   * Verifies the values of {@code range}, which ascend by their offsets in {@code pack}. Returns a
+   * buffer that holds the pack from the first of those offsets.
+   */
+  final byte[] readValues(Blob pack, List<PackedValue> range) throws IOException {
+    int startOffset = range.getFirst().offset();
+    int length = range.getLast().offset() + range.getLast().value().length() - startOffset;
+    byte[] bytes = getBuffer(length);
+    repository.store().readRange(resolveBlob(pack.name()), startOffset, bytes, length);
+    for (PackedValue packed : range) {
+      if (RepositoryFormat.computeChecksum(
+              bytes, packed.offset() - startOffset, packed.value().length())
+          != packed.checksum()) {
+        throw createCorruption(pack);
+      }
+    }
+    return bytes;
+  }
+
+  private CorruptDataException createCorruption(Blob blob) {
+    return new CorruptDataException("blob [" + resolveBlob(blob.name()) + "] fails its checksum");
   }
 
   /** Returns at least {@code length} bytes, which the next call can return again. */

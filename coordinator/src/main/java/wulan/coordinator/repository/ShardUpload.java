@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -28,7 +31,10 @@ import wulan.runtime.ShardId;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.ShardOutcome;
 
-/** Writes the files and the large values of an export that the parent snapshot lacks. */
+/**
+ * Writes the files and the large values of an export that the parent snapshot lacks. It reads every
+ * byte that it reuses, and writes a blob again if that fails its checksum.
+ */
 public final class ShardUpload extends ShardTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(ShardUpload.class);
 
@@ -51,7 +57,8 @@ public final class ShardUpload extends ShardTransfer {
   /** The position of each of {@link #values}, or null until it is uploaded. */
   private @Nullable PackedValue[] positions = new PackedValue[0];
 
-  private int blobCount;
+  private int nameCount;
+  private ShardOutcome.Size writtenSize = ShardOutcome.Size.ZERO;
 
   /** Takes ownership of {@code export}. The upload fails if it needs over {@code maxHeapBytes}. */
   public ShardUpload(
@@ -101,9 +108,11 @@ public final class ShardUpload extends ShardTransfer {
                       hasEqualBytes(stored.file(), file)
                           && stored.parts().stream().allMatch(isStored))
               .findAny()
+              .map(this::planReusedFile)
               .orElseGet(() -> planFile(file)));
     }
     positions = plan.selectPositions(parent.packs(), packs);
+    planReusedPacks();
     planPacks();
     for (int from = 0; from < values.size(); from += MAX_TABLE_VALUE_COUNT) {
       int firstIndex = from;
@@ -152,14 +161,83 @@ public final class ShardUpload extends ShardTransfer {
   }
 
   private StoredFile planFile(StoreFile file) {
-    List<Blob> parts = new ArrayList<>();
+    StoredFile stored = new StoredFile(file, new ArrayList<>());
     for (long offset = 0; offset < file.length(); offset += RepositoryFormat.BLOB_BYTES) {
       long partOffset = offset;
-      Blob part = planBlob("file", Math.min(RepositoryFormat.BLOB_BYTES, file.length() - offset));
-      parts.add(part);
-      steps.add(() -> writePart(file, partOffset, part));
+      int partIndex = stored.parts().size();
+      stored.parts().add(planBlob(Math.min(RepositoryFormat.BLOB_BYTES, file.length() - offset)));
+      steps.add(() -> writePart(stored, partIndex, partOffset));
     }
-    return new StoredFile(file, parts);
+    return stored;
+  }
+
+  private StoredFile planReusedFile(StoredFile parentFile) {
+    StoredFile stored = new StoredFile(parentFile.file(), new ArrayList<>());
+    long offset = 0;
+    for (Blob part : parentFile.parts()) {
+      long partOffset = offset;
+      int partIndex = stored.parts().size();
+      stored.parts().add(part);
+      planVerification(
+          part,
+          () -> readPart(stored.file(), partOffset, part),
+          () -> writePart(stored, partIndex, partOffset));
+      offset += part.length();
+    }
+    return stored;
+  }
+
+  private void planReusedPacks() {
+    List<IntStream.Builder> indicesByPack = packs.stream().map(_ -> IntStream.builder()).toList();
+    for (int index = 0; index < positions.length; index++) {
+      PackedValue position = positions[index];
+      if (position != null) {
+        indicesByPack.get(position.packIndex()).add(index);
+      }
+    }
+    for (int index = 0; index < packs.size(); index++) {
+      int packIndex = index;
+      Blob pack = packs.get(packIndex);
+      int[] indices = indicesByPack.get(packIndex).build().toArray();
+      planVerification(
+          pack,
+          () ->
+              readValues(
+                  pack,
+                  Arrays.stream(indices)
+                      .mapToObj(valueIndex -> requireNonNull(positions[valueIndex]))
+                      .sorted(Comparator.comparingInt(PackedValue::offset))
+                      .toList()),
+          () -> writePack(packIndex, indices));
+    }
+  }
+
+  /** Reads a reused blob, and throws unless it is intact. */
+  private interface Verifier {
+    void verifyBlob() throws IOException;
+  }
+
+  /**
+   * Adds a step that runs {@code replacement} next if the reused {@code blob} is corrupt or
+   * unreadable. If the whole repository is unavailable, the replacement fails too.
+   */
+  private void planVerification(Blob blob, Verifier verifier, Step replacement) {
+    plannedBytes.addAndGet(blob.length());
+    steps.add(
+        () -> {
+          try {
+            verifier.verifyBlob();
+          } catch (IOException exception) {
+            LOG.warn(
+                "shard {}: uploading the content of blob [{}] again; the earlier snapshots that have it may not be restorable: {}",
+                shardId,
+                resolveBlob(blob.name()),
+                exception.toString());
+            plannedBytes.addAndGet(blob.length());
+            steps.addFirst(replacement);
+          }
+          return blob.length();
+        });
   }
 
   private void planPacks() {
@@ -170,11 +248,13 @@ public final class ShardUpload extends ShardTransfer {
           index < values.size() && positions[index] == null ? values.get(index).length() : 0;
       if (length > 0
           && (index == values.size() || length + valueLength > RepositoryFormat.BLOB_BYTES)) {
-        int from = firstIndex;
-        int to = index;
+        int[] indices =
+            IntStream.range(firstIndex, index)
+                .filter(member -> positions[member] == null)
+                .toArray();
         int packIndex = packs.size();
-        packs.add(planBlob("values", length));
-        steps.add(() -> writePack(packIndex, from, to));
+        packs.add(planBlob(length));
+        steps.add(() -> writePack(packIndex, indices));
         firstIndex = index;
         length = 0;
       }
@@ -182,45 +262,73 @@ public final class ShardUpload extends ShardTransfer {
     }
   }
 
-  private Blob planBlob(String kind, long length) {
+  /** Returns a placeholder. Each write chooses a new name, so that it can be repeated. */
+  private Blob planBlob(long length) {
     plannedBytes.addAndGet(length);
-    return new Blob(createBlobName(kind), length);
+    return new Blob("", length);
   }
 
   private String createBlobName(String kind) {
-    return attemptName + "-" + kind + "-" + blobCount++;
+    return attemptName + "-" + kind + "-" + nameCount++;
   }
 
-  private long writePart(StoreFile file, long fileOffset, Blob part) throws IOException {
-    int length = (int) part.length();
+  private Blob writeBlob(String kind, byte[] bytes, int length) throws IOException {
+    String name = createBlobName(kind);
+    repository.store().writeBlob(resolveBlob(name), bytes, length);
+    return recordWrite(name, length);
+  }
+
+  private Blob recordWrite(String name, int length) {
+    writtenSize = writtenSize.addSize(new ShardOutcome.Size(1, length));
+    return new Blob(name, length);
+  }
+
+  private long writePart(StoredFile stored, int partIndex, long fileOffset) throws IOException {
+    int length = (int) stored.parts().get(partIndex).length();
     byte[] buffer = getBuffer(length);
     for (int offset = 0; offset < length; offset += ByteChunk.MAX_BYTES) {
       ByteChunk chunk =
           export.readFile(
-              file.name(), fileOffset + offset, Math.min(ByteChunk.MAX_BYTES, length - offset));
+              stored.file().name(),
+              fileOffset + offset,
+              Math.min(ByteChunk.MAX_BYTES, length - offset));
       chunk.bytes().get(0, buffer, offset, chunk.getLength());
       chunk.releaseBuffer();
     }
-    repository.store().writeBlob(resolveBlob(part.name()), buffer, length);
+    stored.parts().set(partIndex, writeBlob("file", buffer, length));
     return length;
   }
 
-  /** Writes the values without a position among those from index {@code from} to {@code to}. */
-  private long writePack(int packIndex, int from, int to) throws IOException {
-    Blob pack = packs.get(packIndex);
-    byte[] buffer = getBuffer(Math.toIntExact(pack.length()));
-    int offset = 0;
-    for (int index = from; index < to; index++) {
-      if (positions[index] == null) {
-        StoreExport.Value value = values.get(index);
-        export.readValue(value, buffer, offset);
-        int checksum = RepositoryFormat.computeChecksum(buffer, offset, value.length());
-        positions[index] = new PackedValue(value, packIndex, offset, checksum);
-        offset += value.length();
+  /**
+   * Writes the values at {@code indices} as the pack {@code packIndex}. Values that shared their
+   * bytes in the pack that it replaces share them again, so that it does not grow.
+   */
+  private long writePack(int packIndex, int[] indices) throws IOException {
+    byte[] buffer = getBuffer(Math.toIntExact(packs.get(packIndex).length()));
+    Map<Integer, PackedValue> writtenByOldOffset = new HashMap<>();
+    PackedValue[] newPositions = new PackedValue[indices.length];
+    int length = 0;
+    for (int member = 0; member < indices.length; member++) {
+      StoreExport.Value value = values.get(indices[member]);
+      PackedValue old = positions[indices[member]];
+      PackedValue written = old == null ? null : writtenByOldOffset.get(old.offset());
+      if (written == null) {
+        export.readValue(value, buffer, length);
+        int checksum = RepositoryFormat.computeChecksum(buffer, length, value.length());
+        written = new PackedValue(value, packIndex, length, checksum);
+        length += value.length();
+        if (old != null) {
+          writtenByOldOffset.put(old.offset(), written);
+        }
       }
+      newPositions[member] =
+          new PackedValue(value, packIndex, written.offset(), written.checksum());
     }
-    repository.store().writeBlob(resolveBlob(pack.name()), buffer, offset);
-    return offset;
+    packs.set(packIndex, writeBlob("values", buffer, length));
+    for (int member = 0; member < indices.length; member++) {
+      positions[indices[member]] = newPositions[member];
+    }
+    return length;
   }
 
   private long writeTable(int firstIndex) throws IOException {
@@ -232,7 +340,7 @@ public final class ShardUpload extends ShardTransfer {
     int length =
         repository.writeRecord(
             resolveBlob(name), RepositoryFormat.VALUE_TABLE, new ValueTable(rows));
-    valueTables.add(new Blob(name, length));
+    valueTables.add(recordWrite(name, length));
     plannedBytes.addAndGet(length);
     return length;
   }
@@ -251,7 +359,7 @@ public final class ShardUpload extends ShardTransfer {
     ShardOutcome.Size total = new ShardOutcome.Size(manifest.listBlobs().size() + 1, totalBytes);
     setOutcome(
         new ShardOutcome(
-            name, lastTerm, total, new ShardOutcome.Size(blobCount, movedBytes.get()), 0, 0, null));
+            name, lastTerm, total, writtenSize.addSize(new ShardOutcome.Size(1, 0)), 0, 0, null));
     return 0;
   }
 }

@@ -1,7 +1,5 @@
 package wulan.coordinator.snapshot;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
@@ -14,11 +12,12 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Ids;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.backup.BackupRun;
 import wulan.state.backup.SnapshotPolicy;
 
 /** When a {@link SnapshotPolicy} takes a snapshot, and which of its snapshots it deletes. */
@@ -71,8 +70,8 @@ public final class SnapshotSchedules {
   }
 
   /**
-   * Returns the snapshots that the policies of {@code state} no longer retain. A snapshot without an
-   * index expires only others without one, so it never replaces a snapshot that has data.
+   * Returns the snapshots that the policies of {@code state} no longer retain. A snapshot without
+   * an index expires only others without one, so it never replaces a snapshot that has data.
    */
   static List<SnapshotEntry> listExpired(
       ClusterState state, String repository, List<SnapshotEntry> snapshots) {
@@ -98,9 +97,9 @@ public final class SnapshotSchedules {
 
   /**
    * Returns those of {@code snapshots} that exceed the limits of {@code policy} and match {@code
-   * isDeletable}. Only those before the latest successful snapshot expire, so failures never replace
-   * the last good one. Their age counts up to the start of the snapshot before that one, so one
-   * wrong clock reading expires none.
+   * isDeletable}. Only those before the latest successful snapshot expire, so failures never
+   * replace the last good one. Their age counts up to the start of the snapshot before that one, so
+   * one wrong clock reading expires none.
    */
   private static List<SnapshotEntry> applyRetention(
       ClusterState state,

@@ -1,6 +1,5 @@
 package wulan.rest.snapshot;
 
-import wulan.runtime.Units;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
@@ -17,6 +16,7 @@ import wulan.rest.http.RestResponse;
 import wulan.rest.http.RestRouter;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
+import wulan.runtime.Units;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.Setting;
@@ -116,7 +116,8 @@ record PolicyRoutes(AdminContext context) {
             "metadata");
     Settings limits = SettingsJson.parseSettings(condition, "");
     int maxCount = Setting.ofInt("max_count", Integer.MAX_VALUE, 1).getValue(limits);
-    long maxAgeNanos = Units.parseNanos("max_age", Objects.requireNonNullElse(limits.getString("max_age"), "-1"));
+    long maxAgeNanos =
+        Units.parseNanos("max_age", Objects.requireNonNullElse(limits.getString("max_age"), "-1"));
     return new SnapshotPolicy(
         name,
         Objects.requireNonNullElse(JsonFields.findString(body, "description"), ""),
