@@ -10,6 +10,9 @@ public final class MemoryPool {
   public static final MemoryPool RESPONSES = new MemoryPool(Limit.RESPONSE_MEMORY, true);
   public static final MemoryPool AGGREGATIONS = new MemoryPool(Limit.AGGREGATION_MEMORY, true);
 
+  /** What stays between the requests of searches: open scrolls, and hits that await a fetch. */
+  public static final MemoryPool SEARCH_STATE = new MemoryPool(Limit.RESPONSE_MEMORY, true);
+
   /** An update waits for memory while its request holds some, so it must not wait for that. */
   public static final MemoryPool UPDATES = new MemoryPool(Limit.UPDATE_MEMORY, false);
 

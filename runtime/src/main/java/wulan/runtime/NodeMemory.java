@@ -56,6 +56,11 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
     return RESERVED_BYTES.addAndGet(byteCount) <= Limit.RESERVED_MEMORY.getValue();
   }
 
+  /** Returns whether memory that cannot be refused has taken the shared part over its limit. */
+  public static boolean isOverLimit() {
+    return RESERVED_BYTES.get() > Limit.RESERVED_MEMORY.getValue();
+  }
+
   public static long getReservedBytes() {
     return RESERVED_BYTES.get();
   }

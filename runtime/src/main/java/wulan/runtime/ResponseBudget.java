@@ -10,6 +10,8 @@ public final class ResponseBudget implements AutoCloseable {
   /** Keeps every message and every rendered response far below the 2 GiB of an array. */
   private static final long MAX_RESPONSE_BYTES = 512L << 20;
 
+  private static final String SIZE_FAILURE_PREFIX = "the response takes more than the ";
+
   private final MemoryPool.Reservation reservation = MemoryPool.RESPONSES.createReservation();
 
   /** Returns the limit of one response. */
@@ -20,8 +22,14 @@ public final class ResponseBudget implements AutoCloseable {
   /** Returns the 400 for a response that exceeds {@link #getMaxResponseBytes}. */
   public static WulanException createSizeFailure() {
     return WulanException.createIllegalArgument(
-        "the response takes more than the %d bytes of %s; request fewer documents or buckets at a time"
-            .formatted(getMaxResponseBytes(), Limit.RESPONSE_SIZE));
+        SIZE_FAILURE_PREFIX
+            + "%d bytes of %s; request fewer documents or buckets at a time"
+                .formatted(getMaxResponseBytes(), Limit.RESPONSE_SIZE));
+  }
+
+  /** Returns whether {@code failure} is from {@link #createSizeFailure}, on any node. */
+  public static boolean isSizeFailure(Failure failure) {
+    return failure.status() == 400 && failure.reason().startsWith(SIZE_FAILURE_PREFIX);
   }
 
   /**

@@ -28,8 +28,16 @@ public record Hit(
     return new Hit(shardOrdinal, seqNo, doc, score, sortValues, collapseKey, newContent);
   }
 
-  /** Estimates the heap that the content takes; 0 if it is not fetched. */
+  public Hit withSortValues(List<@Nullable Object> newValues) {
+    return new Hit(shardOrdinal, seqNo, doc, score, newValues, collapseKey, content);
+  }
+
+  /** Estimates the heap that the content, if it is fetched, and the keywords of the hit take. */
   public long estimateContentBytes() {
-    return content == null ? 0 : content.estimateBytes();
+    long byteCount = collapseKey instanceof String key ? key.length() : 0;
+    for (int i = 0; i < sortValues.size(); i++) {
+      byteCount += sortValues.get(i) instanceof String value ? value.length() : 0;
+    }
+    return content == null ? byteCount : byteCount + content.estimateBytes();
   }
 }

@@ -24,6 +24,11 @@ public record HitContent(
     @Nullable JsonNode extras) {
   private static final long OVERHEAD_BYTES = 200;
 
+  public HitContent withExtras(JsonNode newExtras) {
+    return new HitContent(
+        index, id, routing, version, externalVersion, primaryTerm, source, newExtras);
+  }
+
   long estimateBytes() {
     return OVERHEAD_BYTES
         + (source == null ? 0 : source.length)

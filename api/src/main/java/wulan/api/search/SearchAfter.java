@@ -16,6 +16,14 @@ public record SearchAfter(List<@Nullable Object> sortValues, int shardOrdinal, l
     return new SearchAfter(sortValues, Integer.MAX_VALUE, Long.MAX_VALUE);
   }
 
+  /**
+   * As {@link #ofValues}, but no number is rounded to the precision of a floating-point field. No
+   * shard has either of the two highest ordinals, so both rank after all hits that tie.
+   */
+  public static SearchAfter ofExactValues(List<@Nullable Object> sortValues) {
+    return new SearchAfter(sortValues, Integer.MAX_VALUE - 1, Long.MAX_VALUE);
+  }
+
   /** Returns the position before all hits with these values. */
   public static SearchAfter beforeValues(List<@Nullable Object> sortValues) {
     return new SearchAfter(sortValues, -1, -1);
@@ -35,5 +43,19 @@ public record SearchAfter(List<@Nullable Object> sortValues, int shardOrdinal, l
       return seqNo;
     }
     return ordinal < shardOrdinal ? Long.MAX_VALUE : -1;
+  }
+
+  /** Returns whether the values are those of a {@link Hit}, and have not passed through JSON. */
+  public boolean isFromHit() {
+    return seqNo != Long.MAX_VALUE;
+  }
+
+  /** Returns whether a number stands for the nearest value of a floating-point field. */
+  public boolean allowsRounding() {
+    return shardOrdinal == Integer.MAX_VALUE;
+  }
+
+  public SearchAfter withValues(List<@Nullable Object> newValues) {
+    return new SearchAfter(newValues, shardOrdinal, seqNo);
   }
 }

@@ -31,19 +31,32 @@ public record SearchBody(
     return new SearchBody(query, null, null, hits, null, null, COUNT_ALL, 0, List.of(), null);
   }
 
-  /** Returns a search for only {@code newAggregations} over the same matches. */
-  public SearchBody toAggregationsOnly(List<Aggregation> newAggregations) {
+  public SearchBody withAggregations(List<Aggregation> newAggregations) {
     return new SearchBody(
         query,
-        postFilter, // The hits of top_hits report its named queries.
+        postFilter,
         minScore,
-        HitsRequest.NONE,
-        null,
-        null,
-        COUNT_NONE,
+        hits,
+        searchAfter,
+        collapse,
+        totalHitsLimit,
         terminateAfter,
         newAggregations,
-        null);
+        rescore);
+  }
+
+  public SearchBody withSearchAfter(SearchAfter position) {
+    return new SearchBody(
+        query,
+        postFilter,
+        minScore,
+        hits,
+        position,
+        collapse,
+        totalHitsLimit,
+        terminateAfter,
+        aggregations,
+        rescore);
   }
 
   /** Returns a search for the page after {@code position}, without count and aggregations. */

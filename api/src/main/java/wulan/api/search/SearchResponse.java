@@ -34,7 +34,11 @@ public record SearchResponse(
     return withPage(body, hits, newContextId);
   }
 
-  public SearchResponse withPage(SearchBody newBody, Hits newHits, String newContextId) {
+  public SearchResponse withHits(List<Hit> newHits) {
+    return withPage(body, hits.withHits(newHits), contextId);
+  }
+
+  public SearchResponse withPage(SearchBody newBody, Hits newHits, @Nullable String newContextId) {
     return new SearchResponse(
         newBody,
         tookMillis,

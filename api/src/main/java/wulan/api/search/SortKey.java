@@ -37,7 +37,9 @@ public sealed interface SortKey {
    * {@code _shard_doc}: the shard ordinal above the low 40 bits, and the sequence number in them.
    */
   @TypeId(3)
-  record ShardDoc(boolean descending) implements SortKey {}
+  record ShardDoc(boolean descending) implements SortKey {
+    public static final int SEQ_NO_BITS = 40;
+  }
 
   /**
    * The doc values of a field.

@@ -12,6 +12,7 @@ import wulan.api.search.SearchBody;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.coordinator.search.SearchMessages.RunQuery;
 import wulan.runtime.Callback;
+import wulan.runtime.MemoryPool;
 import wulan.runtime.codec.EncodedMessage;
 
 /** Searches a node's shards for one request and fetches the hits of its quota. */
@@ -34,6 +35,9 @@ final class NodeQuery {
   private final ShardsWork work;
   private final Function<PartialResult, EncodedMessage> encoder;
 
+  /** Holds the results of subsets of the shards until they are merged. */
+  private final MemoryPool.Reservation unmergedMemory = MemoryPool.AGGREGATIONS.createReservation();
+
   NodeQuery(
       NodeSearcher searcher,
       RunQuery query,
@@ -50,7 +54,8 @@ final class NodeQuery {
   /**
    * Splits the shards among {@code taskCount} pool tasks. Calls back when no task is left running.
    */
-  void runQuery(int taskCount, Callback<Outcome> callback) {
+  void runQuery(int taskCount, Callback<Outcome> outcomeCallback) {
+    Callback<Outcome> callback = outcomeCallback.runBefore(unmergedMemory::close);
     if (taskCount == 1) {
       work.submitTask(
           () -> {
@@ -102,13 +107,23 @@ final class NodeQuery {
   private List<PartialResult> searchShards(SearchJob fullJob, List<Shard> subset) {
     SearchJob job = applyQuota(fullJob);
     return work.runIsolatingFailures(
-        subset, someShards -> searcher.searchShards(job, someShards, work::checkDeadline));
+        subset,
+        someShards -> {
+          PartialResult result = searcher.searchShards(job, someShards, work::checkDeadline);
+          if (someShards.size() < shards.size()) {
+            unmergedMemory.reserveBytes(result.estimateBytes());
+          }
+          return result;
+        });
   }
 
   private Outcome fetchQuota(SearchJob fullJob, List<PartialResult> results) throws IOException {
     SearchJob job = applyQuota(fullJob);
     HitQuota quota = query.quota();
     PartialResult result = PartialResult.mergeResults(job.body(), results);
+    // The fetch can wait for its turn among the long searches.
+    long rankedBytes = result.estimateBytes();
+    work.getBudget().reserveBytes(rankedBytes);
     List<Hit> hits = new ArrayList<>(result.hits().hits());
     int fetchEnd = Math.min(quota.fetchEnd(), hits.size());
     List<Hit> fetchedHits =
@@ -121,6 +136,7 @@ final class NodeQuery {
     }
     PartialResult fetchedResult = result.withHits(hits);
     long resultBytes = fetchedResult.estimateBytes();
+    work.getBudget().releaseBytes(rankedBytes);
     work.getBudget().reserveBytes(resultBytes);
     return new Outcome(
         job,

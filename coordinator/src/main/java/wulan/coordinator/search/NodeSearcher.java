@@ -18,6 +18,11 @@ public interface NodeSearcher {
     /** Returns about how many documents a search has to consider. */
     long getDocumentCount();
 
+    /** Returns whether the reader keeps heap that the copy itself no longer needs. */
+    default boolean pinsMemory() {
+      return false;
+    }
+
     void retainReference();
 
     void releaseReference();
@@ -27,10 +32,15 @@ public interface NodeSearcher {
    * A shard to search.
    *
    * @param ordinal the {@link Hit#shardOrdinal} of its hits
+   * @param index the same for all shards of one index, and not older than any of their readers
    * @param filter the alias filter, the same for all shards of one index
    */
   record Shard(
-      int ordinal, ShardId id, IndexMetadata index, @Nullable Query filter, ShardReader reader) {}
+      int ordinal, ShardId id, IndexMetadata index, @Nullable Query filter, ShardReader reader) {
+    Shard withIndex(IndexMetadata newIndex) {
+      return new Shard(ordinal, id, newIndex, filter, reader);
+    }
+  }
 
   /**
    * Returns the copy as of its last refresh, to be released by the caller, or null if it is not

@@ -1,17 +1,20 @@
 package wulan.coordinator.search;
 
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
+import wulan.api.search.Hits;
 import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.runtime.MemoryPool;
 import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 
 /**
- * The readers of recent searches whose hits the coordinator may still fetch. Nobody releases an
- * entry explicitly: a fetch that comes too late fails, and its coordinator searches the shards
- * again. Search loop only.
+ * The readers of recent searches whose hits the coordinator may still fetch. An entry ends with its
+ * fetch, when it expires, or when the node needs its memory. A fetch that comes too late fails, and
+ * its coordinator searches the shards again. Search loop only.
  */
 final class PendingFetches {
   /** Short, because retained entries survive young collections and keep old snapshots alive. */
@@ -24,7 +27,17 @@ final class PendingFetches {
   private static final int CAPACITY = 4_096;
 
   /** A search result, with one reference to the reader of each of its shards. */
-  record Entry(SearchJob job, List<Shard> shards, List<Hit> hits, long expiryNanos) {}
+  record Entry(
+      SearchJob job,
+      List<Shard> shards,
+      List<Hit> hits,
+      MemoryPool.Reservation memory,
+      long expiryNanos) {
+    void releaseEntry() {
+      memory.close();
+      ShardSearchService.releaseReaders(shards);
+    }
+  }
 
   private final Scheduler scheduler;
   private final LinkedHashMap<Long, Entry> entries = new LinkedHashMap<>();
@@ -42,23 +55,30 @@ final class PendingFetches {
    * the fetch ID.
    */
   long addFetch(SearchJob job, List<Shard> shards, List<Hit> hits, long latencyNanos) {
-    entries.put(
-        ++nextFetchId,
+    Entry entry =
         new Entry(
             job,
             shards,
             hits,
-            scheduler.getNanos() + MIN_RETENTION_NANOS + LATENCY_MULTIPLE * latencyNanos));
+            MemoryPool.SEARCH_STATE.createReservation(),
+            scheduler.getNanos() + MIN_RETENTION_NANOS + LATENCY_MULTIPLE * latencyNanos);
+    nextFetchId++;
+    PartialResult result = new PartialResult(Hits.EMPTY.withHits(hits), List.of(), false);
+    if (entry.memory().tryReserveBytes(result.estimateBytes())) {
+      entries.put(nextFetchId, entry);
+    } else {
+      entry.releaseEntry();
+    }
     if (entries.size() > CAPACITY) {
-      releaseOldest();
+      entries.pollFirstEntry().getValue().releaseEntry();
     }
     scheduleSweep();
     return nextFetchId;
   }
 
-  /** Returns the entry, whose references the caller does not own, or null if it has expired. */
-  @Nullable Entry findFetch(long fetchId) {
-    return entries.get(fetchId);
+  /** Removes and returns the entry, which the caller releases, or null if it has ended. */
+  @Nullable Entry takeFetch(long fetchId) {
+    return entries.remove(fetchId);
   }
 
   private void scheduleSweep() {
@@ -68,17 +88,20 @@ final class PendingFetches {
           SWEEP_INTERVAL_NANOS,
           () -> {
             sweepScheduled = false;
-            long nowNanos = scheduler.getNanos();
-            while (!entries.isEmpty()
-                && entries.firstEntry().getValue().expiryNanos() <= nowNanos) {
-              releaseOldest();
-            }
+            releaseEndedEntries();
             scheduleSweep();
           });
     }
   }
 
-  private void releaseOldest() {
-    ShardSearchService.releaseReaders(entries.pollFirstEntry().getValue().shards());
+  private void releaseEndedEntries() {
+    long nowNanos = scheduler.getNanos();
+    for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
+      Entry entry = iterator.next();
+      if (entry.expiryNanos() <= nowNanos || ShardsWork.isPinningScarceMemory(entry.shards())) {
+        iterator.remove();
+        entry.releaseEntry();
+      }
+    }
   }
 }

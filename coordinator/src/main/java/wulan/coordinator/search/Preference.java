@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationType;
 import wulan.api.query.Query;
+import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
 import wulan.runtime.Wildcards;
@@ -93,17 +96,33 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
    * @param source as {@link SearchRequest#source}
    */
   Preference adaptToSearch(SearchBody body, @Nullable JsonNode source) {
-    List<SortKey> sort = body.hits().sort();
-    if (rule != Rule.NONE
-        || source == null
-        || body.hits().size() == 0
-        || body.query() instanceof Query.MatchAll
-        || !(sort.isEmpty() || sort.stream().anyMatch(SortKey.Score.class::isInstance))) {
+    boolean dependsOnStatistics =
+        body.rescore() != null
+            || (!(body.query() instanceof Query.MatchAll)
+                && (isSortedByScore(body.hits()) || hasScoredHits(body.aggregations())));
+    if (rule != Rule.NONE || source == null || !dependsOnStatistics) {
       return this;
     }
     // Unlike that of a record with an enum, the hash code of JSON is the same in every process.
     int hash = 31 * source.path("query").hashCode() + source.path("q").hashCode();
     return new Preference(shardNumbers, Rule.BY_QUERY, List.of(Integer.toString(hash)));
+  }
+
+  private static boolean isSortedByScore(HitsRequest hits) {
+    return hits.size() > 0
+        && (hits.sort().isEmpty()
+            || hits.sort().stream().anyMatch(SortKey.Score.class::isInstance));
+  }
+
+  private static boolean hasScoredHits(List<Aggregation> aggregations) {
+    for (Aggregation aggregation : aggregations) {
+      if ((aggregation.type() instanceof AggregationType.TopHits(HitsRequest hits)
+              && isSortedByScore(hits))
+          || hasScoredHits(aggregation.children())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

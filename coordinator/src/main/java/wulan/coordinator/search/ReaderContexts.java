@@ -1,16 +1,23 @@
 package wulan.coordinator.search;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.runtime.Cancellable;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Limit;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
 
 /** The readers that this node keeps for scrolls and points in time. Search loop only. */
 final class ReaderContexts {
@@ -18,6 +25,7 @@ final class ReaderContexts {
   private static final class Context {
     final Map<Integer, Shard> shardsByOrdinal = new TreeMap<>();
     Cancellable expiryTimer = () -> {};
+    long expiryNanos = Long.MIN_VALUE;
   }
 
   private final Scheduler scheduler;
@@ -51,6 +59,16 @@ final class ReaderContexts {
         shard.reader().retainReference();
       }
     }
+    // The shards of one index can come from several requests, and are compiled with one mapping.
+    Map<IndexUuid, IndexMetadata> newestIndices = new HashMap<>();
+    for (Shard shard : context.shardsByOrdinal.values()) {
+      newestIndices.merge(
+          shard.id().index(),
+          shard.index(),
+          BinaryOperator.maxBy(Comparator.comparingLong(index -> index.mapping().version())));
+    }
+    context.shardsByOrdinal.replaceAll(
+        (_, shard) -> shard.withIndex(requireNonNull(newestIndices.get(shard.id().index()))));
     renewContext(contextId, keepAliveNanos);
   }
 
@@ -64,9 +82,12 @@ final class ReaderContexts {
     return shard;
   }
 
+  /** A {@code keepAliveNanos} of 0 closes the context. No other value shortens its life. */
   void renewContext(long contextId, long keepAliveNanos) {
     Context context = contexts.get(contextId);
-    if (context != null) {
+    long expiryNanos = scheduler.getNanos() + keepAliveNanos;
+    if (context != null && (keepAliveNanos == 0 || expiryNanos > context.expiryNanos)) {
+      context.expiryNanos = keepAliveNanos == 0 ? Long.MAX_VALUE : expiryNanos;
       context.expiryTimer.cancelTask();
       context.expiryTimer =
           scheduler.scheduleTask(

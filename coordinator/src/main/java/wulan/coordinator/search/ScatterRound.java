@@ -3,6 +3,7 @@ package wulan.coordinator.search;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import wulan.coordinator.search.SearchMessages.IndexShards;
 import wulan.coordinator.search.SearchMessages.QueryResult;
 import wulan.coordinator.search.SearchMessages.ShardsOperation;
 import wulan.coordinator.search.SearchMessages.ShardsRequest;
+import wulan.coordinator.search.SearchMessages.ShardsResponse;
 import wulan.coordinator.search.SearchMessages.ShardsResult;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
@@ -64,6 +66,9 @@ final class ScatterRound {
 
   record Outcome(List<Part> parts, List<ShardFailure> failures) {}
 
+  /** A node that is tried before all others if {@code isPreferred}, and otherwise after them. */
+  record PeerHint(SearchPeer peer, boolean isPreferred) {}
+
   /** Creates the operation for a node that is given {@code shardCount} shards. */
   @FunctionalInterface
   interface OperationFactory {
@@ -113,10 +118,17 @@ final class ScatterRound {
   private final double trafficFraction;
 
   private @Nullable SearchPeer avoidedPeer;
+  private @Nullable SearchPeer preferredPeer;
   private Cancellable hedgeTimer = () -> {};
   private long maxDelayNanos;
   private long nextRetryNanos;
   private int unfinishedCount;
+
+  /** The shards that failed with a 400, and the state version of the node that refused each. */
+  private final Map<ShardState, Long> versionsByRefusedShard = new LinkedHashMap<>();
+
+  private long maxStateVersion;
+  private long minStateVersion;
 
   /** Whether a shard has failed because its copies are overloaded. */
   private boolean rejected;
@@ -133,6 +145,9 @@ final class ScatterRound {
     final long stallNanos;
 
     boolean stalled;
+
+    /** See {@link ShardsResponse#stateVersion}; 0 until the response. */
+    long stateVersion;
 
     Attempt(SearchPeer peer, List<ShardState> states, ShardsOperation operation, long stallNanos) {
       this.operation = operation;
@@ -165,9 +180,10 @@ final class ScatterRound {
     this.trafficFraction = targets.preference().drawTrafficFraction(lane.scheduler().getRandom());
   }
 
-  /** Starts the round, which can complete inline. {@code lastResortPeer} is tried last. */
-  void startRound(List<SearchTargets.Shard> shards, @Nullable SearchPeer lastResortPeer) {
-    avoidedPeer = lastResortPeer;
+  /** Starts the round, which can complete inline. */
+  void startRound(List<SearchTargets.Shard> shards, @Nullable PeerHint hint) {
+    avoidedPeer = hint != null && !hint.isPreferred() ? hint.peer() : null;
+    preferredPeer = hint != null && hint.isPreferred() ? hint.peer() : null;
     unfinishedCount = shards.size();
     dispatchShards(shards.stream().map(ShardState::new).toList());
     scheduleHedge();
@@ -177,6 +193,7 @@ final class ScatterRound {
   private void dispatchShards(List<ShardState> states) {
     if (task.isEnded()) {
       completed = true;
+      outcome.parts().clear();
       return;
     }
     long nowNanos = lane.scheduler().getNanos();
@@ -220,14 +237,45 @@ final class ScatterRound {
       lane.scheduler()
           .scheduleTask(SECOND_PASS_DELAY_NANOS, () -> dispatchShards(secondPassStates));
     }
-    if (unfinishedCount == 0 && !completed) {
+    if (unfinishedCount == 0 && !completed && !retryOutdatedRefusals()) {
       completed = true;
       hedgeTimer.cancelTask();
       services
           .admission()
           .recordRound(targets, outcome.parts().size(), rejected ? Long.MAX_VALUE : maxDelayNanos);
-      listener.accept(outcome);
+      // A request that has lost against its hedge keeps this object reachable.
+      List<Part> parts = List.copyOf(outcome.parts());
+      outcome.parts().clear();
+      listener.accept(new Outcome(parts, outcome.failures()));
     }
+  }
+
+  /**
+   * Sends once more the shards that a node refused with an older state than another node has: it
+   * may lack a field that an acknowledged write has added. Returns whether there are any.
+   */
+  private boolean retryOutdatedRefusals() {
+    if (minStateVersion > 0 || versionsByRefusedShard.isEmpty()) {
+      return false;
+    }
+    minStateVersion = maxStateVersion;
+    List<ShardState> states = new ArrayList<>();
+    versionsByRefusedShard.forEach(
+        (state, version) -> {
+          if (version < minStateVersion) {
+            outcome.failures().remove(state.lastFailure);
+            state.finished = false;
+            state.triedPeers.clear();
+            states.add(state);
+          }
+        });
+    if (states.isEmpty()) {
+      return false;
+    }
+    unfinishedCount += states.size();
+    states.sort(Comparator.comparingInt(state -> state.shard.getOrdinal()));
+    dispatchShards(states);
+    return true;
   }
 
   /** Returns the untried copies of the best class: responsive, then preferred, then warm. */
@@ -253,6 +301,7 @@ final class ScatterRound {
           (peer == avoidedPeer || peer.checkAvoided(nowNanos, services.hedgeDelay().getNanos())
                   ? 4
                   : 0)
+              + (peer == preferredPeer ? 0 : 8)
               + (preferred ? 0 : 2)
               + (peer.getTrafficShare(nowNanos) <= trafficFraction ? 1 : 0);
       if (penalty < bestPenalty) {
@@ -329,7 +378,8 @@ final class ScatterRound {
             targets.contextId(),
             readWaitNanos,
             timeoutNanos,
-            attempt.operation);
+            attempt.operation,
+            minStateVersion);
     peer.callPeer(
         lane,
         task,
@@ -345,6 +395,8 @@ final class ScatterRound {
               }
               services.latencyListener().accept(arrivalNanos - nowNanos);
               maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
+              maxStateVersion = Math.max(maxStateVersion, response.stateVersion());
+              attempt.stateVersion = response.stateVersion();
               markUnreadableCopies(states, response.failures());
               completeAttempt(attempt, response.result(), response.failures());
             },
@@ -403,8 +455,12 @@ final class ScatterRound {
         overlaps |= state.finished;
       } else if (!state.finished) {
         state.lastFailure = state.shard.toFailure(attempt.peer, failure);
-        if (failure.status() == 400) { // Every copy would refuse the request.
+        if (failure.status() == 400) { // Every copy with the same mapping would refuse the request.
           failShard(state, state.lastFailure);
+          if (attempt.stateVersion > 0 && !ResponseBudget.isSizeFailure(failure)) {
+            // The readers of a context keep the mapping of the time when it was opened.
+            versionsByRefusedShard.put(state, targets.contextId() == 0 ? attempt.stateVersion : 0);
+          }
         }
       }
     }

@@ -2,6 +2,7 @@ package wulan.coordinator.search;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,17 +21,19 @@ import wulan.coordinator.search.ContextMessages.DeliveryStatus;
 import wulan.coordinator.search.ContextMessages.SearchPointInTime;
 import wulan.coordinator.search.ContextMessages.SelectContexts;
 import wulan.coordinator.search.SearchMessages.OpenContext;
-import wulan.coordinator.search.SearchMessages.RenewContext;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Ids;
+import wulan.runtime.Json;
 import wulan.runtime.Lane;
 import wulan.runtime.Limit;
+import wulan.runtime.MemoryPool;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
+import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 
 /**
@@ -39,14 +42,13 @@ import wulan.runtime.WulanException;
  */
 final class SearchContexts {
 
-  /** How much longer than this node the data nodes keep a context that nobody closes. */
-  private static final long READER_GRACE_NANOS = Nanos.ofSeconds(30);
-
+  private static final long OPEN_TIMEOUT_NANOS = Nanos.ofSeconds(30);
   private static final long DELIVERY_CHECK_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   private static final class Context {
     final ContextId id;
     final SearchTargets targets;
+    final ReaderLeases leases;
     final long creationMillis;
     long keepAliveNanos;
     Cancellable expiryTimer = () -> {};
@@ -55,7 +57,11 @@ final class SearchContexts {
     /** Null for a point in time. */
     @Nullable ScrollPosition position;
 
-    Context(ContextId id, SearchTargets targets, long creationMillis) {
+    /** Holds the size of a scroll's search. */
+    MemoryPool.@Nullable Reservation memory;
+
+    Context(ContextId id, SearchTargets targets, long creationMillis, Lane lane) {
+      this.leases = new ReaderLeases(lane, targets);
       this.id = id;
       this.targets = targets;
       this.creationMillis = creationMillis;
@@ -131,17 +137,16 @@ final class SearchContexts {
       SearchTargets targets,
       long keepAliveNanos,
       Callback<SearchResponse> callback) {
-    openContext(
-        request.scope(),
-        targets,
-        keepAliveNanos,
-        callback.onResult(
+    MemoryPool.Reservation memory = MemoryPool.SEARCH_STATE.createReservation();
+    Callback<Context> opened =
+        Callback.createCallback(
             context -> {
+              context.memory = memory;
               context.position = new ScrollPosition(request);
               searchPage(
                   task,
                   context,
-                  false,
+                  context.position.getFirstPage(),
                   null,
                   Callback.createCallback(
                       callback::onSuccess,
@@ -149,7 +154,18 @@ final class SearchContexts {
                         closeContext(context);
                         callback.onFailure(failure);
                       }));
-            }));
+            },
+            failure -> {
+              memory.close();
+              callback.onFailure(failure);
+            });
+    try {
+      // The parsed search, which the scroll keeps, is no larger than its JSON tree.
+      memory.reserveBytes(request.source() == null ? 0 : Json.estimateBytes(request.source()));
+      openContext(request.scope(), targets, keepAliveNanos, opened);
+    } catch (WulanException failure) {
+      opened.onFailure(failure);
+    }
   }
 
   private void openContext(
@@ -164,14 +180,14 @@ final class SearchContexts {
         new ContextId(
             localNodeId, Ids.generateId(scheduler.getRandom()), scope.toIndexExpression());
     // A hedged request can leave readers on a node that is not used; they expire unless renewed.
-    OpenContext operation = new OpenContext(id.number(), READER_GRACE_NANOS * 2);
+    OpenContext operation = new OpenContext(id.number(), OPEN_TIMEOUT_NANOS * 2);
     openingCount++;
     new ScatterRound(
             services,
             new SearchTask(),
             targets,
             new ResponseBudget(),
-            scheduler.getNanos() + READER_GRACE_NANOS,
+            scheduler.getNanos() + OPEN_TIMEOUT_NANOS,
             _ -> operation,
             outcome -> {
               openingCount--;
@@ -187,7 +203,8 @@ final class SearchContexts {
                   new Context(
                       id,
                       targets.withContext(id.number(), peersByOrdinal),
-                      scheduler.getWallMillis());
+                      scheduler.getWallMillis(),
+                      lane);
               if (outcome.failures().isEmpty()) {
                 contexts.put(id, context);
                 renewContext(context, keepAliveNanos);
@@ -219,26 +236,51 @@ final class SearchContexts {
       NodeIdentity sender,
       ContinueScroll request,
       Callback<SearchResponse> reply) {
-    Context context = getContext(request.id(), true);
-    ScrollPosition position = requireNonNull(context.position);
-    if (context.runningSearchCount > 0
-        || position.getStatus(request.pageNumber()) != DeliveryStatus.PENDING) {
-      servePage(task, sender, request, reply);
+    ScrollPosition position = requireNonNull(getContext(request.id(), true).position);
+    if (request.pageNumber() > 0) {
+      servePage(task, sender, request, position.selectPageAfter(request.pageNumber()), reply);
       return;
     }
-    ScrollPosition.Recipient recipient = requireNonNull(position.getRecipient());
+    long arrivalPageNumber = position.getLastPageNumber();
+    checkDeliveries(
+        request.id(),
+        position.listPendingRecipients().iterator(),
+        reply.onResult(
+            _ -> {
+              try {
+                ScrollPosition.Page page = position.findPageForFirstId(arrivalPageNumber);
+                if (page == null) {
+                  // Either page could be wrong.
+                  closeContext(getContext(request.id(), true));
+                  throw createMissingFailure(request.id());
+                }
+                servePage(task, sender, request, page, reply);
+              } catch (WulanException failure) {
+                reply.onFailure(failure);
+              }
+            }));
+  }
+
+  /** Asks the node of each of {@code recipients} whether it has delivered its page. */
+  private void checkDeliveries(
+      ContextId id, Iterator<ScrollPosition.Recipient> recipients, Callback<Unit> callback) {
+    if (!recipients.hasNext()) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    ScrollPosition.Recipient recipient = recipients.next();
     lane.rpc()
         .callNode(
             recipient.node(),
-            new CheckDelivery(context.id, recipient.requestId()),
+            new CheckDelivery(id, recipient.requestId()),
             DELIVERY_CHECK_TIMEOUT_NANOS,
-            reply.onResult(
+            callback.onResult(
                 delivery -> {
                   recordDelivery(delivery);
-                  try {
-                    servePage(task, sender, request, reply);
-                  } catch (WulanException failure) {
-                    reply.onFailure(failure);
+                  if (delivery.status() == DeliveryStatus.DELIVERED) {
+                    callback.onSuccess(Unit.INSTANCE);
+                  } else {
+                    checkDeliveries(id, recipients, callback);
                   }
                 }));
   }
@@ -254,25 +296,15 @@ final class SearchContexts {
       SearchTask task,
       NodeIdentity sender,
       ContinueScroll request,
+      ScrollPosition.Page page,
       Callback<SearchResponse> reply) {
     Context context = getContext(request.id(), true);
-    DeliveryStatus status = requireNonNull(context.position).getStatus(request.pageNumber());
-    if (context.runningSearchCount > 0 || status == DeliveryStatus.PENDING) {
-      throw new WulanException(
-          409,
-          "illegal_state_exception",
-          "the previous page of this scroll is still being searched");
-    } else if (status == DeliveryStatus.UNKNOWN) {
-      // Either page could be wrong.
-      closeContext(context);
-      throw createMissingFailure(context.id);
-    }
     boolean lastPage = request.keepAliveNanos() == ContextMessages.KEEP_ALIVE_UNCHANGED;
     renewContext(context, request.keepAliveNanos());
     searchPage(
         task,
         context,
-        status == DeliveryStatus.LOST,
+        page,
         new ScrollPosition.Recipient(sender.address(), request.requestId()),
         reply.onResult(
             response -> {
@@ -286,18 +318,18 @@ final class SearchContexts {
   private void searchPage(
       SearchTask task,
       Context context,
-      boolean repeat,
+      ScrollPosition.Page page,
       ScrollPosition.@Nullable Recipient recipient,
       Callback<SearchResponse> callback) {
     ScrollPosition position = requireNonNull(context.position);
     searchContext(
         task,
         context,
-        position.getRequest(repeat),
+        page.request(),
         context.creationMillis,
         callback.onResult(
             response ->
-                callback.onSuccess(position.recordPage(context.id, repeat, recipient, response))));
+                callback.onSuccess(position.recordPage(context.id, page, recipient, response))));
   }
 
   private void searchPointInTime(
@@ -305,12 +337,16 @@ final class SearchContexts {
     Context context = getContext(request.id(), false);
     context.targets.checkResultWindow(request.request().body().hits(), false);
     renewContext(context, request.keepAliveNanos());
+    ClientSortValues converter =
+        ClientSortValues.createConverter(context.targets, request.request());
     searchContext(
         task,
         context,
-        request.request(),
+        converter.convertRequest(request.request()),
         lane.scheduler().getWallMillis(),
-        reply.onResult(response -> reply.onSuccess(response.withContextId(context.id.formatId()))));
+        converter.convertResponses(
+            reply.onResult(
+                response -> reply.onSuccess(response.withContextId(context.id.formatId())))));
   }
 
   private void searchContext(
@@ -373,13 +409,14 @@ final class SearchContexts {
               ? Math.max(context.keepAliveNanos, keepAliveNanos)
               : keepAliveNanos;
     }
-    renewReaders(context, context.keepAliveNanos + READER_GRACE_NANOS);
+
     scheduleExpiry(context);
   }
 
   private void scheduleExpiry(Context context) {
     context.expiryTimer.cancelTask();
     if (contexts.containsKey(context.id)) {
+      context.leases.extendLeases(context.keepAliveNanos);
       context.expiryTimer =
           lane.scheduler()
               .scheduleTask(
@@ -395,14 +432,10 @@ final class SearchContexts {
   private void closeContext(Context context) {
     contexts.remove(context.id);
     context.expiryTimer.cancelTask();
-    renewReaders(context, 0);
-  }
-
-  private void renewReaders(Context context, long keepAliveNanos) {
-    RenewContext message = new RenewContext(context.id.number(), keepAliveNanos);
-    context.targets.contextPeers().values().stream()
-        .distinct()
-        .forEach(peer -> lane.network().sendMessage(peer.getNode().getAddress(), message));
+    context.leases.closeLeases();
+    if (context.memory != null) {
+      context.memory.close();
+    }
   }
 
   private static void checkKeepAlive(long keepAliveNanos) {

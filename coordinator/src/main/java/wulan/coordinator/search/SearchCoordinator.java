@@ -135,10 +135,17 @@ public final class SearchCoordinator {
         false,
         isAbandoned,
         callback,
-        (task, targets, done) ->
-            new SearchExecution(
-                    services, task, targets, request, lane.scheduler().getWallMillis(), done)
-                .startSearch());
+        (task, targets, done) -> {
+          ClientSortValues converter = ClientSortValues.createConverter(targets, request);
+          new SearchExecution(
+                  services,
+                  task,
+                  targets,
+                  converter.convertRequest(request),
+                  lane.scheduler().getWallMillis(),
+                  converter.convertResponses(done))
+              .startSearch();
+        });
   }
 
   public void openScroll(

@@ -1,5 +1,7 @@
 package wulan.coordinator.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationReducer;
@@ -33,6 +36,7 @@ import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.EncodedMessage;
 
 /**
  * One search from scatter to response: statistics if requested, the query, what its {@link
@@ -46,24 +50,35 @@ final class SearchExecution {
   /** Results of this size are reduced in about a millisecond, and larger ones off the loop. */
   private static final long MAX_INLINE_REDUCTION_BYTES = 256 << 10;
 
-  private static final long BYTES_PER_RANKED_HIT = 100;
-
   /** One node's result, whose hits gain their content as they are fetched. */
   private static final class NodeResult {
-    final ScatterRound.Part part;
-    final QueryResult answer;
+    final SearchPeer peer;
+    final List<SearchTargets.Shard> shards;
+    final HitQuota quota;
+    final long fetchId;
+    final boolean truncated;
     long reservedBytes;
+
+    /** Null once it is decoded, so that the result takes its heap only once. */
+    private @Nullable EncodedMessage encodedResult;
+
     private @Nullable PartialResult result;
 
     NodeResult(ScatterRound.Part part) {
-      this.part = part;
-      this.answer = (QueryResult) part.result();
+      QueryResult answer = (QueryResult) part.result();
+      this.peer = part.peer();
+      this.shards = part.shards();
+      this.quota = ((RunQuery) part.operation()).quota();
+      this.fetchId = answer.fetchId();
+      this.truncated = answer.truncated();
       this.reservedBytes = answer.resultBytes();
+      this.encodedResult = answer.result();
     }
 
     PartialResult getResult() {
       if (result == null) {
-        result = PartialResult.decodeResult(answer.result());
+        result = PartialResult.decodeResult(requireNonNull(encodedResult));
+        encodedResult = null;
       }
       return result;
     }
@@ -108,7 +123,8 @@ final class SearchExecution {
     this.task = task;
     this.targets = targets;
     this.request = request;
-    this.callback = budget.closeBefore(callback);
+    // An aborted call to a stalled node keeps this object reachable after the response.
+    this.callback = budget.closeBefore(callback.runBefore(nodeResults::clear));
     this.startNanos = lane.scheduler().getNanos();
     this.job = new SearchJob(request.body(), nowMillis, null);
   }
@@ -135,7 +151,7 @@ final class SearchExecution {
                       .map(part -> ((StatisticsResult) part.result()).statistics())
                       .toList());
           job = new SearchJob(job.body(), job.nowMillis(), statistics);
-          runQuery(listShards(parts));
+          runQuery(sortShards(parts.stream().flatMap(part -> part.shards().stream())));
         });
   }
 
@@ -169,11 +185,12 @@ final class SearchExecution {
     if (--pendingRequestCount > 0) {
       return;
     }
+    List<NodeResult> results = List.copyOf(nodeResults);
     reduceResults(
-        areLarge(nodeResults),
+        areLarge(results),
         () -> {
-          List<Hits> nodeHits = new ArrayList<>(nodeResults.size());
-          for (NodeResult nodeResult : nodeResults) {
+          List<Hits> nodeHits = new ArrayList<>(results.size());
+          for (NodeResult nodeResult : results) {
             nodeHits.add(nodeResult.getHits());
           }
           return job.body().mergeHits(nodeHits);
@@ -198,7 +215,8 @@ final class SearchExecution {
   private boolean areLarge(List<NodeResult> results) {
     long byteCount = 0;
     for (NodeResult result : results) {
-      byteCount += result.reservedBytes + BYTES_PER_RANKED_HIT * job.body().hits().getLimit();
+      byteCount +=
+          result.reservedBytes + PartialResult.BYTES_PER_RANKED_HIT * job.body().hits().getLimit();
     }
     return byteCount > MAX_INLINE_REDUCTION_BYTES;
   }
@@ -225,7 +243,7 @@ final class SearchExecution {
     }
     pendingRequestCount = requests.size();
     if (requests.isEmpty()) {
-      reduceAggregations(body, page, nodeResults);
+      reduceAggregations(body, page, List.copyOf(nodeResults));
     }
     requests.forEach(Runnable::run);
   }
@@ -241,10 +259,8 @@ final class SearchExecution {
     int limit = hits.getLimit();
     HitComparator order = new HitComparator(hits.sort());
     for (NodeResult nodeResult : nodeResults) {
-      if ((needsExactCount
-              && nodeResult.getHits().totalCount()
-                  > ((RunQuery) nodeResult.part.operation()).quota().countLimit())
-          || (nodeResult.answer.truncated()
+      if ((needsExactCount && nodeResult.getHits().totalCount() > nodeResult.quota.countLimit())
+          || (nodeResult.truncated
               && (mergedHits.size() < limit
                   || order.compare(nodeResult.getHits().hits().getLast(), mergedHits.getLast())
                       < 0))) {
@@ -252,7 +268,7 @@ final class SearchExecution {
             () ->
                 searchAgain(
                     nodeResult,
-                    null,
+                    true,
                     HitQuota.createFullQuota(hits, hits.from() == 0 ? limit : 0)));
       }
     }
@@ -283,13 +299,18 @@ final class SearchExecution {
 
   /**
    * Replaces a node's result, its count and aggregations included, by a new search of its shards.
+   *
+   * @param prefersSameNode whether the node is tried first, for its scores, instead of last
    */
-  private void searchAgain(
-      NodeResult nodeResult, @Nullable SearchPeer lastResortPeer, HitQuota quota) {
+  private void searchAgain(NodeResult nodeResult, boolean prefersSameNode, HitQuota quota) {
     nodeResults.remove(nodeResult);
     budget.releaseBytes(nodeResult.reservedBytes);
     RunQuery query = new RunQuery(SharedJob.wrapJob(job), quota);
-    scatterQuery(nodeResult.part.shards(), lastResortPeer, _ -> query, this::addParts);
+    scatterQuery(
+        nodeResult.shards,
+        new ScatterRound.PeerHint(nodeResult.peer, prefersSameNode),
+        _ -> query,
+        this::addParts);
   }
 
   /**
@@ -309,17 +330,17 @@ final class SearchExecution {
     void sendFetch() {
       long timeoutNanos = Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos());
       watchSilence();
-      nodeResult
-          .part
-          .peer()
-          .callPeer(
-              lane,
-              task,
-              new FetchRequest(nodeResult.answer.fetchId(), ranks, timeoutNanos),
-              timeoutNanos,
-              Callback.createCallback(
-                  response -> completeFetch(() -> addContents(response.hits())),
-                  _ -> completeFetch(this::searchOtherCopies)));
+      nodeResult.peer.callPeer(
+          lane,
+          task,
+          new FetchRequest(nodeResult.fetchId, ranks, timeoutNanos),
+          timeoutNanos,
+          Callback.createCallback(
+              response -> completeFetch(() -> addContents(response.hits())),
+              failure ->
+                  completeFetch(
+                      () ->
+                          searchAndFetch(SearchFailures.isContextMissing(failure.getFailure())))));
     }
 
     private void addContents(List<Hit> fetchedHits) {
@@ -340,11 +361,9 @@ final class SearchExecution {
               .scheduleTask(
                   HedgeDelay.MIN_NANOS,
                   () -> {
-                    if (nodeResult
-                        .part
-                        .peer()
-                        .isSilent(lane.scheduler().getNanos(), services.hedgeDelay().getNanos())) {
-                      completeFetch(this::searchOtherCopies);
+                    if (nodeResult.peer.isSilent(
+                        lane.scheduler().getNanos(), services.hedgeDelay().getNanos())) {
+                      completeFetch(() -> searchAndFetch(false));
                     } else {
                       watchSilence();
                     }
@@ -360,10 +379,9 @@ final class SearchExecution {
     }
 
     /** Fetches every hit at once, so that no shard is searched again and again. */
-    private void searchOtherCopies() {
+    private void searchAndFetch(boolean prefersSameNode) {
       HitsRequest hits = job.body().hits();
-      searchAgain(
-          nodeResult, nodeResult.part.peer(), HitQuota.createFullQuota(hits, hits.getLimit()));
+      searchAgain(nodeResult, prefersSameNode, HitQuota.createFullQuota(hits, hits.getLimit()));
     }
   }
 
@@ -390,7 +408,7 @@ final class SearchExecution {
         },
         reduction -> {
           if (reduction.refined() != null) {
-            refineAggregations(page, reduction.refined(), listShardsOfResults(results));
+            refineAggregations(reduction.refined());
           } else {
             GroupExpansion.expandHits(
                 job.body(),
@@ -403,28 +421,16 @@ final class SearchExecution {
         });
   }
 
-  private void refineAggregations(
-      Hits page, List<Aggregation> refined, List<SearchTargets.Shard> shards) {
-    SearchBody body = job.body().toAggregationsOnly(refined);
-    RunQuery query =
-        new RunQuery(
-            SharedJob.wrapJob(job.withBody(body)), HitQuota.createFullQuota(body.hits(), 0));
-    int failureCount = failures.size();
-    scatterQuery(
-        shards,
-        null,
-        _ -> query,
-        parts -> {
-          if (failures.size() > failureCount) {
-            // The hits include the shards that have just failed, and cannot be split (P5).
-            parts.forEach(part -> budget.releaseBytes(part.estimateBytes()));
-            nodeResults.forEach(nodeResult -> budget.releaseBytes(nodeResult.reservedBytes));
-            nodeResults.clear();
-            runQuery(listShards(parts));
-          } else {
-            reduceAggregations(body, page, parts.stream().map(NodeResult::new).toList());
-          }
-        });
+  /**
+   * Repeats the whole search with {@code refined} aggregations. The hits, the total and all
+   * aggregations of a response thus come from one reader of each shard, with the same scores.
+   */
+  private void refineAggregations(List<Aggregation> refined) {
+    List<SearchTargets.Shard> shards = listShardsOfResults(nodeResults);
+    nodeResults.forEach(nodeResult -> budget.releaseBytes(nodeResult.reservedBytes));
+    nodeResults.clear();
+    job = job.withBody(job.body().withAggregations(refined));
+    runQuery(shards);
   }
 
   private void searchGroup(SearchBody body, Callback<SearchResponse> groupCallback) {
@@ -481,7 +487,7 @@ final class SearchExecution {
    */
   private void scatterQuery(
       List<SearchTargets.Shard> shards,
-      @Nullable SearchPeer lastResortPeer,
+      ScatterRound.@Nullable PeerHint peerHint,
       ScatterRound.OperationFactory operationFactory,
       Consumer<List<ScatterRound.Part>> nextStep) {
     new ScatterRound(
@@ -498,12 +504,18 @@ final class SearchExecution {
                       checkFailures();
                       nextStep.accept(outcome.parts());
                     }))
-        .startRound(shards, lastResortPeer);
+        .startRound(shards, peerHint);
   }
 
   private void checkFailures() {
     if (failures.isEmpty()) {
       return;
+    }
+    for (ShardFailure failure : failures) {
+      // The limit is on the whole response, so no shard is at fault.
+      if (ResponseBudget.isSizeFailure(failure.reason())) {
+        throw failure.reason().toException();
+      }
     }
     boolean noShardAnswered =
         failures.size() == targets.shards().size()
@@ -525,14 +537,11 @@ final class SearchExecution {
   }
 
   private static List<SearchTargets.Shard> listShardsOfResults(List<NodeResult> results) {
-    return listShards(results.stream().map(nodeResult -> nodeResult.part).toList());
+    return sortShards(results.stream().flatMap(nodeResult -> nodeResult.shards.stream()));
   }
 
-  private static List<SearchTargets.Shard> listShards(List<ScatterRound.Part> parts) {
-    return parts.stream()
-        .flatMap(part -> part.shards().stream())
-        .sorted(Comparator.comparingInt(SearchTargets.Shard::getOrdinal))
-        .toList();
+  private static List<SearchTargets.Shard> sortShards(Stream<SearchTargets.Shard> shards) {
+    return shards.sorted(Comparator.comparingInt(SearchTargets.Shard::getOrdinal)).toList();
   }
 
   /** Runs {@code step} unless the search is over; an exception fails the search, not the node. */

@@ -12,6 +12,9 @@ final class SearchFailures {
   private static final String TIMEOUT = "timeout_exception";
   private static final String NO_COPY = "no_shard_available_action_exception";
 
+  private static final String CONTEXT_MISSING = "search_context_missing_exception";
+  private static final int MAX_REASON_LENGTH = 2_048;
+
   private SearchFailures() {}
 
   static Failure createTimeout() {
@@ -41,8 +44,27 @@ final class SearchFailures {
   }
 
   static Failure createContextMissing(String id) {
+    return new Failure(404, CONTEXT_MISSING, "No search context found for id [" + id + "]");
+  }
+
+  static boolean isContextMissing(Failure failure) {
+    return failure.type().equals(CONTEXT_MISSING);
+  }
+
+  /** Returns {@code failure} with its reasons cut off, since each shard of a search repeats it. */
+  static Failure truncateReasons(Failure failure) {
+    String reason = failure.reason();
+    int halfLength = MAX_REASON_LENGTH / 2;
     return new Failure(
-        404, "search_context_missing_exception", "No search context found for id [" + id + "]");
+        failure.status(),
+        failure.type(),
+        reason.length() <= MAX_REASON_LENGTH
+            ? reason
+            : reason.substring(0, reason.offsetByCodePoints(halfLength + 1, -1))
+                + "..."
+                + reason.substring(reason.offsetByCodePoints(reason.length() - halfLength, -1)),
+        failure.details(),
+        failure.cause() == null ? null : truncateReasons(failure.cause()));
   }
 
   /** Returns the error of a search that cannot be answered because of {@code failures}. */

@@ -26,6 +26,16 @@ record SearchLoopView(ClusterView view, Scheduler dataLoop, Scheduler searchLoop
     }
   }
 
+  /** As {@link ClusterView#awaitState}, for a state with at least {@code version}. */
+  void awaitVersion(long version, long timeoutNanos, Callback<ClusterState> callback) {
+    dataLoop.executeTask(
+        () ->
+            view.awaitState(
+                state -> state.version() >= version,
+                timeoutNanos,
+                callback.dispatchOn(searchLoop)));
+  }
+
   /** Passes the latest state to {@code listener} after an index has been created or deleted. */
   void addIndexListener(Consumer<ClusterState> listener) {
     view.addListener(

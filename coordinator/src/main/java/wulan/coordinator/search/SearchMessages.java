@@ -10,6 +10,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Message;
 import wulan.runtime.Request;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /** The messages between a coordinating node and the nodes that hold shards. */
@@ -25,6 +26,8 @@ public final class SearchMessages {
    *
    * @param contextId the reader context to search, or 0 for the latest readers
    * @param readWaitNanos how long to wait for the state lease, and for a copy that is not readable
+   * @param minStateVersion if positive, the search is compiled with the mappings of a cluster state
+   *     that has at least this version
    */
   @TypeId(711)
   public record ShardsRequest(
@@ -32,7 +35,8 @@ public final class SearchMessages {
       long contextId,
       long readWaitNanos,
       long timeoutNanos,
-      ShardsOperation operation)
+      ShardsOperation operation,
+      @Since(value = 3, droppable = true) long minStateVersion)
       implements Request<ShardsResponse> {}
 
   public sealed interface ShardsOperation {}
@@ -43,7 +47,10 @@ public final class SearchMessages {
   @TypeId(2)
   public record CollectStatistics(SharedJob job) implements ShardsOperation {}
 
-  /** Keeps the latest readers under {@code contextId}. */
+  /**
+   * Keeps the latest readers under {@code contextId}. In a request for the readers of that context,
+   * it only renews them.
+   */
   @TypeId(3)
   public record OpenContext(long contextId, long keepAliveNanos) implements ShardsOperation {}
 
@@ -56,6 +63,7 @@ public final class SearchMessages {
    * @param serviceNanos the time spent waiting for readable copies and searching, but not in the
    *     queue
    * @param copiesFiles whether the node is the source or the target of a recovery
+   * @param stateVersion the version of the node's cluster state when the search began, or 0
    */
   @TypeId(712)
   public record ShardsResponse(
@@ -63,7 +71,8 @@ public final class SearchMessages {
       Map<Integer, Failure> failures,
       int queueLength,
       long serviceNanos,
-      boolean copiesFiles)
+      boolean copiesFiles,
+      @Since(value = 3, droppable = true) long stateVersion)
       implements Message {}
 
   public sealed interface ShardsResult {}
@@ -97,7 +106,7 @@ public final class SearchMessages {
   @TypeId(709)
   public record FetchResponse(List<Hit> hits) implements Message {}
 
-  /** Keeps a reader context for {@code keepAliveNanos} from now; 0 closes it. */
+  /** Keeps a reader context for at least {@code keepAliveNanos} from now; 0 closes it. */
   @TypeId(710)
   public record RenewContext(long contextId, long keepAliveNanos) implements Message {}
 }

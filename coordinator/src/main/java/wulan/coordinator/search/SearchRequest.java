@@ -48,6 +48,10 @@ public record SearchRequest(
         SearchScope.createScope(indices), body, DEFAULT_TIMEOUT_NANOS, false, false);
   }
 
+  SearchRequest withoutSource() {
+    return new SearchRequest(scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics);
+  }
+
   SearchRequest withBody(SearchBody newBody) {
     return new SearchRequest(
         scope, newBody, timeoutNanos, allowPartialResults, useGlobalStatistics, source);

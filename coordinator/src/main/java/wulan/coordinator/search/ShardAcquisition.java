@@ -193,7 +193,20 @@ final class ShardAcquisition {
   private void completeStep() {
     if (--pendingCount == 0) {
       shards.sort(Comparator.comparingInt(Shard::ordinal));
+      // A state that is read after the last reader has every field of the readers' documents.
+      applyMetadata(shards, services.clusterView().getState());
       listener.accept(shards);
+    }
+  }
+
+  /** Gives {@code shards} the metadata that their indices have in {@code state}. */
+  static void applyMetadata(List<Shard> shards, ClusterState state) {
+    for (int i = 0; i < shards.size(); i++) {
+      Shard shard = shards.get(i);
+      IndexState index = state.getIndex(shard.id().index());
+      if (index != null && index.metadata() != shard.index()) {
+        shards.set(i, shard.withIndex(index.metadata()));
+      }
     }
   }
 }

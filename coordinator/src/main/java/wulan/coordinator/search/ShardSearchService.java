@@ -40,6 +40,7 @@ import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.ShardSearchCounter;
 import wulan.state.admin.SearchLoadReport;
@@ -57,6 +58,7 @@ public final class ShardSearchService {
   private final NodeFormat format;
   private final NodeIdentity identity;
   private final ShardAcquisition.Services acquisitionServices;
+  private final SearchLoopView clusterView;
   private final NodeSearcher searcher;
   private final ShardSearchCounter counter;
   private final LongConsumer latencyListener;
@@ -107,12 +109,12 @@ public final class ShardSearchService {
         .registerHandler(
             RenewContext.class,
             (_, message) -> contexts.renewContext(message.contextId(), message.keepAliveNanos()));
-    new SearchLoopView(clusterView, runtime)
-        .addIndexListener(
-            state -> {
-              contexts.closeDeleted(state);
-              queue.removeDeletedIndices(state);
-            });
+    this.clusterView = new SearchLoopView(clusterView, runtime);
+    this.clusterView.addIndexListener(
+        state -> {
+          contexts.closeDeleted(state);
+          queue.removeDeletedIndices(state);
+        });
   }
 
   /** Returns the number of queued and running searches. */
@@ -157,11 +159,11 @@ public final class ShardSearchService {
       FetchRequest request,
       BooleanSupplier isAborted,
       Callback<FetchResponse> reply) {
-    PendingFetches.Entry entry = pendingFetches.findFetch(request.fetchId());
+    PendingFetches.Entry entry = pendingFetches.takeFetch(request.fetchId());
     if (entry == null) {
       throw SearchFailures.createContextMissing(Long.toString(request.fetchId())).toException();
     }
-    entry.shards().forEach(shard -> shard.reader().retainReference());
+
     ShardsWork work =
         new ShardsWork(
             scheduler,
@@ -169,6 +171,7 @@ public final class ShardSearchService {
             entry.shards().getFirst().id().index(),
             isAborted,
             scheduler.getNanos() + request.timeoutNanos());
+    work.setLatestShards(entry.shards());
     ResponseBudget budget = work.getBudget();
     work.submitTask(
         () -> {
@@ -179,7 +182,7 @@ public final class ShardSearchService {
             budget.reserveBytes(fetchedHits.stream().mapToLong(Hit::estimateContentBytes).sum());
             return new FetchResponse(fetchedHits);
           } finally {
-            releaseReaders(entry.shards());
+            entry.releaseEntry();
           }
         },
         budget.closeAfterReply(lane, sender.address(), reply));
@@ -199,6 +202,7 @@ public final class ShardSearchService {
     private final Map<Integer, Failure> failures;
     private List<Shard> shards = List.of();
     private long readWaitNanos;
+    private long stateVersion;
 
     Execution(
         NodeIdentity sender,
@@ -217,9 +221,41 @@ public final class ShardSearchService {
 
     /** The readers of a scroll or a point in time do not depend on the state. */
     void startExecution() {
+      if (request.contextId() != 0 && request.operation() instanceof OpenContext renewal) {
+        contexts.renewContext(request.contextId(), renewal.keepAliveNanos());
+        sendResult(new ContextOpened());
+        return;
+      }
       queue.checkCapacity(firstIndex);
+      if (request.minStateVersion() == 0) {
+        acquireShards();
+        return;
+      }
+      Callback<ClusterState> callback =
+          Callback.createCallback(
+              _ -> acquireShards(),
+              _ -> {
+                Failure failure =
+                    SearchFailures.createNoCopy("the node has not applied the latest mapping");
+                for (IndexShards index : request.indices()) {
+                  for (int number : index.shardNumbers()) {
+                    failures.put(index.firstOrdinal() + number, failure);
+                  }
+                }
+                sendResult(null);
+              });
+      clusterView.awaitVersion(request.minStateVersion(), request.readWaitNanos(), callback);
+    }
+
+    private void acquireShards() {
+      ClusterState state = clusterView.view().getState();
+      stateVersion = state.version();
       if (request.contextId() != 0) {
-        runOperation(acquireKeptShards());
+        List<Shard> keptShards = acquireKeptShards();
+        if (request.minStateVersion() > 0) {
+          ShardAcquisition.applyMetadata(keptShards, state);
+        }
+        runOperation(keptShards);
       } else {
         new ShardAcquisition(acquisitionServices, request, failures, this::runOperation)
             .acquireShards();
@@ -253,6 +289,9 @@ public final class ShardSearchService {
         return;
       }
       countSearches(shards);
+      if (request.contextId() == 0) {
+        work.setLatestShards(shards);
+      }
       switch (request.operation()) {
         case RunQuery query ->
             new NodeQuery(searcher, query, shards, work, this::wrapResult)
@@ -334,7 +373,8 @@ public final class ShardSearchService {
               failures,
               queue.getLength(),
               readWaitNanos + work.getRunNanos(),
-              isCopyingFiles()));
+              isCopyingFiles(),
+              stateVersion));
     }
 
     private void failExecution(WulanException failure) {

@@ -14,6 +14,9 @@ import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Limit;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeMemory;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
@@ -24,6 +27,9 @@ import wulan.runtime.WulanException;
  */
 final class ShardsWork {
   private static final Logger LOG = LoggerFactory.getLogger(ShardsWork.class);
+
+  /** How long a request may keep outdated segments while the node is over its memory limit. */
+  private static final long MAX_PINNING_NANOS = Nanos.ofMillis(100);
 
   /** Work on a list of shards that includes all of them or throws. */
   @FunctionalInterface
@@ -39,6 +45,8 @@ final class ShardsWork {
   private final Map<Integer, Failure> failures = Collections.synchronizedMap(new TreeMap<>());
   private final ResponseBudget budget = new ResponseBudget();
   private final AtomicLong runNanos = new AtomicLong();
+  private final long pinningEndNanos;
+  private volatile List<Shard> latestShards = List.of();
 
   /** The tasks count toward the queue of {@code index}. */
   ShardsWork(
@@ -52,6 +60,18 @@ final class ShardsWork {
     this.isAborted = isAborted;
     this.scheduler = scheduler;
     this.deadlineNanos = deadlineNanos;
+    this.pinningEndNanos = scheduler.getNanos() + MAX_PINNING_NANOS;
+  }
+
+  /** Returns whether the node is short of heap that releasing {@code shards} can free. */
+  static boolean isPinningScarceMemory(List<Shard> shards) {
+    return NodeMemory.isOverLimit()
+        && shards.stream().anyMatch(shard -> shard.reader().pinsMemory());
+  }
+
+  /** Sets the shards whose readers only this request keeps. */
+  void setLatestShards(List<Shard> shards) {
+    latestShards = shards;
   }
 
   /** Returns the budget that holds the result until it is sent. */
@@ -90,6 +110,12 @@ final class ShardsWork {
       throw SearchFailures.createAbandonment();
     } else if (scheduler.getNanos() > deadlineNanos) {
       throw SearchFailures.createTimeout().toException();
+    } else if (scheduler.getNanos() > pinningEndNanos && isPinningScarceMemory(latestShards)) {
+      throw new WulanException(
+          429,
+          "circuit_breaking_exception",
+          "the search keeps outdated segments on the heap while this node exceeds "
+              + Limit.RESERVED_MEMORY);
     }
     long waitNanos = queue.yieldThread();
     if (waitNanos > 0) {
@@ -108,7 +134,9 @@ final class ShardsWork {
           LOG.warn("searching shard {} failed", shards.getFirst().id(), exception);
         }
         failures.put(
-            shards.getFirst().ordinal(), WulanException.convertException(exception).getFailure());
+            shards.getFirst().ordinal(),
+            SearchFailures.truncateReasons(
+                WulanException.convertException(exception).getFailure()));
         return List.of();
       }
     }

@@ -20,21 +20,28 @@ import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.Bucket;
+import wulan.api.aggregation.BucketOrder;
 import wulan.api.aggregation.ValueFormat;
+import wulan.api.aggregation.ValueSource;
 import wulan.api.query.Query;
+import wulan.api.search.FetchOptions;
 import wulan.api.search.Hit;
 import wulan.api.search.HitComparator;
 import wulan.api.search.HitContent;
 import wulan.api.search.Hits;
+import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
+import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
 import wulan.replication.ReadableCopies;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeMemory;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -51,6 +58,7 @@ import wulan.state.ShardRouting;
 import wulan.state.ShardSearchCounter;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.StateDelta;
 import wulan.state.mapping.Mapping;
 
 /**
@@ -72,7 +80,7 @@ final class SimulatedSearchCluster {
 
   boolean masterKnown = true;
 
-  /** The shards that fail on every copy in a round without hits. */
+  /** The shards that fail on every copy in a refinement. */
   final Set<Integer> shardsFailingInRefinement = new HashSet<>();
 
   /** The count limit of each search of a node. */
@@ -83,6 +91,12 @@ final class SimulatedSearchCluster {
 
   /** The number of matches that a shard reports. */
   IntToLongFunction matchCounts = _ -> DOCUMENTS_PER_SHARD;
+
+  /** A node's search of more shards at once fails with a 429. */
+  int maxSearchedShardCount = SHARD_COUNT;
+
+  /** The key of the only bucket of a terms aggregation. */
+  String bucketKey = "cars";
 
   private ClusterState state = ClusterState.EMPTY;
 
@@ -102,6 +116,18 @@ final class SimulatedSearchCluster {
     /** How long a search takes. */
     long searchNanos;
 
+    /** The state of a node that applies states late, or null for the latest one. */
+    @Nullable ClusterState outdatedState;
+
+    /** A search fails with a 400 unless the mapping has this field. */
+    @Nullable String sortField;
+
+    /** The mapping version of each searched shard. */
+    final List<Long> mappingVersions = new ArrayList<>();
+
+    Runnable acquisitionListener = () -> {};
+    boolean readersPinMemory;
+
     Node(SimulatedMachine machine) {
       this.machine = machine;
       runtime = machine.startProcess();
@@ -115,7 +141,13 @@ final class SimulatedSearchCluster {
     @Override
     public ShardReader acquireReader(ShardId shardId) {
       readerReferenceCount++;
+      acquisitionListener.run();
       return new ShardReader() {
+        @Override
+        public boolean pinsMemory() {
+          return readersPinMemory;
+        }
+
         @Override
         public long getDocumentCount() {
           return 0;
@@ -140,10 +172,17 @@ final class SimulatedSearchCluster {
       deadlineChecks.add(checkDeadline);
       machine.prolongCurrentTask(searchNanos);
       countLimits.add(job.body().totalHitsLimit());
+      shards.forEach(shard -> mappingVersions.add(shard.index().mapping().version()));
+      if (sortField != null && shards.getFirst().index().mapping().getField(sortField) == null) {
+        throw WulanException.createIllegalArgument("No mapping found for [" + sortField + "]");
+      }
+      if (shards.size() > maxSearchedShardCount) {
+        throw NodeMemory.createRejection(0);
+      }
       List<Hits> parts = new ArrayList<>();
       for (Shard shard : shards) {
         if (failingShards.contains(shard.ordinal())
-            || (job.body().hits().size() == 0
+            || (job.body().aggregations().stream().anyMatch(SimulatedSearchCluster::isRefined)
                 && shardsFailingInRefinement.contains(shard.ordinal()))) {
           throw new IOException("corrupt segment");
         }
@@ -175,7 +214,7 @@ final class SimulatedSearchCluster {
       return new PartialResult(
           new Hits(count, hits.maxScore(), hits.hits()),
           job.body().aggregations().stream()
-              .map(aggregation -> countTerms(aggregation, shards.size()))
+              .map(aggregation -> countTerms(aggregation, shards))
               .toList(),
           false);
     }
@@ -230,7 +269,7 @@ final class SimulatedSearchCluster {
 
     @Override
     public ClusterState getState() {
-      return state;
+      return outdatedState != null ? outdatedState : state;
     }
 
     @Override
@@ -239,7 +278,18 @@ final class SimulatedSearchCluster {
     @Override
     public void awaitState(
         Predicate<ClusterState> condition, long timeoutNanos, Callback<ClusterState> callback) {
-      throw new UnsupportedOperationException();
+      runtime
+          .getLane(Lane.Kind.DATA)
+          .scheduler()
+          .scheduleTask(
+              condition.test(getState()) ? 0 : timeoutNanos,
+              () -> {
+                if (condition.test(getState())) {
+                  callback.onSuccess(getState());
+                } else {
+                  callback.onFailure(new WulanException(503, "timeout_exception", "no such state"));
+                }
+              });
     }
 
     @Override
@@ -351,6 +401,47 @@ final class SimulatedSearchCluster {
             state.getNode(node.runtime.getIdentity().id()).withStatus(false, 1)));
   }
 
+  /** Adds a keyword field in a state of the next version. */
+  void addField(String name) {
+    Mapping previous = state.getIndex(INDEX).metadata().mapping();
+    Mapping mapping =
+        previous.mergePatch(
+            Json.parseJson("{\"properties\":{\"" + name + "\":{\"type\":\"keyword\"}}}"));
+    StateChange change =
+        new StateChange.PutFields(INDEX, mapping.version(), mapping.listChangedFields(previous));
+    StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), List.of(change));
+    state = state.applyDelta(delta, delta.toBytes());
+  }
+
+  /** Returns a search for the first {@code size} hits, which allows partial results. */
+  static SearchRequest createPageRequest(int size) {
+    return new SearchRequest(
+        SearchScope.createScope(List.of()),
+        SearchBody.createBody(
+            Query.MATCH_ALL, new HitsRequest(0, size, List.of(), false, FetchOptions.DEFAULT)),
+        Nanos.ofSeconds(10),
+        true,
+        false);
+  }
+
+  /** Returns {@link #createPageRequest} with a terms aggregation that needs one refinement. */
+  static SearchRequest createFacetRequest(int size) {
+    AggregationType terms =
+        new AggregationType.Terms(
+            new ValueSource("category", null, null, null, null, null),
+            1,
+            1,
+            List.of(BucketOrder.COUNT_DESCENDING),
+            null,
+            false,
+            1,
+            Set.of());
+    SearchRequest page = createPageRequest(size);
+    return page.withBody(
+        page.body()
+            .withAggregations(List.of(new Aggregation("categories", terms, List.of(), null))));
+  }
+
   void unassignShard(int shard) {
     applyChange(new StateChange.PutShard(new ShardId(INDEX, shard), ShardRouting.UNASSIGNED));
   }
@@ -369,13 +460,18 @@ final class SimulatedSearchCluster {
   }
 
   /** Returns one bucket of all documents, whose count is uncertain until its key is required. */
-  private static AggregationResult countTerms(Aggregation aggregation, long shardCount) {
-    boolean refined = !((AggregationType.Terms) aggregation.type()).requiredKeys().isEmpty();
+  private AggregationResult countTerms(Aggregation aggregation, List<NodeSearcher.Shard> shards) {
+    long count = shards.stream().mapToLong(shard -> matchCounts.applyAsLong(shard.ordinal())).sum();
+
     return new AggregationResult.TermBuckets(
         ValueFormat.UNMAPPED,
-        List.of(new Bucket("cars", shardCount * DOCUMENTS_PER_SHARD, 0, List.of())),
+        List.of(new Bucket(bucketKey, count, 0, List.of())),
         0,
-        refined ? 0 : 1);
+        isRefined(aggregation) ? 0 : 1);
+  }
+
+  private static boolean isRefined(Aggregation aggregation) {
+    return !((AggregationType.Terms) aggregation.type()).requiredKeys().isEmpty();
   }
 
   private Stream<Hit> listHits(int shard) {

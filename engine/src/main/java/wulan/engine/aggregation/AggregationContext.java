@@ -91,7 +91,9 @@ final class AggregationContext {
 
   Bucket createBucket(
       Object key, long docCount, long resolvedError, List<AggregationResult> children) {
-    reserveBytes(BYTES_PER_RESULT_BUCKET * (1 + children.size()));
+    reserveBytes(
+        BYTES_PER_RESULT_BUCKET * (1 + children.size())
+            + (key instanceof String text ? text.length() : 0));
     return new Bucket(key, docCount, resolvedError, children);
   }
 }

@@ -33,7 +33,9 @@ final class GroupExecutor implements SearchExecutor {
     boolean scored =
         search.job().body().minScore() != null
             || (ranker != null && ranker.needsScores())
-            || (aggregator != null && aggregator.needsScores());
+            // The matches of a boosted function_score can depend on whether it is scored.
+            || (aggregator != null
+                && (aggregator.needsScores() || search.job().body().hits().needsScores()));
     QueryPlan plan = search.createPlan(query, scored);
     MatchPass pass = new MatchPass(search, limits, plan, aggregator);
     QueryPlan rankedPlan =

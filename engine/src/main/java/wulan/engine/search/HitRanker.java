@@ -37,7 +37,7 @@ public final class HitRanker {
    */
   @Nullable SearchAfter resolvePosition(@Nullable SearchAfter after) {
     for (int i = 0; after != null && i < columns.size(); i++) {
-      int order = columns.get(i).compareNearestKey(after.sortValues().get(i));
+      int order = columns.get(i).compareNearestKey(after, i);
       if (order != 0) {
         List<@Nullable Object> values = after.sortValues().subList(0, i + 1);
         return order > 0 ? SearchAfter.beforeValues(values) : SearchAfter.ofValues(values);

@@ -22,6 +22,7 @@ import wulan.engine.store.ShardSnapshots;
 import wulan.replication.CorruptRecordException;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.MemoryPool;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
@@ -33,6 +34,11 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     @Override
     public long getDocumentCount() {
       return snapshot.getMaxDoc();
+    }
+
+    @Override
+    public boolean pinsMemory() {
+      return snapshot.hasSealedTail();
     }
 
     @Override
@@ -116,13 +122,19 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         checkDeadline,
         () -> {
           List<PartialResult> results = new ArrayList<>(1);
-          for (List<Shard> indexShards : groupByIndex(shards)) {
-            IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
-            warmer.recordSearch(indexShards.getFirst().id().index(), job);
-            recordFilters(search, indexShards);
-            results.add(search.searchShards(indexShards, executorFactory));
+          List<List<Shard>> groups = groupByIndex(shards);
+          try (MemoryPool.Reservation memory = MemoryPool.AGGREGATIONS.createReservation()) {
+            for (List<Shard> indexShards : groups) {
+              IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
+              warmer.recordSearch(indexShards.getFirst().id().index(), job);
+              recordFilters(search, indexShards);
+              results.add(search.searchShards(indexShards, executorFactory));
+              if (groups.size() > 1) {
+                memory.reserveBytes(results.getLast().estimateBytes());
+              }
+            }
+            return PartialResult.mergeResults(job.body(), results);
           }
-          return PartialResult.mergeResults(job.body(), results);
         });
   }
 

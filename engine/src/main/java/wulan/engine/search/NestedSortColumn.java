@@ -10,6 +10,7 @@ import org.apache.lucene.search.join.QueryBitSetProducer;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.api.search.SearchAfter;
 import wulan.api.search.SortKey;
 import wulan.engine.document.SchemaField;
 import wulan.engine.query.NestedDocuments;
@@ -66,8 +67,8 @@ record NestedSortColumn(NumericSortColumn column, BitSetProducer children) imple
   }
 
   @Override
-  public int compareNearestKey(@Nullable Object value) {
-    return column.compareNearestKey(value);
+  public int compareNearestKey(SearchAfter position, int keyIndex) {
+    return column.compareNearestKey(position, keyIndex);
   }
 
   /** Gives each top-level document the values of its selected nested documents, unsorted. */

@@ -23,6 +23,7 @@ import org.apache.lucene.search.comparators.LongComparator;
 import org.apache.lucene.util.NumericUtils;
 import org.apache.lucene.util.SloppyMath;
 import org.jspecify.annotations.Nullable;
+import wulan.api.search.SearchAfter;
 import wulan.api.search.SortKey;
 import wulan.api.search.ValueOrder;
 import wulan.engine.column.DistanceBounds;
@@ -53,7 +54,6 @@ record NumericSortColumn(
     @Nullable Reducer reducer,
     @Nullable ToLongFunction<String> textParser)
     implements SortColumn {
-  private static final int SHARD_SHIFT = 40;
 
   /** The double nearest to both limits of a long, up to the sign. */
   private static final double LONG_LIMIT = 0x1p63;
@@ -259,18 +259,25 @@ record NumericSortColumn(
   }
 
   /**
-   * Returns 0 if the {@code search_after} value stands for its nearest key. Otherwise the value is
-   * a fraction or out of range, and the result is positive if that key ranks after the value.
+   * Returns 0 if the value at {@code keyIndex} of {@code position} stands for its nearest key.
+   * Otherwise no key equals the value in the order of {@link ValueOrder}, by which hits are merged,
+   * and the result is positive if the nearest key ranks after the value.
    */
   @Override
-  public int compareNearestKey(@Nullable Object value) {
-    Number number = parseNumber(value, textParser);
+  public int compareNearestKey(SearchAfter position, int keyIndex) {
+    Number number = parseNumber(position.sortValues().get(keyIndex), textParser);
     // A client whose numbers are doubles returns the key of a missing value as 2^63.
-    if (!encoding.isIntegral()
-        || (!encoding.is32Bit() && Math.abs(number.doubleValue()) == LONG_LIMIT)) {
+    boolean isRounded =
+        encoding.isIntegral()
+            ? !position.isFromHit()
+                && !encoding.is32Bit()
+                && Math.abs(number.doubleValue()) == LONG_LIMIT
+            : position.allowsRounding();
+    if (isRounded) {
       return 0;
     }
-    int order = ValueOrder.compareNumbers(toNearestKey(number, encoding), number);
+    int order =
+        ValueOrder.compareNumbers((Number) decodeKey(toNearestKey(number, encoding), 0), number);
     return descending ? -order : order;
   }
 
@@ -374,7 +381,7 @@ record NumericSortColumn(
   Object decodeKey(long key, int shardOrdinal) {
     return switch (encoding) {
       case INT, LONG -> key;
-      case SHARD_DOC -> key + ((long) shardOrdinal << SHARD_SHIFT);
+      case SHARD_DOC -> key + ((long) shardOrdinal << SortKey.ShardDoc.SEQ_NO_BITS);
       case FLOAT -> NumericUtils.sortableIntToFloat((int) key);
       case DOUBLE -> NumericUtils.sortableLongToDouble(key);
     };
@@ -383,7 +390,7 @@ record NumericSortColumn(
   long encodeKey(@Nullable Object value, int shardOrdinal) {
     long key = toNearestKey(parseNumber(value, textParser), encoding);
     return encoding == Encoding.SHARD_DOC
-        ? Math.max(-1, key) - ((long) shardOrdinal << SHARD_SHIFT)
+        ? Math.max(-1, key) - ((long) shardOrdinal << SortKey.ShardDoc.SEQ_NO_BITS)
         : key;
   }
 

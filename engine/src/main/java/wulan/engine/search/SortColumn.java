@@ -4,6 +4,7 @@ import org.apache.lucene.search.SortField;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
+import wulan.api.search.SearchAfter;
 import wulan.api.search.SortKey;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
@@ -29,7 +30,7 @@ sealed interface SortColumn
   @Nullable Object toLuceneValue(@Nullable Object value, int shardOrdinal);
 
   /** See {@link NumericSortColumn#compareNearestKey}. Only numeric keys can differ from a value. */
-  default int compareNearestKey(@Nullable Object value) {
+  default int compareNearestKey(SearchAfter position, int keyIndex) {
     return 0;
   }
 

@@ -60,6 +60,9 @@ public interface ShardSnapshot extends AutoCloseable {
    */
   <T> T getAttachment(Class<T> type, Function<ShardSnapshot, T> factory);
 
+  /** Returns whether the snapshot keeps a tail on the heap that the store no longer writes. */
+  boolean hasSealedTail();
+
   /** Adds a reference, to be released by one more {@link #close}. The caller already holds one. */
   void retainReference();
 

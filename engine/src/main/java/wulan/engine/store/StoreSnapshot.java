@@ -162,6 +162,12 @@ final class StoreSnapshot implements ShardSnapshot {
   }
 
   @Override
+  public boolean hasSealedTail() {
+    return views.stream()
+        .anyMatch(view -> view.segment() instanceof TailSegment tail && tail.isSealed());
+  }
+
+  @Override
   public void retainReference() {
     segments.retainSegments();
   }

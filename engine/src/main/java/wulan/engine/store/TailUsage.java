@@ -1,5 +1,7 @@
 package wulan.engine.store;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import wulan.runtime.NodeMemory;
 
@@ -8,6 +10,10 @@ import wulan.runtime.NodeMemory;
  * thread at a time; any thread reads.
  */
 final class TailUsage {
+  /** Old snapshots also keep the arrays that a tail has outgrown, and their orders of its terms. */
+  private static final int PINNED_SIZE_FACTOR = 2;
+
+  private final Queue<PinnedTail> unflushedTails = new ConcurrentLinkedQueue<>();
   private final AtomicLong nodeBytes;
   private final AtomicLong nodePinnedBytes;
   private final AtomicLong sealedBytes = new AtomicLong();
@@ -43,16 +49,43 @@ final class TailUsage {
    * counts it as pinned until the returned action runs.
    */
   Runnable sealTail() {
-    long bytes = activeBytes;
-    sealedBytes.addAndGet(bytes);
-    nodePinnedBytes.addAndGet(bytes);
+    PinnedTail tail = new PinnedTail(activeBytes);
+    unflushedTails.add(tail);
+    sealedBytes.addAndGet(tail.byteCount);
+    nodePinnedBytes.addAndGet(tail.byteCount);
     activeBytes = 0;
     activeDocCount = 0;
-    return () -> nodePinnedBytes.addAndGet(-bytes);
+    return tail::releaseTail;
   }
 
+  /** Ends the count of the sealed tails, except for those that snapshots still use. */
   void releaseSealed() {
     addNodeBytes(-sealedBytes.getAndSet(0));
+    for (PinnedTail tail = unflushedTails.poll(); tail != null; tail = unflushedTails.poll()) {
+      tail.markFlushed();
+    }
+  }
+
+  /** A sealed tail, which counts in {@link NodeMemory} from its flush to its last reference. */
+  private final class PinnedTail {
+    final long byteCount;
+    private long reservedBytes;
+    private boolean released;
+
+    PinnedTail(long byteCount) {
+      this.byteCount = byteCount;
+    }
+
+    synchronized void markFlushed() {
+      reservedBytes = released ? 0 : PINNED_SIZE_FACTOR * byteCount;
+      NodeMemory.addReservedBytes(reservedBytes);
+    }
+
+    synchronized void releaseTail() {
+      released = true;
+      nodePinnedBytes.addAndGet(-byteCount);
+      NodeMemory.addReservedBytes(-reservedBytes);
+    }
   }
 
   /** A committed operation cannot be refused, so tails leave less to requests instead. */

@@ -149,7 +149,7 @@ public final class LocalIndices implements AutoCloseable {
       aggregations = refined;
       result =
           searchEachShard(
-              new SearchJob(body.toAggregationsOnly(refined), 0, job.statistics()), shards);
+              new SearchJob(body.withAggregations(refined), 0, job.statistics()), shards);
     }
     StringWriter text = new StringWriter();
     try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {

@@ -37,6 +37,7 @@ import wulan.replication.ShardStore.PinnedCommit;
 import wulan.replication.StoreFile;
 import wulan.replication.StoreRefusedException;
 import wulan.runtime.CorruptDataException;
+import wulan.runtime.NodeMemory;
 import wulan.runtime.ShardId;
 import wulan.state.IndexMetadata;
 
@@ -335,6 +336,28 @@ class StoreFaultTest {
       }
       store.close();
       assertThat(maintenance.getPinnedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void countsAFlushedTailInTheNodeMemoryUntilItsLastSnapshotIsClosed() throws IOException {
+    StoreMaintenance maintenance = TestIndices.createMaintenance(1 << 30, 100_000);
+    try (LuceneStoreProvider provider =
+        new LuceneStoreProvider(directory, schemas, maintenance, StoreDirectory::new)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      applyOperations(store, 0, 250);
+      store.refreshReader();
+      long tailBytes = maintenance.getUsedBytes();
+      long pinnedReservedBytes;
+      try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+        assertThat(snapshot.hasSealedTail()).isFalse();
+        store.commitStore(new byte[0]);
+        store.refreshReader();
+        assertThat(snapshot.hasSealedTail()).isTrue();
+        pinnedReservedBytes = NodeMemory.getReservedBytes();
+      }
+      store.close();
+      assertThat(pinnedReservedBytes - NodeMemory.getReservedBytes()).isGreaterThan(tailBytes);
     }
   }
 

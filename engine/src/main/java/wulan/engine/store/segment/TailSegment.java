@@ -36,6 +36,7 @@ public final class TailSegment extends Segment {
 
   private final AtomicInteger referenceCount = new AtomicInteger();
   private volatile Runnable releaseListener = () -> {};
+  private volatile boolean sealed;
   private volatile StoredRecord[] records = new StoredRecord[0];
 
   /** For each record, the previous record of its ID or {@link #NONE}. */
@@ -212,6 +213,12 @@ public final class TailSegment extends Segment {
   /** Sets what runs when no segment list has this one any more. The caller holds a reference. */
   public void setReleaseListener(Runnable listener) {
     releaseListener = listener;
+    sealed = true;
+  }
+
+  /** Returns whether the tail has a release listener, which it gets when its flush begins. */
+  public boolean isSealed() {
+    return sealed;
   }
 
   @Override

@@ -1,0 +1,140 @@
+package wulan.coordinator.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.search.SearchResponse;
+import wulan.coordinator.search.SimulatedSearchCluster.Node;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.Rpc;
+import wulan.runtime.WulanException;
+
+/** A scroll returns each hit once or fails, however its requests are delayed and repeated. */
+class ScrollRetryTest {
+  private static final long KEEP_ALIVE_NANOS = Nanos.ofSeconds(600);
+  private static final int PAGE_SIZE = 25;
+
+  private final SimulatedSearchCluster cluster = new SimulatedSearchCluster(1);
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 9})
+  void refusesAnOutdatedOrUnknownIdWithoutAdvancing(long pageNumber) {
+    ContextId id = openScroll();
+    for (long number = 0; number < 4; number++) {
+      assertPage(readPageAfter(id, number), number + 1);
+    }
+    assertConflict(id, pageNumber);
+    assertConflict(id, pageNumber);
+    assertPage(readPageAfter(id, 4), 5);
+  }
+
+  @Test
+  void ignoresDelayedRequestsWithTheFirstId() {
+    ContextId id = openScroll();
+    for (int number = 1; number < 6; number++) {
+      assertPage(readPageAfter(id, 0), number);
+    }
+    for (long number = 1; number < 8; number++) {
+      assertPage(readPageAfter(id, number), number + 1);
+    }
+  }
+
+  @Test
+  void failsAClientThatRepeatsTheFirstIdAndThenSendsALaterOne() {
+    ContextId id = openScroll();
+    readPageAfter(id, 0);
+    assertConflict(id, ContextId.parsePageNumber(readPageAfter(id, 0).contextId()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void givesARetryThePageThatIsStillBeingSearched(long pageNumber) {
+    ContextId id = openScroll();
+    if (pageNumber > 0) {
+      readPageAfter(id, 0);
+    }
+    cluster.nodes.forEach(node -> node.searchNanos = Nanos.ofMillis(900));
+    Node forwarder = cluster.nodes.getFirst();
+    forwarder
+        .runtime
+        .getLane(Lane.Kind.DATA)
+        .scheduler()
+        .executeTask(
+            () ->
+                forwarder.coordinator.continueScroll(
+                    id,
+                    pageNumber,
+                    KEEP_ALIVE_NANOS,
+                    () -> false,
+                    Callback.createCallback(_ -> {}, _ -> {})));
+    cluster.simulation.runFor(Nanos.ofMillis(400));
+
+    assertPage(readPageAfter(id, pageNumber), pageNumber + 1);
+    assertPage(readPageAfter(id, pageNumber == 0 ? 0 : pageNumber + 1), pageNumber + 2);
+  }
+
+  @Test
+  void keepsTheReadersAfterTheFirstRenewalsAreLost() {
+    Cancellable loss =
+        cluster
+            .simulation
+            .getNetwork()
+            .addFilter(
+                (_, _, message) ->
+                    !(message instanceof SearchMessages.RenewContext
+                        || (message instanceof Rpc.Call call
+                            && call.request() instanceof SearchMessages.ShardsRequest request
+                            && request.contextId() != 0
+                            && request.operation() instanceof SearchMessages.OpenContext)));
+    ContextId id = openScroll();
+    cluster.simulation.runFor(Nanos.ofSeconds(20));
+    loss.cancelTask();
+    cluster.simulation.runFor(Nanos.ofSeconds(500));
+
+    assertPage(readPageAfter(id, 0), 1);
+    cluster.simulation.runFor(KEEP_ALIVE_NANOS + Nanos.ofSeconds(1));
+    assertThat(cluster.nodes).allSatisfy(node -> assertThat(node.readerReferenceCount).isZero());
+  }
+
+  private ContextId openScroll() {
+    SearchResponse page =
+        cluster
+            .getClientNode()
+            .callCoordinator(
+                (coordinator, callback) ->
+                    coordinator.openScroll(
+                        createPageRequest(PAGE_SIZE), KEEP_ALIVE_NANOS, callback));
+    return ContextId.parseId(page.contextId());
+  }
+
+  private SearchResponse readPageAfter(ContextId id, long pageNumber) {
+    return cluster
+        .getClientNode()
+        .callCoordinator(
+            (coordinator, callback) ->
+                coordinator.continueScroll(
+                    id, pageNumber, KEEP_ALIVE_NANOS, () -> false, callback));
+  }
+
+  private void assertPage(SearchResponse page, long expectedNumber) {
+    assertThat(ContextId.parsePageNumber(page.contextId())).isEqualTo(expectedNumber);
+    assertThat(page.hits().hits())
+        .map(hit -> hit.content().id())
+        .isEqualTo(cluster.listExpectedIds(List.of(), (int) expectedNumber * PAGE_SIZE, PAGE_SIZE));
+  }
+
+  private void assertConflict(ContextId id, long pageNumber) {
+    assertThatThrownBy(() -> readPageAfter(id, pageNumber))
+        .isInstanceOfSatisfying(
+            WulanException.class,
+            failure -> assertThat(failure.getFailure().status()).isEqualTo(409));
+  }
+}

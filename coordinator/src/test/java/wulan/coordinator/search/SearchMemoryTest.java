@@ -1,0 +1,97 @@
+package wulan.coordinator.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.coordinator.search.SimulatedSearchCluster.createFacetRequest;
+import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
+
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import wulan.api.search.SearchResponse;
+import wulan.runtime.Json;
+import wulan.runtime.Limit;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeMemory;
+import wulan.runtime.WulanException;
+
+/** What a search holds counts against the node's limits, and a limit fails the whole search. */
+class SearchMemoryTest {
+  private static final int MEBIBYTE = 1 << 20;
+
+  private final SimulatedSearchCluster cluster = new SimulatedSearchCluster(1);
+
+  @AfterEach
+  void resetLimits() {
+    Limit.listLimits().forEach(limit -> limit.setValue(limit.parseValue(limit.getDefaultText())));
+  }
+
+  @Test
+  void countsTheResultsOfShardsThatAreSearchedOneAtATime() {
+    Limit.AGGREGATION_MEMORY.setValue(MEBIBYTE);
+    long reservedBytes = NodeMemory.getReservedBytes();
+    cluster.maxSearchedShardCount = 1;
+    cluster.bucketKey = "x".repeat(MEBIBYTE * 3 / 4);
+    assertStatus(429, createFacetRequest(0));
+    cluster.simulation.runFor(Nanos.ofSeconds(10));
+    assertThat(NodeMemory.getReservedBytes()).isEqualTo(reservedBytes);
+  }
+
+  @Test
+  void failsTheWholeSearchIfTheResultsOfTheNodesExceedTheResponseSize() {
+    Limit.RESPONSE_SIZE.setValue(MEBIBYTE);
+    cluster.bucketKey = "x".repeat(MEBIBYTE * 3 / 4);
+    assertThatThrownBy(() -> cluster.getClientNode().searchShards(createFacetRequest(0)))
+        .hasMessageContaining("http.max_response_size");
+  }
+
+  @Test
+  void stopsASlowSearchThatPinsSegmentsWhileTheNodeIsOverItsLimit() {
+    cluster.nodes.forEach(node -> node.searchNanos = Nanos.ofMillis(30));
+    cluster.getClientNode().searchShards(createPageRequest(5));
+    cluster.simulation.runFor(Nanos.ofSeconds(1));
+    Runnable check = cluster.deadlineChecks.getFirst();
+    long excessBytes = Limit.RESERVED_MEMORY.getValue() + 1;
+    NodeMemory.addReservedBytes(excessBytes);
+    try {
+      check.run();
+      cluster.nodes.forEach(node -> node.readersPinMemory = true);
+      assertThatThrownBy(check::run).hasMessageContaining("node.max_reserved_memory");
+    } finally {
+      NodeMemory.addReservedBytes(-excessBytes);
+    }
+    check.run();
+  }
+
+  @Test
+  void countsTheSearchOfAnOpenScrollUntilItEnds() {
+    Limit.RESPONSE_MEMORY.setValue(MEBIBYTE);
+    SearchRequest page = createPageRequest(5);
+    SearchRequest request =
+        new SearchRequest(
+            page.scope(),
+            page.body(),
+            page.timeoutNanos(),
+            false,
+            false,
+            Json.createObject().put("query", "x".repeat(MEBIBYTE * 3 / 4)));
+    Runnable openScroll =
+        () ->
+            cluster
+                .getClientNode()
+                .<SearchResponse>callCoordinator(
+                    (coordinator, callback) ->
+                        coordinator.openScroll(request, Nanos.ofSeconds(60), callback));
+    for (int i = 0; i < 2; i++) {
+      openScroll.run();
+      assertThatThrownBy(openScroll::run).hasMessageContaining("http.max_response_memory");
+      cluster.simulation.runFor(Nanos.ofSeconds(61));
+    }
+  }
+
+  private void assertStatus(int expectedStatus, SearchRequest request) {
+    assertThatThrownBy(() -> cluster.getClientNode().searchShards(request))
+        .isInstanceOfSatisfying(
+            WulanException.class,
+            failure -> assertThat(failure.getFailure().status()).isEqualTo(expectedStatus));
+  }
+}
