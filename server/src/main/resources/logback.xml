@@ -2,8 +2,8 @@
   <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <!-- Control characters in a message are replaced, so that users' text cannot forge a line. -->
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %replace(%msg){'\p{Cntrl}', ' '}%n</pattern>
+      <!-- Control characters in a message are replaced, and a stack trace is indented, so that users' text cannot forge a line. -->
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %replace(%msg){'[\p{Cc}\p{Zl}\p{Zp}]', ' '}%n%replace(%replace(%ex){'[\p{Cc}\p{Zl}\p{Zp}&amp;&amp;[^\n\t]]', ' '}){'(?m)^', '    '}%nopex</pattern>
     </encoder>
   </appender>
   <logger name="io.netty" level="WARN"/>

@@ -194,7 +194,7 @@ public final class AdminRoutes {
     router.registerRoute(
         "GET",
         Access.READ,
-        new HealthHandler(context),
+        RestHandler.markDiagnostic(new HealthHandler(context)),
         "/_cluster/health",
         "/_cluster/health/{index}");
     router.registerRoute(

@@ -201,9 +201,10 @@ public final class NodeOptions {
   /** Throws if the options contradict each other or would expose an unprotected node. */
   void validateOptions() throws IOException {
     // An unset shell variable leaves an empty argument, which Java reads as the working directory.
-    if (Stream.of(dataDirectory, securityDirectory, pidFile).anyMatch(Path.of("")::equals)) {
+    if (Stream.of(dataDirectory, securityDirectory, pidFile, repositoryPath)
+        .anyMatch(Path.of("")::equals)) {
       throw new IllegalArgumentException(
-          "--data-dir, --security-dir and --pid-file must not be empty");
+          "--data-dir, --security-dir, --pid-file and --repository-path must not be empty");
     }
     if (name.isBlank()) {
       throw new IllegalArgumentException("--name must not be blank");

@@ -238,6 +238,25 @@ class DurableJobTest {
     cluster.sendExpecting(200, "DELETE", "/guarded*", null);
   }
 
+  @Test
+  void printsNoControlCharacterOfAJobsDescription() {
+    createListings("escaped");
+    String task =
+        cluster
+            .sendOk(
+                "POST",
+                "/escaped,x%1b%0aforged*/_update_by_query?wait_for_completion=false&requests_per_second=0.001&scroll_size=1",
+                null)
+            .path("task")
+            .asText();
+
+    String output = runAdminCommand();
+
+    cluster.sendOk("POST", "/_tasks/" + task + "/_cancel", null);
+    assertThat(output).contains("x  forged");
+    cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion=true", null);
+  }
+
   private static void createListings(String index) {
     cluster.sendExpecting(200, "PUT", "/" + index, "{'settings':{'number_of_shards':3}}");
     new ListingFeed(LISTING_COUNT).loadListings(cluster, index);

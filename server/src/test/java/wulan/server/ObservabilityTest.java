@@ -111,6 +111,15 @@ class ObservabilityTest {
           .contains("[\\\"title\\\"]", "2 values")
           .doesNotContain("sedan");
 
+      cluster.sendExpecting(
+          200,
+          "POST",
+          "/cars/_search",
+          "{'query':{'match':{'color':'title'}},'aggs':{'081234':{'filters':{'filters':{'085678':{'match_all':{}}}}}}}");
+      assertThat(events.getLast().getFormattedMessage())
+          .contains("match_all")
+          .doesNotContain("title", "081234", "085678");
+
       cluster.sendOk("PUT", "/cars/_settings", "{\"search.slowlog.include_values\": true}");
       cluster.sendOk("POST", "/cars/_search", query);
       assertThat(events.getLast().getFormattedMessage())

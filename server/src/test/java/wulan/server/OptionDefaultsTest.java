@@ -108,5 +108,8 @@ class OptionDefaultsTest {
         .hasMessageContaining("--masters");
     assertThatThrownBy(() -> parseOptions("name: a", Map.of(), "--data-dir", "").validateOptions())
         .hasMessageContaining("must not be empty");
+    assertThatThrownBy(
+            () -> parseOptions("name: a", Map.of(), "--repository-path", "").validateOptions())
+        .hasMessageContaining("--repository-path must not be empty");
   }
 }

@@ -161,6 +161,14 @@ class SecurityTest {
                 + "}]}}}",
             "POST /seller-1/_search {\"aggs\":{\"all\":{\"global\":{},\"aggs\":{\"top\":{\"top_hits\":{\"explain\":true}}}}}}",
             "POST /seller-1/_search {\"collapse\":{\"field\":\"seller\",\"inner_hits\":{\"name\":\"group\",\"explain\":true}}}",
+            "POST /seller-1/_count {\"query\":{\"regexp\":{\"seller\":{\"value\":\"s.*\",\"rewrite\":\"top_terms_1\"}}}}",
+            "POST /seller-1/_search {\"aggs\":{\"a\":{\"filter\":{\"fuzzy\":{\"seller\":\"secrex\"}}}}}",
+            "POST /seller-1/_search {\"query\":{\"match\":{\"seller\":{\"query\":\"a\",\"fuzziness\":1}}}}",
+            "POST /seller-1/_search {\"query\":{\"match_phrase_prefix\":{\"seller\":\"s\"}}}",
+            "POST /seller-1/_search {\"query\":{\"more_like_this\":{\"like\":\"secret\"}}}",
+            "GET /seller-1/_count?q=secrex~1",
+            "POST /seller-1/_search {\"rescore\":{\"query\":{\"rescore_query\":{\"function_score\":{\"min_score\":0}}}}}",
+            "POST /seller-1/_search {\"sort\":{\"offers.amount\":{\"nested\":{\"path\":\"offers\",\"filter\":{\"function_score\":{\"min_score\":0}}}}}}",
             "GET /seller-1/_doc/2",
             "GET /seller-1/_source/2",
             "POST /seller-1/_mget {\"ids\":[\"2\"]}",
@@ -193,6 +201,87 @@ class SecurityTest {
                 .path("secret")
                 .asText();
     assertThat(sendRequest(owner, "GET", "/seller-1/_doc/2", null).status()).isEqualTo(200);
+
+    String confinedFuzzy =
+        "{\"query\":{\"fuzzy\":{\"seller\":{\"value\":\"owl\",\"rewrite\":\"constant_score\"}}}}";
+    assertThat(
+            sendRequest(key, "POST", "/seller-1/_count", confinedFuzzy)
+                .body()
+                .path("count")
+                .asInt())
+        .isEqualTo(1);
+    sendRequest(adminCredential, "DELETE", "/listings/_alias/seller-1", null);
+    String pointInTimeSearch = "{\"pit\":{\"id\":\"" + pointInTime + "\"}," + allTerms + "}";
+    assertThat(sendRequest(key, "POST", "/_search", pointInTimeSearch).status()).isEqualTo(403);
+    assertThat(sendRequest(owner, "POST", "/_search", pointInTimeSearch).status()).isEqualTo(200);
+  }
+
+  @Test
+  void requiresARoleOnEverythingThatARequestChangesOrShows() throws Exception {
+    startCluster(1);
+    sendRequest(
+        adminCredential, "PUT", "/_template/payouts", "{\"index_patterns\":[\"payouts-*\"]}");
+    sendRequest(adminCredential, "PUT", "/old", "{\"aliases\":{\"shop\":{}}}");
+    sendRequest(adminCredential, "PUT", "/shop-new", "{\"aliases\":{\"public\":{}}}");
+    for (int id = 0; id < 3; id++) {
+      sendRequest(adminCredential, "PUT", "/shop/_doc/" + id, "{}");
+    }
+    String shopAdmin = createCredential("shop-admin", "{\"admin\":[\"shop*\"]}");
+    String writer = createCredential("writer", "{\"write\":[\"*\"]}");
+    String reindex =
+        "{\"source\":{\"index\":\"shop\",\"size\":1},\"dest\":{\"index\":\"shop-new\"},\"swap_alias\":\"shop\"}";
+
+    assertThat(
+            sendRequest(shopAdmin, "GET", "/_cluster/state/metadata/shop-new", null)
+                .body()
+                .toString())
+        .contains("shop-new")
+        .doesNotContain("payouts");
+    assertThat(sendRequest(shopAdmin, "DELETE", "/shop-new/_alias/public", null).status())
+        .isEqualTo(403);
+    assertThat(sendRequest(shopAdmin, "POST", "/_reindex", reindex).status()).isEqualTo(403);
+    String taskPath =
+        "/_tasks/"
+            + sendRequest(
+                    adminCredential,
+                    "POST",
+                    "/_reindex?wait_for_completion=false&requests_per_second=0.001",
+                    reindex)
+                .body()
+                .path("task")
+                .asText();
+    assertThat(sendRequest(writer, "GET", taskPath, null).status()).isEqualTo(200);
+    assertThat(sendRequest(writer, "POST", taskPath + "/_cancel", null).status()).isEqualTo(403);
+  }
+
+  @Test
+  void refusesAnExclusionInAGrantAndAnExistingName() throws Exception {
+    startCluster(1);
+    String site = createCredential("site", "{\"read\":[\"*\"]}");
+
+    assertThat(
+            sendRequest(
+                    adminCredential,
+                    "PUT",
+                    "/_security/credentials/other",
+                    "{\"read\":[\"a*\",\"-ab\"]}")
+                .status())
+        .isEqualTo(400);
+    assertThat(
+            sendRequest(adminCredential, "PUT", "/_security/credentials/site", "{\"read\":[\"a\"]}")
+                .status())
+        .isEqualTo(409);
+
+    assertThat(sendRequest(site, "GET", "/_search", null).status()).isEqualTo(200);
+  }
+
+  private String createCredential(String name, String grants) throws Exception {
+    return name
+        + ":"
+        + sendRequest(adminCredential, "PUT", "/_security/credentials/" + name, grants)
+            .body()
+            .required("secret")
+            .asText();
   }
 
   @Test

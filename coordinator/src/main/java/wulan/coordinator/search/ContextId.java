@@ -1,8 +1,11 @@
 package wulan.coordinator.search;
 
 import java.util.Base64;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import wulan.runtime.NodeId;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.RecordCodec;
@@ -15,6 +18,24 @@ import wulan.runtime.codec.RecordCodec;
  */
 public record ContextId(NodeId homeNodeId, long number, String indexExpression) {
   private static final Pattern PAGE_SUFFIX = Pattern.compile("\\.([0-9]{1,18})$");
+
+  /** No name has a {@code #}, so a check of the expression skips this as an exclusion. */
+  private static final String FILTERED_INDEX_PREFIX = ",-#";
+
+  /** Returns the {@code indexExpression} of a context, which also names its filtered indices. */
+  static String describeScope(SearchScope scope, SearchTargets targets) {
+    return targets.indices().stream()
+        .filter(index -> index.filter() != null)
+        .map(index -> FILTERED_INDEX_PREFIX + index.metadata().name())
+        .collect(Collectors.joining("", scope.toIndexExpression(), ""));
+  }
+
+  /**
+   * Returns the indices that the context reads through the filter of an alias, even a removed one.
+   */
+  public List<String> listFilteredIndices() {
+    return Stream.of(indexExpression.split(FILTERED_INDEX_PREFIX)).skip(1).toList();
+  }
 
   /** Returns the page number of {@link #formatScrollId}. */
   public static long parsePageNumber(String text) {

@@ -178,7 +178,9 @@ final class SearchContexts {
 
     ContextId id =
         new ContextId(
-            localNodeId, Ids.generateId(scheduler.getRandom()), scope.toIndexExpression());
+            localNodeId,
+            Ids.generateId(scheduler.getRandom()),
+            ContextId.describeScope(scope, targets));
     // A hedged request can leave readers on a node that is not used; they expire unless renewed.
     OpenContext operation = new OpenContext(id.number(), OPEN_TIMEOUT_NANOS * 2);
     openingCount++;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -32,6 +33,27 @@ final class SlowQueryLog {
   private static final int MAX_TEXT_LENGTH = 1_000;
 
   private static final JsonNode MASK = TextNode.valueOf("?");
+
+  /** The keys whose values name fields. */
+  private static final Set<String> FIELD_KEYS =
+      Set.of(
+          "field",
+          "fields",
+          "default_field",
+          "path",
+          "sort",
+          "_source",
+          "includes",
+          "excludes",
+          "docvalue_fields",
+          "stored_fields");
+
+  /** The keys of objects whose own keys are names that the client has chosen. */
+  private static final Set<String> NAMING_KEYS =
+      Set.of("aggs", "aggregations", "filters", "sources");
+
+  /** The keys of objects that have no fixed structure. */
+  private static final Set<String> OPAQUE_KEYS = Set.of("meta", "doc", "after", "buckets_path");
 
   private record Threshold(Level level, String key, long defaultNanos) {
     Threshold(Level level, Setting<Long> setting) {
@@ -92,7 +114,7 @@ final class SlowQueryLog {
                     targets.shards().size(),
                     outcome,
                     suppressedCount,
-                    quoteText(describeSearch(index.metadata(), request)));
+                    quoteText(describeSearch(targets, index.metadata(), request)));
             suppressedCount = 0;
           } else {
             suppressedCount++;
@@ -103,14 +125,18 @@ final class SlowQueryLog {
     }
   }
 
-  private static String describeSearch(IndexMetadata index, SearchRequest request) {
+  private static String describeSearch(
+      SearchTargets targets, IndexMetadata index, SearchRequest request) {
     JsonNode source = request.source();
-    if (IndexSettings.SLOW_QUERY_INCLUDE_VALUES.getValue(index.settings())) {
+    if (targets.indices().stream()
+        .allMatch(
+            target ->
+                IndexSettings.SLOW_QUERY_INCLUDE_VALUES.getValue(target.metadata().settings()))) {
       return Objects.requireNonNullElse(source, request.body()).toString();
     } else if (source == null) {
       return request.body().query().getClass().getSimpleName();
     }
-    ObjectNode shape = (ObjectNode) maskValues(index.mapping(), source);
+    ObjectNode shape = (ObjectNode) maskValues(index.mapping(), "", source);
     for (String key : List.of("from", "size")) {
       if (source.path(key).isNumber()) {
         shape.set(key, source.get(key));
@@ -119,20 +145,36 @@ final class SlowQueryLog {
     return shape.toString();
   }
 
-  /** Replaces each value but the names of fields by "?", and a list of such values by its size. */
-  private static JsonNode maskValues(Mapping mapping, JsonNode node) {
+  /**
+   * Replaces each value but the names of fields by "?", a list of such values by its size, and each
+   * key that the client has chosen by a number. {@code parentKey} is the key of {@code node}.
+   */
+  private static JsonNode maskValues(Mapping mapping, String parentKey, JsonNode node) {
     if (node.isObject()) {
       ObjectNode masked = Json.createObject();
-      node.forEachEntry((key, value) -> masked.set(key, maskValues(mapping, value)));
+      node.forEachEntry(
+          (key, value) -> {
+            if (OPAQUE_KEYS.contains(key)) {
+              masked.set(key, MASK);
+            } else if (NAMING_KEYS.contains(parentKey) && !key.equals("filters")) {
+              masked.set("?" + masked.size(), maskValues(mapping, "", value));
+            } else {
+              masked.set(key, maskValues(mapping, key, value));
+            }
+          });
       return masked;
     } else if (node.isArray()) {
       List<JsonNode> elements =
-          node.valueStream().map(element -> maskValues(mapping, element)).toList();
+          node.valueStream().map(element -> maskValues(mapping, parentKey, element)).toList();
       return elements.stream().allMatch(MASK::equals)
           ? TextNode.valueOf(elements.size() + " values")
           : Json.createObject().arrayNode().addAll(elements);
     }
-    return mapping.getField(node.asText().replaceFirst("\\^[0-9.]+$", "")) != null ? node : MASK;
+    return FIELD_KEYS.contains(parentKey)
+            && mapping.getField(parentKey) == null
+            && mapping.getField(node.asText().replaceFirst("\\^[0-9.]+$", "")) != null
+        ? node
+        : MASK;
   }
 
   private boolean acquireLinePermit() {

@@ -28,6 +28,12 @@ public final class CredentialComponent implements MasterComponent {
       throw new WulanException(
           404, "resource_not_found_exception", "credential [" + put.name() + "] does not exist");
     }
+    if (exists && put.credential() != null) {
+      throw new WulanException(
+          409,
+          "resource_already_exists_exception",
+          "credential [" + put.name() + "] exists; delete it first, or choose another name");
+    }
     if (!exists && state.credentials().size() >= MAX_CREDENTIAL_COUNT) {
       throw WulanException.createIllegalArgument(
           "a cluster holds at most " + MAX_CREDENTIAL_COUNT + " credentials");

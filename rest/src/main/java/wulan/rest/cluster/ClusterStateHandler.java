@@ -11,6 +11,7 @@ import wulan.rest.admin.CopyView;
 import wulan.rest.admin.IndexJson;
 import wulan.rest.admin.Nodes;
 import wulan.rest.admin.SettingsJson;
+import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
@@ -59,6 +60,7 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
     List<String> selected = metrics.isEmpty() || metrics.contains("_all") ? METRICS : metrics;
     var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.LENIENT);
     boolean flat = request.getBoolean("flat_settings", false);
+    boolean showsTemplates = request.getAuthorizer().permitsRequest(Access.READ, "*");
     long minVersion = request.getLong("wait_for_metadata_version", -1);
     long waitNanos = request.getNanos("wait_for_timeout", Nanos.ofSeconds(60));
     return context.prepareAction(
@@ -75,6 +77,9 @@ public record ClusterStateHandler(AdminContext context) implements RestHandler {
                             200,
                             generator -> {
                               ObjectNode json = renderState(state, indices, selected, flat);
+                              if (!showsTemplates && json.has("metadata")) {
+                                json.withObjectProperty("metadata").putObject("templates");
+                              }
                               generator.writeTree(
                                   minVersion < 0
                                       ? json

@@ -22,7 +22,7 @@ public record ReadinessHandler(AdminContext context) implements RestHandler {
   public static RequestGuard exemptProbe(RequestGuard guard) {
     return request ->
         request.uri().equals(PATH) && request.method().name().matches("GET|HEAD")
-            ? Authorizer.UNRESTRICTED
+            ? Authorizer.ANONYMOUS
             : guard.admitRequest(request);
   }
 

@@ -6,5 +6,7 @@ public enum Access {
   SEARCH,
   READ,
   WRITE,
-  ADMIN
+  ADMIN,
+  /** As {@link #ADMIN}, and also on each index of the aliases that the request names. */
+  ADMIN_OF_INDICES
 }

@@ -1,13 +1,61 @@
 package wulan.rest.http;
 
-/** The privileges of one authenticated client. Thread-safe. */
+import wulan.runtime.Callback;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+
+/** The privileges of the client of one request. Thread-safe. */
 @FunctionalInterface
 public interface Authorizer {
   Authorizer UNRESTRICTED = (_, _) -> {};
+
+  /** A probe without a credential, whose body is discarded. */
+  Authorizer ANONYMOUS =
+      (_, _) -> {
+        throw new WulanException(401, "security_exception", "the request has no credential");
+      };
 
   /**
    * Throws a 403 unless the client has {@code access} to everything that {@code indexExpression}
    * (comma-separated names, aliases and wildcards) can name.
    */
   void authorizeRequest(Access access, String indexExpression);
+
+  /** Returns whether {@link #authorizeRequest} passes. */
+  default boolean permitsRequest(Access access, String indexExpression) {
+    try {
+      authorizeRequest(access, indexExpression);
+      return true;
+    } catch (WulanException _) {
+      return false;
+    }
+  }
+
+  /** Returns the name by which request memory is shared. Without security all clients have one. */
+  default String getClientName() {
+    return "";
+  }
+
+  /** Returns whether a new cluster state can withdraw the client's privileges. */
+  default boolean isRevocable() {
+    return false;
+  }
+
+  /** Returns the highest access that the request has been granted so far. */
+  default Access getHighestAccess() {
+    return Access.ADMIN;
+  }
+
+  /** Returns whether this node would know of every acknowledged change of the privileges. */
+  default boolean isCurrent() {
+    return true;
+  }
+
+  /** Calls back once {@link #isCurrent} holds, or fails with a 503. Data loop only. */
+  default void awaitCurrent(long timeoutNanos, Callback<Unit> callback) {
+    callback.onSuccess(Unit.INSTANCE);
+  }
+
+  /** Repeats the request's successful checks on the latest state, and throws as they would. */
+  default void repeatChecks() {}
 }

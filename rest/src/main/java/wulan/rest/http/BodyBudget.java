@@ -1,5 +1,7 @@
 package wulan.rest.http;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import wulan.api.document.ByteSearch;
 import wulan.runtime.Limit;
@@ -25,9 +27,13 @@ final class BodyBudget {
   /** A bulk item with its outcome. */
   private static final int HEAP_BYTES_PER_LINE = 512;
 
+  /** Clients that hold little can exceed the limit by this part of it, so no client takes all. */
+  private static final int RESERVE_DIVISOR = 8;
+
   private final long maxContentLength;
 
   private final AtomicLong reservedHeapBytes = new AtomicLong();
+  private final Map<String, AtomicLong> heapBytesByClient = new ConcurrentHashMap<>();
 
   BodyBudget(long maxContentLength) {
     this.maxContentLength = maxContentLength;
@@ -73,7 +79,7 @@ final class BodyBudget {
    * Reserves {@code heapBytes} more for a request that holds {@code heldBytes}. Throws a 413 if the
    * request can never fit, and a 429 if it does not fit beside the others.
    */
-  void reserveBytes(long heldBytes, long heapBytes) {
+  void reserveBytes(String clientName, long heldBytes, long heapBytes) {
     long maxHeapBytes = Limit.REQUEST_MEMORY.getValue();
     if (heldBytes + heapBytes > maxHeapBytes) {
       throw createTooLong(
@@ -86,8 +92,10 @@ final class BodyBudget {
               + "; send smaller requests");
     }
     boolean fitsHeap = NodeMemory.addReservedBytes(heapBytes);
-    if (reservedHeapBytes.addAndGet(heapBytes) > maxHeapBytes) {
-      releaseBytes(heapBytes);
+    long reserveBytes = maxHeapBytes / RESERVE_DIVISOR;
+    boolean holdsLittle = getClientBytes(clientName).addAndGet(heapBytes) <= reserveBytes;
+    if (reservedHeapBytes.addAndGet(heapBytes) > maxHeapBytes + (holdsLittle ? reserveBytes : 0)) {
+      releaseBytes(clientName, heapBytes);
       throw WulanException.createRejection(
           "the request bodies in flight would take more than the "
               + maxHeapBytes
@@ -95,14 +103,19 @@ final class BodyBudget {
               + Limit.REQUEST_MEMORY);
     }
     if (!fitsHeap && heldBytes + heapBytes > MemoryPool.UNPOOLED_BYTES) {
-      releaseBytes(heapBytes);
+      releaseBytes(clientName, heapBytes);
       throw NodeMemory.createRejection(heldBytes + heapBytes);
     }
   }
 
-  void releaseBytes(long heapBytes) {
+  void releaseBytes(String clientName, long heapBytes) {
+    getClientBytes(clientName).addAndGet(-heapBytes);
     NodeMemory.addReservedBytes(-heapBytes);
     reservedHeapBytes.addAndGet(-heapBytes);
+  }
+
+  private AtomicLong getClientBytes(String clientName) {
+    return heapBytesByClient.computeIfAbsent(clientName, _ -> new AtomicLong());
   }
 
   private static WulanException createTooLong(String reason) {

@@ -32,6 +32,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** How much of a refused body is read and dropped, so that the client gets to see the error. */
   private static final long MAX_DISCARDED_BYTES = 256L << 20;
 
+  /**
+   * How many pipelined requests can wait on a connection that has sent one without a credential.
+   */
+  private static final int MAX_ANONYMOUS_QUEUE_LENGTH = 8;
+
   private final HttpServer server;
   private final BodyBudget budget;
   private final ConnectionTimer timer;
@@ -39,6 +44,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable HttpExchange receivingExchange;
 
   private long discardedBytes;
+
+  /** Set once a queued request is known to be the connection's last. */
+  private boolean inputEnded;
+
+  /** Set while the request that is being received waits for its turn to get a 100 Continue. */
+  private boolean continuePending;
 
   /** The request that is being executed or answered. */
   private @Nullable HttpExchange activeExchange;
@@ -66,10 +77,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (inputEnded) {
+      return;
+    }
     if (message instanceof HttpRequest request) {
       receivingExchange = new HttpExchange(server, budget, request);
       discardedBytes = 0;
-      if (request.decoderResult().isFailure()) {
+      if (receivingExchange.isAnonymous() && queuedExchanges.size() >= MAX_ANONYMOUS_QUEUE_LENGTH) {
+        HttpUtil.setKeepAlive(request, false);
+        finishReceiving(context);
+      } else if (request.decoderResult().isFailure()) {
         // The decoder drops all further input, so no last content follows.
         HttpUtil.setKeepAlive(request, false);
         finishReceiving(context);
@@ -116,6 +133,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       HttpUtil.setKeepAlive(exchange.getRequest(), false);
       finishReceiving(context);
     } else {
+      continuePending = true;
+      sendPendingContinue(context);
+    }
+  }
+
+  /** The interim response follows the responses to all earlier requests. */
+  private void sendPendingContinue(ChannelHandlerContext context) {
+    if (continuePending && activeExchange == null && queuedExchanges.isEmpty()) {
+      continuePending = false;
       context.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
@@ -149,13 +175,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable HttpExchange takeReceivingExchange() {
     HttpExchange exchange = receivingExchange;
     receivingExchange = null;
-
+    continuePending = false;
     return exchange;
   }
 
   private void finishReceiving(ChannelHandlerContext context) {
     HttpExchange exchange = takeReceivingExchange();
     if (exchange != null) {
+      inputEnded = !HttpUtil.isKeepAlive(exchange.getRequest());
       queuedExchanges.add(exchange);
       executeNext(context);
     }
@@ -198,6 +225,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             timer.startTimeout(
                 receivingExchange == null ? Limit.IDLE_TIMEOUT : Limit.TRANSFER_TIMEOUT);
             executeNext(context);
+            sendPendingContinue(context);
           } else {
             context.close();
           }

@@ -52,7 +52,7 @@ final class HttpExchange {
   private Map<String, String> parameters = Map.of();
   private String path = "";
   private RestRouter.@Nullable Route route;
-  private Authorizer authorizer = Authorizer.UNRESTRICTED;
+  private Authorizer authorizer = Authorizer.ANONYMOUS;
   private ResponseFormat format = ResponseFormat.DEFAULT;
   private @Nullable WulanException failure;
   private volatile boolean cancelled;
@@ -80,6 +80,11 @@ final class HttpExchange {
     return failure != null;
   }
 
+  /** Returns whether the guard has accepted no credential, on a node that needs one. */
+  boolean isAnonymous() {
+    return authorizer == Authorizer.ANONYMOUS;
+  }
+
   void failExchange(WulanException cause) {
     failure = Objects.requireNonNullElse(failure, cause);
     body.releaseMemory();
@@ -92,7 +97,9 @@ final class HttpExchange {
 
   void appendBody(ByteBuf chunk) {
     try {
-      body.appendChunk(chunk);
+      if (!isAnonymous()) {
+        body.appendChunk(chunk);
+      }
     } catch (WulanException refusal) {
       failExchange(refusal);
     }
@@ -135,8 +142,9 @@ final class HttpExchange {
   /** Moves off the event loop if the body is longer than {@code maxBodyLength}. */
   private void startAction(int maxBodyLength, Callback<RestResponse> callback) {
     if (body.inflateUpTo(maxBodyLength)) {
-      RestHandler.Action action = prepareAction();
-      if (action instanceof RestHandler.ThreadSafeAction) {
+      RestHandler.Action preparedAction = prepareAction();
+      RestHandler.Action action = addAuthorization(preparedAction);
+      if (preparedAction instanceof RestHandler.ThreadSafeAction) {
         action.executeAction(callback);
       } else {
         server
@@ -148,6 +156,20 @@ final class HttpExchange {
           .parsingExecutor()
           .execute(() -> runGuarded(callback, () -> startAction(Integer.MAX_VALUE, callback)));
     }
+  }
+
+  private RestHandler.Action addAuthorization(RestHandler.Action action) {
+    if (!authorizer.isRevocable()) {
+      return action;
+    } else if (requireNonNull(route).handler().isDiagnostic()) {
+      authorizer.repeatChecks();
+      return action;
+    }
+    return new AuthorizedAction(
+        action,
+        authorizer,
+        server.dataLoop(),
+        AuthorizedAction.computeTimeoutNanos(parameters, authorizer.getHighestAccess()));
   }
 
   private void admitRequest() {
@@ -175,7 +197,7 @@ final class HttpExchange {
       parameters.putIfAbsent("index", queryIndex);
     }
     RestRouter.checkIndexList(path, parameters.get("index"));
-    body.readHeaders(request);
+    body.readHeaders(request, authorizer.getClientName());
   }
 
   private RestHandler.Action prepareAction() {

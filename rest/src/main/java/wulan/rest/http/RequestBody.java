@@ -19,6 +19,7 @@ final class RequestBody {
   private static final byte[] EMPTY = {};
 
   private final BodyBudget budget;
+  private String clientName = "";
   private byte[] bytes = EMPTY;
   private int length;
   private long declaredLength = -1;
@@ -31,7 +32,8 @@ final class RequestBody {
   }
 
   /** Throws a 413 or a 415 if the headers announce a body that cannot be accepted. */
-  void readHeaders(HttpRequest request) {
+  void readHeaders(HttpRequest request, String newClientName) {
+    clientName = newClientName;
     declaredLength = HttpUtil.getContentLength(request, -1L);
     budget.checkBodySize(declaredLength);
     if (declaredLength > 0 || HttpUtil.isTransferEncodingChunked(request)) {
@@ -96,12 +98,12 @@ final class RequestBody {
   }
 
   void reserveHeap(long heapBytes) {
-    budget.reserveBytes(reservedBytes, heapBytes);
+    budget.reserveBytes(clientName, reservedBytes, heapBytes);
     reservedBytes += heapBytes;
   }
 
   void releaseMemory() {
-    budget.releaseBytes(reservedBytes);
+    budget.releaseBytes(clientName, reservedBytes);
     reservedBytes = 0;
     bytes = EMPTY;
     length = 0;

@@ -26,6 +26,34 @@ public interface RestHandler {
     return false;
   }
 
+  /**
+   * Returns whether the handler reports on the node itself, and so must answer on a node without
+   * the state lease, to the credentials that the node last knew.
+   */
+  default boolean isDiagnostic() {
+    return false;
+  }
+
+  /** Returns {@code handler} as one for which {@link #isDiagnostic} holds. */
+  static RestHandler markDiagnostic(RestHandler handler) {
+    return new RestHandler() {
+      @Override
+      public Action prepareAction(RestRequest request) {
+        return handler.prepareAction(request);
+      }
+
+      @Override
+      public boolean isTextByDefault() {
+        return handler.isTextByDefault();
+      }
+
+      @Override
+      public boolean isDiagnostic() {
+        return true;
+      }
+    };
+  }
+
   /** Returns whether the response is text unless the request asks for JSON. */
   default boolean isTextByDefault() {
     return false;

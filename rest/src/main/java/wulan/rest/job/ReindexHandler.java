@@ -52,7 +52,8 @@ record ReindexHandler(JobService jobs) implements RestHandler {
     authorizer.authorizeRequest(Access.WRITE, copy.destination());
     if (alias != null) {
       authorizer.authorizeRequest(
-          Access.ADMIN, String.join(",", scope.toIndexExpression(), copy.destination(), alias));
+          Access.ADMIN_OF_INDICES,
+          String.join(",", scope.toIndexExpression(), copy.destination(), alias));
       checkSwapParameters(parameters, copy);
     }
     return parser.prepareStart(jobs, parameters);

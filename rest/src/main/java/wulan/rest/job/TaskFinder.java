@@ -34,23 +34,33 @@ record TaskFinder(ClusterView clusterView, JobService jobs, SearchTaskService se
    * Which tasks to find. A task ID also finds a job that has ended, and is a 404 or a 403 instead
    * of an empty result.
    *
+   * @param changesTasks whether the request cancels or rethrottles the tasks
    * @param nodes patterns of the IDs or names of the nodes that received the requests; empty for
    *     all
    * @param actions patterns; empty for all
    */
   record Selector(
-      Authorizer authorizer, @Nullable String taskId, List<String> nodes, List<String> actions) {
+      Authorizer authorizer,
+      boolean changesTasks,
+      @Nullable String taskId,
+      List<String> nodes,
+      List<String> actions) {
     static Selector parseId(RestRequest request) {
       String id = request.getRequiredString("task_id");
       if (!id.matches("[^:]+:\\d{1,19}")) {
         throw WulanException.createIllegalArgument("malformed task id " + id);
       }
-      return new Selector(request.getAuthorizer(), id, List.of(), List.of());
+      return new Selector(
+          request.getAuthorizer(), request.getMethod().equals("POST"), id, List.of(), List.of());
     }
 
     static Selector parseFilters(RestRequest request) {
       return new Selector(
-          request.getAuthorizer(), null, request.getList("nodes"), request.getList("actions"));
+          request.getAuthorizer(),
+          request.getMethod().equals("POST"),
+          null,
+          request.getList("nodes"),
+          request.getList("actions"));
     }
 
     private boolean matchesNode(ClusterState state, NodeId nodeId) {
@@ -76,7 +86,13 @@ record TaskFinder(ClusterView clusterView, JobService jobs, SearchTaskService se
         authorizer.authorizeRequest(access, indexExpression);
         return true;
       } catch (WulanException refusal) {
-        if (taskId != null) {
+        if (taskId != null && refusal.getFailure().status() == 403) {
+          // The refusal names the task's indices.
+          throw new WulanException(
+              403,
+              "security_exception",
+              "the credential lacks a role that task [" + id + "] needs");
+        } else if (refusal.getFailure().status() != 403) {
           throw refusal;
         }
         return false;
@@ -124,7 +140,12 @@ record TaskFinder(ClusterView clusterView, JobService jobs, SearchTaskService se
             .filter(job -> selector.matchesAction(job.header().action()))
             .filter(
                 job ->
-                    selector.permitsTask(job.formatTaskId(), Access.WRITE, job.header().target()))
+                    selector.permitsTask(
+                        job.formatTaskId(),
+                        selector.changesTasks && job.header().swap() != null
+                            ? Access.ADMIN
+                            : Access.WRITE,
+                        job.header().target()))
             .toList();
   }
 

@@ -47,6 +47,7 @@ final class CountHandler implements RestHandler {
             !SearchResponseWriter.parseParameters(request).hidesFailures(),
             false,
             SearchParameters.getSource(request, json));
+    SearchParameters.authorizeSearch(request, search.scope(), null, search.body());
     return callback ->
         coordinator.executeSearch(
             search,

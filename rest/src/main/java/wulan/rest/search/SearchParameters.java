@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
+import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
 import wulan.coordinator.search.ContextId;
 import wulan.coordinator.search.Preference;
@@ -89,6 +91,24 @@ public final class SearchParameters {
         Preference.parsePreference(request.getString("preference")));
   }
 
+  /** A search that can depend on the documents outside an alias's filter needs more access. */
+  static void authorizeSearch(
+      RestRequest request, SearchScope scope, @Nullable ContextId pointInTimeId, SearchBody body) {
+    Authorizer authorizer = request.getAuthorizer();
+    String expression =
+        pointInTimeId != null ? pointInTimeId.indexExpression() : scope.toIndexExpression();
+    if (authorizer.isRevocable() && TermDisclosure.revealsUnmatchedDocuments(body)) {
+      authorizer.authorizeRequest(Access.READ, expression);
+      if (pointInTimeId != null) {
+        pointInTimeId
+            .listFilteredIndices()
+            .forEach(index -> authorizer.authorizeRequest(Access.READ, index));
+      }
+    } else {
+      authorizer.authorizeRequest(Access.SEARCH, expression);
+    }
+  }
+
   /** Combines {@code parsed} with the parameters, and checks the client's access to the indices. */
   static SearchRequest parseRequest(
       RestRequest request, JsonNode json, ParsedBody parsed, SearchResponseWriter writer) {
@@ -98,14 +118,7 @@ public final class SearchParameters {
       throw WulanException.createValidationError(
           "[indices], [indicesOptions], [routing] and [preference] cannot be used with point in time");
     }
-    request
-        .getAuthorizer()
-        .authorizeRequest(
-            request.getAuthorizer() != Authorizer.UNRESTRICTED
-                    && TermDisclosure.revealsUnmatchedDocuments(parsed.body())
-                ? Access.READ
-                : Access.SEARCH,
-            pointInTimeId != null ? pointInTimeId.indexExpression() : scope.toIndexExpression());
+    authorizeSearch(request, scope, pointInTimeId, parsed.body());
     if (pointInTimeId == null
         && parsed.body().hits().sort().stream().anyMatch(SortKey.ShardDoc.class::isInstance)) {
       throw WulanException.createValidationError(

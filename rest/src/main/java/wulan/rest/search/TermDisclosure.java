@@ -1,90 +1,93 @@
 package wulan.rest.search;
 
-import java.util.List;
-import java.util.stream.Stream;
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationType;
+import wulan.api.query.Fuzziness;
+import wulan.api.query.MatchOptions;
 import wulan.api.query.Query;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 
 /**
- * Detects searches whose response can show terms of documents that an alias's filter excludes: as
- * buckets without documents, or as the expansions and frequencies in an explanation. It inspects
- * the parsed search, because a {@code wrapper} query encodes its part of the JSON.
+ * Detects searches whose response can depend on documents that an alias's filter excludes. It
+ * inspects the parsed search, because a {@code wrapper} query encodes its part of the JSON, and it
+ * visits every record, so that no position of a query can be omitted.
  */
 final class TermDisclosure {
+  /** A tilde after a quotation mark is the slop of a phrase. */
+  private static final Pattern FUZZY_OPERATOR = Pattern.compile("(?<!\")~|\\\\\"~");
+
+  private static final ClassValue<RecordComponent[]> COMPONENTS =
+      new ClassValue<>() {
+        @Override
+        protected RecordComponent[] computeValue(Class<?> type) {
+          return type.getRecordComponents();
+        }
+      };
+
   private TermDisclosure() {}
 
   static boolean revealsUnmatchedDocuments(SearchBody body) {
-    return requestsExplanation(body.hits())
-        || requestsExplanation(body.query())
-        || requestsExplanation(body.postFilter())
-        || (body.rescore() != null
-            && body.rescore().stages().stream()
-                .anyMatch(stage -> requestsExplanation(stage.query())))
-        || (body.collapse() != null
-            && body.collapse().innerHits().values().stream()
-                .anyMatch(TermDisclosure::requestsExplanation))
-        || body.aggregations().stream().anyMatch(TermDisclosure::revealsTerms);
+    return containsDisclosure(body);
   }
 
-  private static boolean revealsTerms(Aggregation aggregation) {
-    return (aggregation.type() instanceof AggregationType.Terms terms && terms.minDocCount() == 0)
-        || (aggregation.type() instanceof AggregationType.TopHits hits
-            && requestsExplanation(hits.request()))
-        || aggregation.children().stream().anyMatch(TermDisclosure::revealsTerms);
-  }
-
-  private static boolean requestsExplanation(HitsRequest hits) {
-    return hits.fetch().explain();
-  }
-
-  /** The switch has no default, so that a new compound query cannot be omitted. */
-  private static boolean requestsExplanation(@Nullable Query query) {
-    return switch (query) {
-      case null -> false;
-      case Query.Nested nested ->
-          (nested.innerHits() != null && requestsExplanation(nested.innerHits().request()))
-              || requestsExplanation(nested.query());
-      case Query.Boosted boosted -> requestsExplanation(boosted.query());
-      case Query.Named named -> requestsExplanation(named.query());
-      case Query.ConstantScore constant -> requestsExplanation(constant.filter());
-      case Query.Bool bool ->
-          Stream.of(bool.must(), bool.filter(), bool.should(), bool.mustNot())
-              .flatMap(List::stream)
-              .anyMatch(TermDisclosure::requestsExplanation);
-      case Query.DisMax disMax ->
-          disMax.queries().stream().anyMatch(TermDisclosure::requestsExplanation);
-      case Query.Boosting boosting ->
-          requestsExplanation(boosting.positive()) || requestsExplanation(boosting.negative());
-      case Query.FunctionScore score ->
-          requestsExplanation(score.query())
-              || score.functions().stream()
-                  .anyMatch(function -> requestsExplanation(function.filter()));
-      case Query.MatchAll _,
-          Query.MatchNone _,
-          Query.Slice _,
-          Query.Term _,
-          Query.Terms _,
-          Query.Range _,
-          Query.Exists _,
-          Query.Ids _,
-          Query.Prefix _,
-          Query.Wildcard _,
-          Query.Regexp _,
-          Query.Fuzzy _,
-          Query.Match _,
-          Query.MultiMatch _,
-          Query.QueryString _,
-          Query.SimpleQueryString _,
-          Query.GeoDistance _,
-          Query.GeoPolygon _,
-          Query.GeoBoundingBox _,
-          Query.DistanceFeature _,
-          Query.MoreLikeThis _ ->
-          false;
+  private static boolean containsDisclosure(@Nullable Object value) {
+    return switch (value) {
+      case Collection<?> elements -> elements.stream().anyMatch(TermDisclosure::containsDisclosure);
+      case Map<?, ?> map -> containsDisclosure(map.values());
+      case Record part ->
+          isDisclosure(part)
+              || Arrays.stream(COMPONENTS.get(part.getClass()))
+                  .anyMatch(component -> containsDisclosure(readComponent(part, component)));
+      case null, default -> false;
     };
+  }
+
+  private static boolean isDisclosure(Record part) {
+    return switch (part) {
+      // These show terms: as buckets without documents, or in an explanation.
+      case AggregationType.Terms terms -> terms.minDocCount() == 0;
+      case HitsRequest hits -> hits.fetch().explain();
+      // This evaluates its functions, which can fail, before the filter has excluded a document.
+      case Query.FunctionScore score -> score.minScore() != null;
+      // These select a limited number of terms from the whole shard.
+      case Query.MoreLikeThis _ -> true;
+      case Query.Prefix prefix -> limitsTerms(prefix.rewrite());
+      case Query.Wildcard wildcard -> limitsTerms(wildcard.rewrite());
+      case Query.Regexp regexp -> limitsTerms(regexp.rewrite());
+      case Query.Fuzzy fuzzy -> limitsTerms(fuzzy.fuzziness());
+      case MatchOptions options -> options.fuzziness() != null && limitsTerms(options.fuzziness());
+      case Query.Match match -> match.type() == Query.MatchType.PHRASE_PREFIX;
+      case Query.MultiMatch match -> match.type() == Query.MultiMatchType.PHRASE_PREFIX;
+      case Query.QueryString query ->
+          limitsTerms(query.rewrite()) || limitsTerms(query.match().text(), query.fuzziness());
+      case Query.SimpleQueryString query -> limitsTerms(query.match().text(), query.fuzziness());
+      default -> false;
+    };
+  }
+
+  private static boolean limitsTerms(@Nullable String rewrite) {
+    return rewrite != null && !rewrite.equals("constant_score");
+  }
+
+  private static boolean limitsTerms(Fuzziness fuzziness) {
+    return !"constant_score".equals(fuzziness.rewrite());
+  }
+
+  private static boolean limitsTerms(String queryString, Fuzziness fuzziness) {
+    return limitsTerms(fuzziness) && FUZZY_OPERATOR.matcher(queryString).find();
+  }
+
+  private static @Nullable Object readComponent(Record part, RecordComponent component) {
+    try {
+      return component.getAccessor().invoke(part);
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 }

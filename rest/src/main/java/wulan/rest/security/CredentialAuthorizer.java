@@ -1,101 +1,115 @@
 package wulan.rest.security;
 
-import java.util.List;
-import java.util.Locale;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import wulan.rest.http.Access;
 import wulan.rest.http.Authorizer;
-import wulan.runtime.Wildcards;
+import wulan.runtime.Callback;
+import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
 import wulan.state.ClusterState;
+import wulan.state.ClusterView;
 import wulan.state.Credential;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexState;
 
 /**
- * Checks requests against the grants of one credential. A grant on a filtered alias, without one on
- * its index, covers only searches, because no other request applies the filter.
+ * Authorizes one request of a credential of the cluster state. Each check reads the latest state,
+ * and a refusal by a state that can be outdated is a 503, which clients retry.
  */
-record CredentialAuthorizer(String name, Credential credential, ClusterState state)
-    implements Authorizer {
-  /**
-   * A requested wildcard is covered when a grant matches its text, since the grant then matches
-   * every name that it can expand to. An exclusion after the first part only narrows the request.
-   */
+final class CredentialAuthorizer implements Authorizer {
+  private record Check(Access access, String indexExpression) {}
+
+  private final String name;
+  private final String secret;
+  private final ClusterView clusterView;
+  private final Set<Check> passedChecks = new LinkedHashSet<>();
+
+  /** The checker of the latest state in which the secret and all checks have passed. */
+  private GrantChecker checker;
+
+  private Access highestAccess = Access.SEARCH;
+
+  /** Throws a 401 unless {@code secret} is that of the credential {@code name}. */
+  CredentialAuthorizer(String name, String secret, ClusterView clusterView) {
+    this.name = name;
+    this.secret = secret;
+    this.clusterView = clusterView;
+    boolean current = isCurrent();
+    try {
+      checker = authenticateClient(clusterView.getState());
+    } catch (WulanException refusal) {
+      throw current ? refusal : createUnconfirmed();
+    }
+  }
+
   @Override
-  public void authorizeRequest(Access access, String indexExpression) {
-    List<String> patterns = listPatterns(access);
-    String[] parts = indexExpression.split(",", -1);
-    for (int i = 0; i < parts.length; i++) {
-      String part = parts[i].isEmpty() || parts[i].equals("_all") ? "*" : parts[i];
-      boolean isExclusion = part.startsWith("-");
-      if (isExclusion && i > 0) {
-        continue;
-      }
-      if (!Wildcards.matchesAny(patterns, isExclusion ? "*" : part)) {
-        throw createRefusal(
-            "has no ["
-                + getRole(access).name().toLowerCase(Locale.ROOT)
-                + "] role on ["
-                + part
-                + "]");
-      }
-      String alias = access == Access.SEARCH ? null : findRestrictingAlias(patterns, part);
-      if (alias != null) {
-        throw createRefusal(
-            "is limited to the documents of the filtered alias ["
-                + alias
-                + "], and this request would not apply that filter; it needs a role on the alias's index");
-      }
+  public synchronized void authorizeRequest(Access access, String indexExpression) {
+    runCheck(() -> checker.checkAccess(access, indexExpression));
+    passedChecks.add(new Check(access, indexExpression));
+    if (access.compareTo(highestAccess) > 0) {
+      highestAccess = access;
     }
   }
 
-  private static Credential.Role getRole(Access access) {
-    return switch (access) {
-      case SEARCH, READ -> Credential.Role.READ;
-      case WRITE -> Credential.Role.WRITE;
-      case ADMIN -> Credential.Role.ADMIN;
-    };
+  @Override
+  public synchronized void repeatChecks() {
+    runCheck(() -> {});
   }
 
-  private List<String> listPatterns(Access access) {
-    return credential.grants().stream()
-        .filter(grant -> grant.role().compareTo(getRole(access)) >= 0)
-        .map(Credential.Grant::indexPattern)
-        .toList();
+  @Override
+  public String getClientName() {
+    return name;
   }
 
-  /** Returns an alias that {@code part} names, and that filters an index outside the patterns. */
-  private @Nullable String findRestrictingAlias(List<String> patterns, String part) {
-    if (patterns.contains("*")) {
-      return null;
+  @Override
+  public boolean isRevocable() {
+    return true;
+  }
+
+  @Override
+  public synchronized Access getHighestAccess() {
+    return highestAccess;
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return clusterView.hasLease();
+  }
+
+  @Override
+  public void awaitCurrent(long timeoutNanos, Callback<Unit> callback) {
+    clusterView.awaitLease(timeoutNanos, callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)));
+  }
+
+  /** Moves {@link #checker} to the latest state, and then runs {@code check}. */
+  private void runCheck(Runnable check) {
+    // A lease covers the states that are read after it.
+    boolean current = isCurrent();
+    ClusterState state = clusterView.getState();
+    try {
+      if (state != checker.state()) {
+        GrantChecker latest = authenticateClient(state);
+        passedChecks.forEach(
+            passed -> latest.checkAccess(passed.access(), passed.indexExpression()));
+        checker = latest;
+      }
+      check.run();
+    } catch (WulanException refusal) {
+      throw current ? refusal : createUnconfirmed();
     }
-    Stream<String> aliases =
-        part.contains("*")
-            ? state.aliasIndices().keySet().stream()
-                .filter(alias -> Wildcards.matchesAny(List.of(part), alias))
-            : Stream.of(part);
-    return aliases
-        .filter(
-            alias ->
-                state.getAliasedIndices(alias).stream()
-                    .map(IndexState::metadata)
-                    .anyMatch(
-                        index ->
-                            hasFilter(index, alias)
-                                && !Wildcards.matchesAny(patterns, index.name())))
-        .findFirst()
-        .orElse(null);
   }
 
-  private static boolean hasFilter(IndexMetadata index, String aliasName) {
-    Alias alias = index.aliases().get(aliasName);
-    return alias != null && alias.filter() != null;
+  private GrantChecker authenticateClient(ClusterState state) {
+    Credential credential = state.credentials().get(name);
+    if (credential == null || !Secrets.matchesHash(secret, credential.secretHash())) {
+      throw CredentialGuard.createUnauthenticated(CredentialGuard.WRONG_SECRET);
+    }
+    return new GrantChecker(name, credential, state);
   }
 
-  private WulanException createRefusal(String problem) {
-    return new WulanException(403, "security_exception", "credential [" + name + "] " + problem);
+  private static WulanException createUnconfirmed() {
+    return new WulanException(
+        503,
+        "cluster_block_exception",
+        "this node cannot check the credential, because it has not joined a cluster or has no state lease");
   }
 }

@@ -5,13 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Base64;
-import java.util.List;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.RequestGuard;
 import wulan.runtime.WulanException;
-import wulan.state.ClusterState;
 import wulan.state.ClusterView;
-import wulan.state.Credential;
 
 /**
  * Authenticates {@code Authorization: Basic} and {@code Authorization: ApiKey}, both followed by
@@ -21,6 +18,8 @@ import wulan.state.Credential;
 public record CredentialGuard(String adminSecretHash, ClusterView clusterView)
     implements RequestGuard {
   public static final String ADMIN_NAME = "admin";
+
+  static final String WRONG_SECRET = "unknown name or wrong secret";
 
   @Override
   public Authorizer admitRequest(HttpRequest request) {
@@ -37,25 +36,16 @@ public record CredentialGuard(String adminSecretHash, ClusterView clusterView)
       throw createUnauthenticated("the Authorization header is not the Base64 of name:secret");
     }
     String name = nameAndSecret[0];
-    ClusterState state = clusterView.getState();
-    Credential credential =
-        name.equals(ADMIN_NAME)
-            ? new Credential(
-                adminSecretHash, List.of(new Credential.Grant(Credential.Role.ADMIN, "*")))
-            : state.credentials().get(name);
-    if (credential == null && state.version() == 0) {
-      throw new WulanException(
-          503, "cluster_block_exception", "this node has not joined a cluster yet");
+    String secret = nameAndSecret.length < 2 ? "" : nameAndSecret[1];
+    if (!name.equals(ADMIN_NAME)) {
+      return new CredentialAuthorizer(name, secret, clusterView);
+    } else if (!Secrets.matchesHash(secret, adminSecretHash)) {
+      throw createUnauthenticated(WRONG_SECRET);
     }
-    if (credential == null
-        || nameAndSecret.length < 2
-        || !Secrets.matchesHash(nameAndSecret[1], credential.secretHash())) {
-      throw createUnauthenticated("unknown name or wrong secret");
-    }
-    return new CredentialAuthorizer(name, credential, state);
+    return Authorizer.UNRESTRICTED;
   }
 
-  private static WulanException createUnauthenticated(String reason) {
+  static WulanException createUnauthenticated(String reason) {
     return new WulanException(401, "security_exception", reason);
   }
 }

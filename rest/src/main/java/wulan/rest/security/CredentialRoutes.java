@@ -110,6 +110,15 @@ public record CredentialRoutes(
     return name;
   }
 
+  private static void checkPattern(String pattern) {
+    if (pattern.startsWith("-") || pattern.startsWith("_")) {
+      throw WulanException.createIllegalArgument(
+          "a grant supports neither exclusions nor [_all], but had the pattern ["
+              + pattern
+              + "]; list names and wildcards, or use [*]");
+    }
+  }
+
   /** Parses {@code {"read": ["listings-*"], "write": [...], "admin": [...]}}. */
   private static List<Credential.Grant> parseGrants(ObjectNode body) {
     List<Credential.Grant> grants = new ArrayList<>();
@@ -126,6 +135,7 @@ public record CredentialRoutes(
                     + role
                     + "] must be read, write or admin, with an array of index patterns without commas or spaces");
           }
+          patterns.forEach(pattern -> checkPattern(pattern.asText()));
           patterns.forEach(
               pattern ->
                   grants.add(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.Access;
+import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestResponse;
 import wulan.rest.http.RestRouter;
 
@@ -32,13 +33,22 @@ public final class StatusPageRoutes {
     registerAsset(router, "/_ui", "index.html");
     ASSET_NAMES.forEach(name -> registerAsset(router, "/_ui/" + name, name));
     StatusCollector collector = new StatusCollector(context);
-    router.registerRoute("GET", Access.READ, _ -> collector::sendStatus, "/_ui/status");
-    router.registerRoute("GET", Access.READ, _ -> collector::sendShardMap, "/_ui/shards");
+    router.registerRoute(
+        "GET", Access.READ, RestHandler.markDiagnostic(_ -> collector::sendStatus), "/_ui/status");
+    router.registerRoute(
+        "GET",
+        Access.READ,
+        RestHandler.markDiagnostic(_ -> collector::sendShardMap),
+        "/_ui/shards");
   }
 
   private static void registerAsset(RestRouter router, String path, String name) {
     RestResponse response = new RestResponse.RawBody(200, getContentType(name), readAsset(name));
-    router.registerRoute("GET", Access.READ, _ -> callback -> callback.onSuccess(response), path);
+    router.registerRoute(
+        "GET",
+        Access.READ,
+        RestHandler.markDiagnostic(_ -> callback -> callback.onSuccess(response)),
+        path);
   }
 
   private static String getContentType(String name) {

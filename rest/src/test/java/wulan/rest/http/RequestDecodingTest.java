@@ -52,7 +52,7 @@ class RequestDecodingTest {
     HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/");
     request.headers().set(header, value).setInt("Content-Length", encoded.length);
     RequestBody body = new RequestBody(new BodyBudget(1 << 20));
-    body.readHeaders(request);
+    body.readHeaders(request, "");
     body.appendChunk(Unpooled.wrappedBuffer(encoded));
     body.inflateUpTo(Integer.MAX_VALUE);
     return new String(body.takeBytes(), UTF_8);

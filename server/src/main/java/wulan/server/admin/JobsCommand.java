@@ -57,6 +57,7 @@ final class JobsCommand implements Callable<Integer> {
     if (progress.has("waiting_for")) {
       line.append("; waiting: ").append(progress.path("waiting_for").asText());
     }
-    return line.toString();
+    // The description has a client's text.
+    return line.toString().replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " ");
   }
 }

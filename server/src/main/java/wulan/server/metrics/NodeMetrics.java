@@ -22,6 +22,7 @@ import wulan.master.service.MasterStats;
 import wulan.replication.ReplicationStats;
 import wulan.rest.http.Access;
 import wulan.rest.http.RequestObserver;
+import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestResponse;
 import wulan.rest.http.RestRouter;
 import wulan.runtime.Lane;
@@ -224,11 +225,12 @@ public final class NodeMetrics implements RequestObserver {
     router.registerRoute(
         "GET",
         Access.READ,
-        _ ->
-            callback ->
-                callback.onSuccess(
-                    new RestResponse.RawBody(
-                        200, PrometheusTextFormatWriter.CONTENT_TYPE, renderMetrics())),
+        RestHandler.markDiagnostic(
+            _ ->
+                callback ->
+                    callback.onSuccess(
+                        new RestResponse.RawBody(
+                            200, PrometheusTextFormatWriter.CONTENT_TYPE, renderMetrics()))),
         "/_metrics");
   }
 

@@ -1,0 +1,304 @@
+package wulan.rest.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.rest.cluster.ReadinessHandler;
+import wulan.rest.security.CredentialGuard;
+import wulan.rest.security.Secrets;
+import wulan.runtime.Callback;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.Limit;
+import wulan.runtime.NodeMemory;
+import wulan.runtime.Scheduler;
+import wulan.state.Alias;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.Credential;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.mapping.Mapping;
+
+/** Changes the cluster state and the lease between the steps of a request. */
+class CredentialTimingTest {
+  private static final String SECRET = "secret";
+
+  private final StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+  private final List<Callback<ClusterState>> leaseWaiters = new ArrayList<>();
+  private final List<Callback<RestResponse>> startedActions = new ArrayList<>();
+  private final List<EmbeddedChannel> channels = new ArrayList<>();
+  private final BodyBudget budget = new BodyBudget(100 << 20);
+  private final long defaultRequestMemory = Limit.REQUEST_MEMORY.getValue();
+  private boolean leased = true;
+  private HttpServer server;
+
+  private final class ScriptedView implements ClusterView {
+    @Override
+    public ClusterState getState() {
+      return builder.getState();
+    }
+
+    @Override
+    public boolean hasLease() {
+      return leased;
+    }
+
+    @Override
+    public void addListener(Listener listener) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void awaitState(
+        Predicate<ClusterState> condition, long timeoutNanos, Callback<ClusterState> callback) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
+      leaseWaiters.add(callback);
+    }
+  }
+
+  @BeforeEach
+  void createServer() {
+    RestHandler handler =
+        request -> {
+          request.getBody();
+          request.getString("index");
+          return startedActions::add;
+        };
+    RestRouter router = new RestRouter();
+    router.registerRoute("PUT", Access.WRITE, handler, "/{index}/_doc");
+    router.registerRoute("GET", Access.READ, handler, "/{index}/_doc");
+    router.registerRoute(
+        "GET", Access.READ, RestHandler.markDiagnostic(handler), "/{index}/_metrics");
+    router.registerRoute("GET", null, handler, ReadinessHandler.PATH);
+    Scheduler inlineLoop =
+        (Scheduler)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Scheduler.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("executeTask")) {
+                    ((Runnable) arguments[0]).run();
+                  }
+                  return 0L;
+                });
+    server =
+        new HttpServer(
+            router,
+            inlineLoop,
+            Runnable::run,
+            ReadinessHandler.exemptProbe(
+                new CredentialGuard(Secrets.hashSecret(SECRET), new ScriptedView())),
+            (_, _, _, _) -> {},
+            new ActiveRequests(ReadinessHandler.PATH),
+            null,
+            Runnable::run,
+            100 << 20);
+    createCredential("site");
+  }
+
+  @AfterEach
+  void closeChannels() {
+    completeActions();
+    channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+    Limit.REQUEST_MEMORY.setValue(defaultRequestMemory);
+  }
+
+  @Test
+  void refusesACredentialThatIsDeletedBeforeTheBodyArrives() {
+    EmbeddedChannel channel = openChannel(formatHeaders("PUT /listings/_doc", "site", 2));
+    deleteCredential();
+
+    sendText(channel, "{}");
+
+    assertThat(readStatuses(channel)).containsExactly(401);
+    assertThat(startedActions).isEmpty();
+  }
+
+  @Test
+  void refusesAGetOfAnAliasThatIsFilteredBeforeTheBodyArrives() {
+    EmbeddedChannel channel = openChannel(formatHeaders("GET /listings/_doc", "site", 2));
+    createFilteredAlias();
+
+    sendText(channel, "{}");
+
+    assertThat(readStatuses(channel)).containsExactly(403);
+    assertThat(startedActions).isEmpty();
+  }
+
+  @Test
+  void withholdsOnlyTheResponseOfAReadIfTheAliasIsFilteredMeanwhile() {
+    EmbeddedChannel read = openChannel(formatHeaders("GET /listings/_doc", "site", 0));
+    EmbeddedChannel write = openChannel(formatHeaders("PUT /listings/_doc", "site", 0));
+    createFilteredAlias();
+
+    completeActions();
+
+    assertThat(readStatuses(read)).containsExactly(403);
+    assertThat(readStatuses(write)).containsExactly(200);
+  }
+
+  @Test
+  void decidesNothingOnAStateWithoutALease() {
+    leased = false;
+    EmbeddedChannel oldClient = openChannel(formatHeaders("PUT /listings/_doc", "site", 0));
+    EmbeddedChannel newClient = openChannel(formatHeaders("PUT /listings/_doc", "successor", 0));
+    assertThat(readStatuses(newClient)).containsExactly(503);
+
+    deleteCredential();
+    leased = true;
+    leaseWaiters.forEach(waiter -> waiter.onSuccess(builder.getState()));
+
+    assertThat(readStatuses(oldClient)).containsExactly(401);
+    assertThat(startedActions).isEmpty();
+  }
+
+  @Test
+  void servesDiagnosticsAndTheBuiltInAdminWithoutALease() {
+    leased = false;
+    openChannel(formatHeaders("GET /listings/_metrics", "site", 0));
+    openChannel(formatHeaders("PUT /listings/_doc", CredentialGuard.ADMIN_NAME, 0));
+
+    assertThat(startedActions).hasSize(2);
+  }
+
+  @Test
+  void reservesNoMemoryForTheBodyOfAProbe() {
+    long reservedBytes = NodeMemory.getReservedBytes();
+    EmbeddedChannel channel =
+        openChannel(formatHeaders("GET /_ready", "unknown", 100_001) + " ".repeat(100_000));
+    assertThat(NodeMemory.getReservedBytes()).isEqualTo(reservedBytes);
+
+    sendText(channel, " ");
+    completeActions();
+
+    assertThat(readStatuses(channel)).containsExactly(200);
+  }
+
+  @Test
+  void queuesFewPipelinedRequestsWithoutACredential() {
+    EmbeddedChannel channel =
+        openChannel(
+            formatHeaders("GET /_ready", "unknown", 0)
+                + formatHeaders("GET /listings/_doc", "unknown", 0).repeat(1000));
+
+    completeActions();
+
+    assertThat(readStatuses(channel)).hasSizeBetween(2, 20);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void servesOtherCredentialsWhileOneHoldsAllRequestMemory() {
+    int bodyBytes = 1 << 20;
+    Limit.REQUEST_MEMORY.setValue((long) bodyBytes * BodyBudget.HEAP_BYTES_PER_BODY_BYTE);
+    createCredential("other");
+    openChannel(formatHeaders("PUT /listings/_doc", "site", bodyBytes) + " ".repeat(bodyBytes - 1));
+
+    EmbeddedChannel same = openChannel(formatHeaders("PUT /listings/_doc", "site", 2) + "{}");
+    EmbeddedChannel other = openChannel(formatHeaders("PUT /listings/_doc", "other", 2) + "{}");
+    completeActions();
+
+    assertThat(readStatuses(same)).containsExactly(429);
+    assertThat(readStatuses(other)).containsExactly(200);
+  }
+
+  @Test
+  void sendsContinueAfterTheResponsesToEarlierRequests() {
+    String expecting =
+        formatHeaders("PUT /listings/_doc", "site", 2)
+            .replace("\r\n\r\n", "\r\nExpect: 100-continue\r\n\r\n");
+    EmbeddedChannel channel =
+        openChannel(formatHeaders("GET /listings/_doc", "site", 0) + expecting);
+
+    completeActions();
+
+    assertThat(readStatuses(channel)).containsExactly(200, 100);
+  }
+
+  private void createCredential(String name) {
+    Credential.Grant grant = new Credential.Grant(Credential.Role.WRITE, "listings");
+    builder.applyChange(
+        new StateChange.PutCredential(
+            name, new Credential(Secrets.hashSecret(SECRET), List.of(grant))));
+  }
+
+  private void deleteCredential() {
+    builder.applyChange(new StateChange.PutCredential("site", null));
+  }
+
+  private void createFilteredAlias() {
+    TreeMap<String, Alias> aliases = new TreeMap<>();
+    aliases.put("listings", new Alias("listings", Json.createObject(), null, null, null, null));
+    builder.applyChange(
+        new StateChange.PutIndex(
+            new IndexMetadata(
+                new IndexUuid(1), "all", 1, 0, Settings.EMPTY, Mapping.EMPTY, aliases)));
+  }
+
+  private void completeActions() {
+    while (!startedActions.isEmpty()) {
+      startedActions.removeFirst().onSuccess(RestResponse.ofText(200, ""));
+      channels.forEach(EmbeddedChannel::runPendingTasks);
+    }
+  }
+
+  private static String formatHeaders(String requestLine, String credentialName, int bodyBytes) {
+    return "%s HTTP/1.1\r\nAuthorization: Basic %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+        .formatted(
+            requestLine,
+            Base64.getEncoder().encodeToString((credentialName + ":" + SECRET).getBytes(UTF_8)),
+            bodyBytes);
+  }
+
+  private EmbeddedChannel openChannel(String text) {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(new HttpDecoderConfig(), 8192),
+            new HttpConnection(server, budget, new ConnectionTimer(channel)));
+    channels.add(channel);
+    sendText(channel, text);
+    return channel;
+  }
+
+  private static void sendText(EmbeddedChannel channel, String text) {
+    channel.writeInbound(Unpooled.copiedBuffer(text, UTF_8));
+  }
+
+  private static List<Integer> readStatuses(EmbeddedChannel channel) {
+    channel.runPendingTasks();
+    StringBuilder text = new StringBuilder();
+    for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+      text.append(bytes.toString(UTF_8));
+      bytes.release();
+    }
+    return Pattern.compile("HTTP/1.1 (\\d+)")
+        .matcher(text)
+        .results()
+        .map(match -> Integer.valueOf(match.group(1)))
+        .toList();
+  }
+}
