@@ -46,6 +46,7 @@ final class ReplicationContext {
   final BlockingExecutor importExecutor;
   final ImportWindow importWindow;
 
+  final AttemptTable attempts;
   final WritePacer pacer;
   final AcknowledgedVersion acknowledgedVersion;
   final AlignedTimer refreshTimer;
@@ -81,7 +82,7 @@ final class ReplicationContext {
     this.documents = documents;
     this.filters = filters;
     this.options = options;
-    this.nodeLog = new NodeLog(runtime, options.segmentBytes());
+    this.nodeLog = new NodeLog(runtime, options.segmentBytes(), options.requestTableSize());
     this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
     this.copyExecutor = runtime.getExecutor(NodeRuntime.Pool.COPY, scheduler);
@@ -90,6 +91,7 @@ final class ReplicationContext {
         new BatchingExecutor(scheduler, runtime.getExecutor(NodeRuntime.Pool.REFRESH, scheduler));
     this.importExecutor = runtime.getExecutor(NodeRuntime.Pool.IMPORT, scheduler);
     this.importWindow = new ImportWindow(scheduler);
+    this.attempts = new AttemptTable(options.requestTableSize());
     this.pacer = new WritePacer(scheduler);
     this.peerProber = new PeerProber(runtime);
     this.acknowledgedVersion = new AcknowledgedVersion(scheduler, masterClient, () -> {});

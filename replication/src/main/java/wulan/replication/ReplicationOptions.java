@@ -10,16 +10,19 @@ import wulan.wal.WriteAheadLog;
  * @param maxInFlightBytes the size of unanswered writes above which new ones get a 429
  * @param maxBacklogBytes the size of operations not yet in a store above which writes wait
  * @param maxUncommittedBytes the size of a store's applied operations above which it is committed
+ * @param requestTableSize the most operations of a shard whose request IDs a copy remembers. The
+ *     limits of the {@link AttemptTable} are fractions of it
  */
 public record ReplicationOptions(
     int segmentBytes,
     int retainedSegmentCount,
     long maxInFlightBytes,
     long maxBacklogBytes,
-    long maxUncommittedBytes) {
+    long maxUncommittedBytes,
+    int requestTableSize) {
   public static final ReplicationOptions DEFAULT =
       new ReplicationOptions(
-          WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20, 128 << 20);
+          WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20, 128 << 20, 16_384);
 
   /** Returns the defaults with the limits of {@code memory}. */
   public static ReplicationOptions createForMemory(NodeMemory memory) {
@@ -28,6 +31,7 @@ public record ReplicationOptions(
         DEFAULT.retainedSegmentCount,
         memory.getInFlightWriteBytes(),
         memory.getBacklogBytes(),
-        DEFAULT.maxUncommittedBytes);
+        DEFAULT.maxUncommittedBytes,
+        DEFAULT.requestTableSize);
   }
 }

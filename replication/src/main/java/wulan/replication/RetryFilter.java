@@ -3,7 +3,6 @@ package wulan.replication;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
@@ -18,31 +17,16 @@ import wulan.runtime.Failure;
 import wulan.runtime.ShardId;
 
 /**
- * Makes the attempts of one request take effect at most once on a primary, and in the order of the
- * request's items. Data loop only.
+ * Keeps an attempt of a request from repeating what earlier ones have written, and keeps the order
+ * of the request's items. {@link AttemptTable} stops the earlier attempts. Data loop only.
  */
 final class RetryFilter {
-  private static final int MAX_ANSWERED_REQUESTS = 1024;
-
   private final ShardId shardId;
   private final ShardLog log;
-
-  /**
-   * The latest attempt of requests that were answered without writing every item. The log cannot
-   * stop a delayed earlier attempt from writing an item that the client saw fail.
-   */
-  private final LinkedHashMap<Long, Integer> answeredAttempts = new LinkedHashMap<>();
 
   RetryFilter(ShardId shardId, ShardLog log) {
     this.shardId = shardId;
     this.log = log;
-  }
-
-  void recordAnswer(PendingWrite write) {
-    answeredAttempts.merge(write.call.requestId, write.request.attempt(), Math::max);
-    if (answeredAttempts.size() > MAX_ANSWERED_REQUESTS) {
-      answeredAttempts.pollFirstEntry();
-    }
   }
 
   /** Returns whether the log has an operation of any attempt of {@code write}. */
@@ -56,20 +40,19 @@ final class RetryFilter {
    */
   WriteResponse.@Nullable Outcome filterAttempt(PendingWrite write, long nowNanos) {
     long requestId = write.call.requestId;
-    Integer answeredAttempt = answeredAttempts.isEmpty() ? null : answeredAttempts.get(requestId);
-    if (answeredAttempt != null && answeredAttempt >= write.request.attempt()) {
-      return new WriteResponse.Unknown(
-          ShardFailures.createUnknownOutcome(
-              shardId, "attempt " + answeredAttempt + " was already answered"));
-    }
     RequestTable requests = log.getRequests();
     List<RequestTable.Match> matches = requests.findMatches(requestId, write.filteredSeqNo);
     if (write.request.retry()
         && matches.size() < write.knownResults.length
         && Math.max(write.request.knownCommitPoint(), write.filteredSeqNo)
             < requests.getHorizon()) {
-      return new WriteResponse.RetryUnverified(
-          requests.getHorizon(), nowNanos - requests.getHorizonNanos());
+      // A failover can discard an uncommitted horizon, and assign its sequence number again.
+      return requests.getHorizon() <= log.getCommitPoint()
+          ? new WriteResponse.RetryUnverified(
+              requests.getHorizon(), nowNanos - requests.getHorizonNanos())
+          : new WriteResponse.Unknown(
+              ShardFailures.createUnknownOutcome(
+                  shardId, "the primary has more uncommitted operations than request IDs"));
     }
     write.filteredSeqNo = log.getLastSeqNo();
     for (RequestTable.Match match : matches) {

@@ -52,7 +52,7 @@ final class ShardRequestHandlers {
   }
 
   void registerHandlers(Rpc dataRpc) {
-    dataRpc.registerHandler(WriteRequest.class, this::handleWrite);
+    dataRpc.registerOrderedHandler(WriteRequest.class, this::handleWrite);
     dataRpc.registerHandler(GetRequest.class, this::handleGet);
     dataRpc.registerHandler(ScanRequest.class, this::handleScan);
     dataRpc.registerHandler(SummaryRequest.class, this::handleSummary);
@@ -103,36 +103,63 @@ final class ShardRequestHandlers {
   }
 
   private void handleWrite(
-      NodeIdentity sender, WriteRequest request, Callback<WriteResponse> reply) {
-    WriteCall call = new WriteCall(request, computeDeadline(request.timeoutNanos()));
+      NodeIdentity sender, long callId, WriteRequest request, Callback<WriteResponse> reply) {
+    WriteCall call =
+        new WriteCall(
+            request,
+            new AttemptTable.Origin(sender.bootId(), callId, request.stateVersion()),
+            computeDeadline(request.timeoutNanos()));
     long startNanos = context.scheduler.getNanos();
+    boolean hasItems = request.shards().stream().anyMatch(shard -> !shard.items().isEmpty());
     gatherOutcomes(
         request.shards(),
-        (WriteRequest.Shard shard, Consumer<WriteResponse.Outcome> done) ->
-            awaitPrimary(
-                shard.shardId(),
-                request.stateVersion(),
-                call.deadlineNanos,
-                Callback.createCallback(
-                    primary -> {
-                      if (primary.group.primaryTerm == shard.primaryTerm()) {
-                        primary.writes.submitWrite(new PendingWrite(call, shard, done));
-                      } else {
-                        refuseWrite(
-                            request,
-                            shard,
-                            ShardFailures.createNotPrimary(
-                                shard.shardId(), "term " + shard.primaryTerm() + " has ended"),
-                            done);
-                      }
-                    },
-                    failure -> refuseWrite(request, shard, failure.getFailure(), done))),
+        (WriteRequest.Shard shard, Consumer<WriteResponse.Outcome> done) -> {
+          if (shard.items().isEmpty()) {
+            readCommitPoint(shard.shardId(), request.stateVersion(), call.deadlineNanos, done);
+            return;
+          }
+          awaitPrimary(
+              shard.shardId(),
+              request.stateVersion(),
+              call.deadlineNanos,
+              Callback.createCallback(
+                  primary -> {
+                    if (primary.group.primaryTerm == shard.primaryTerm()) {
+                      primary.writes.submitWrite(new PendingWrite(call, shard, done));
+                    } else {
+                      refuseWrite(
+                          request,
+                          shard,
+                          ShardFailures.createNotPrimary(
+                              shard.shardId(), "term " + shard.primaryTerm() + " has ended"),
+                          done);
+                    }
+                  },
+                  failure -> refuseWrite(request, shard, failure.getFailure(), done)));
+        },
         outcomes -> {
-          context.throttle.recordWriteLatency(context.scheduler.getNanos() - startNanos);
+          if (hasItems) {
+            context.throttle.recordWriteLatency(context.scheduler.getNanos() - startNanos);
+          }
           call.responseBudget
               .closeAfterReply(context.dataLane, sender.address(), reply)
               .onSuccess(new WriteResponse(outcomes));
         });
+  }
+
+  /** The commit point of any copy will do, so this does not wait for the primary to be active. */
+  private void readCommitPoint(
+      ShardId shardId,
+      long stateVersion,
+      long deadlineNanos,
+      Consumer<WriteResponse.Outcome> done) {
+    awaitCopy(
+        shardId,
+        stateVersion,
+        deadlineNanos,
+        Callback.createCallback(
+            copy -> done.accept(new WriteResponse.CommitPoint(copy.log.getCommitPoint())),
+            failure -> done.accept(new WriteResponse.NotExecuted(failure.getFailure()))));
   }
 
   /** The network can repeat an attempt that an earlier term or process of this node executed. */

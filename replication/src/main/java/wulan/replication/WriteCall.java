@@ -13,6 +13,7 @@ final class WriteCall {
   private static final int MIN_UNPACED_ITEM_COUNT = 8;
 
   final long requestId;
+  final AttemptTable.Origin origin;
   final RefreshPolicy refresh;
   final int requiredCopyCount;
   final boolean imported;
@@ -31,7 +32,8 @@ final class WriteCall {
   /** The shards of a paced call that are admitted and unanswered. Data loop only. */
   int queuedShardCount;
 
-  WriteCall(WriteRequest request, long deadlineNanos) {
+  WriteCall(WriteRequest request, AttemptTable.Origin origin, long deadlineNanos) {
+    this.origin = origin;
     this.requestId = request.requestId();
     this.imported = request.imported();
     int itemCount = 0;

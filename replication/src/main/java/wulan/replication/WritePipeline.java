@@ -78,7 +78,6 @@ final class WritePipeline {
   void submitWrite(PendingWrite write) {
     Failure rejection = admission.admitWrite(write);
     if (rejection != null) {
-      retryFilter.recordAnswer(write);
       write.completeWrite(new WriteResponse.NotExecuted(rejection));
       return;
     }
@@ -344,6 +343,10 @@ final class WritePipeline {
         && bytes < maxBytes
         && requestIds.add(queue.getFirst().call.requestId)) {
       PendingWrite write = queue.removeFirst();
+      if (!context.attempts.admitAttempt(write, context.clusterView.getState().version())) {
+        refuseAsNotPrimary(write, "a later attempt of the request may have been executed");
+        continue;
+      }
       WriteResponse.Outcome outcome = retryFilter.filterAttempt(write, nowNanos);
       Failure swapRefusal = IndexSwap.findWriteRefusal(getLatestIndex(), write.jobId);
       if (outcome != null) {
@@ -392,7 +395,7 @@ final class WritePipeline {
   private void failRemainingItems(PendingWrite write, Failure failure) {
     if (write.request.retry() || retryFilter.hasWritten(write)) {
       write.failRemainingItems(failure);
-      acknowledgeWrite(write, true);
+      acknowledger.acknowledgeWrite(write, true);
     } else {
       refuseWrite(write, failure);
     }
@@ -442,7 +445,7 @@ final class WritePipeline {
       if (resolutions.get(i) instanceof WriteResolver.MappingNeeded needed) {
         updateMapping(write, needed, mappingVersion);
       } else if (write.listRemainingItems().isEmpty()) {
-        acknowledgeWrite(write, entries.isEmpty());
+        acknowledger.acknowledgeWrite(write, entries.isEmpty());
       } else if (context.scheduler.getNanos() >= write.call.lastPartNanos) {
         failRemainingItems(
             write,
@@ -473,13 +476,6 @@ final class WritePipeline {
             failure -> refuseWrite(write, failure.getFailure())));
   }
 
-  private void acknowledgeWrite(PendingWrite write, boolean needsBarrier) {
-    if (write.writtenCount < write.knownResults.length || write.request.retry()) {
-      retryFilter.recordAnswer(write);
-    }
-    acknowledger.acknowledgeWrite(write, needsBarrier);
-  }
-
   private void refuseAsNotPrimary(PendingWrite write, String reason) {
     refuseWrite(write, ShardFailures.createNotPrimary(group.shardId, reason));
   }
@@ -489,7 +485,6 @@ final class WritePipeline {
    * network repeated it.
    */
   private void refuseWrite(PendingWrite write, Failure failure) {
-    retryFilter.recordAnswer(write);
     if (retryFilter.hasWritten(write)) {
       acknowledger.completeAsUnknown(write, failure.reason());
     } else {

@@ -18,7 +18,7 @@ import wulan.state.StateChange;
 /** A simulated machine that runs the replication service. */
 final class DataNode {
   static final ReplicationOptions OPTIONS =
-      new ReplicationOptions(64 << 10, 4, 4 << 20, 4 << 20, 128 << 20);
+      new ReplicationOptions(64 << 10, 4, 4 << 20, 4 << 20, 128 << 20, 16_384);
 
   final SimulatedMachine machine;
   private final ScriptedMaster master;

@@ -335,6 +335,63 @@ final class FailoverTest {
   }
 
   @Test
+  void attemptThatWaitsForItsMappingIsRefusedAfterItsRetryAndManyNoOps() {
+    startShard(2);
+    long requestId = fixture.createRequestId();
+    WriteItem item = createItem("b", new WriteItem.Create(ShardFixture.toBytes("{'color':'red'}")));
+    first.link.sendsRequests = false;
+    Reply<WriteResponse.Outcome> waiting =
+        fixture.startWrite(
+            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 1, -1, item));
+    fixture.runForMillis(100);
+    fixture.putDocument("b", "active");
+    Reply<WriteResponse.Outcome> retry =
+        fixture.startWrite(
+            first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 2, -1, item));
+    assertThat(WriteTestBase.describeResults(getResults(fixture.awaitReply(retry))))
+        .containsExactly("409");
+    fixture.writeItems(createItem("b", new WriteItem.Delete()));
+    for (int i = 0; i < 1100; i++) {
+      fixture.writeItems(WriteTestBase.createUpdate("a", "1"));
+    }
+    assertThat(waiting.done).isFalse();
+
+    first.link.sendsRequests = true;
+
+    assertThat(fixture.awaitReply(waiting)).isInstanceOf(WriteResponse.NotExecuted.class);
+    assertThat(fixture.getDocument("b")).isNull();
+  }
+
+  @Test
+  void uncommittedHorizonIsNotReportedAsCommitPoint() {
+    startShard(2);
+    fixture.runForMillis(100);
+    first.link.sendsRequests = false;
+    fixture.partitionNodes(first, second);
+    fixture.startWrite(
+        first,
+        IntStream.range(0, 10)
+            .mapToObj(i -> createIndexItem("old-" + i, "1"))
+            .toArray(WriteItem[]::new));
+    fixture.runForMillis(71_000);
+    fixture.startWrite(
+        first,
+        IntStream.range(0, 300)
+            .mapToObj(i -> createIndexItem("id-" + i, "1"))
+            .toArray(WriteItem[]::new));
+    fixture.runForMillis(1000);
+
+    Reply<WriteResponse.Outcome> retry =
+        fixture.startWrite(
+            first,
+            fixture.createRequestId(),
+            RefreshPolicy.NONE,
+            fixture.createAttempt(first, 2, -1, createIndexItem("b", "1")));
+
+    assertThat(fixture.awaitReply(retry)).isInstanceOf(WriteResponse.Unknown.class);
+  }
+
+  @Test
   void delayedAttemptCannotWriteWhatTheClientSawFail() {
     startShard(2);
     long requestId = fixture.createRequestId();

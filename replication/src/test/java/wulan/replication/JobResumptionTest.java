@@ -117,6 +117,7 @@ class JobResumptionTest {
     WriteRequest.Shard shard = new WriteRequest.Shard(SHARD_ID, 2, 1, false, -1, List.of(items));
     WriteRequest request =
         new WriteRequest(items.length, 0, 1, RefreshPolicy.NONE, 1, false, List.of(shard));
-    return new PendingWrite(new WriteCall(request, 1), shard, _ -> {});
+    return new PendingWrite(
+        new WriteCall(request, new AttemptTable.Origin(1, 1, 1), 1), shard, _ -> {});
   }
 }

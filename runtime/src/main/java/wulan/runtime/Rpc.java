@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,13 @@ public final class Rpc {
     /** {@code isAborted} is thread-safe. The handler replies to an aborted request too. */
     void handleRequest(
         NodeIdentity sender, Q request, BooleanSupplier isAborted, Callback<R> reply);
+  }
+
+  /** Serves one request type for which the order of a sender's calls matters. */
+  @FunctionalInterface
+  public interface OrderedHandler<Q, R> {
+    /** {@code callId} is higher in each call that the process {@code sender} starts on the lane. */
+    void handleRequest(NodeIdentity sender, long callId, Q request, Callback<R> reply);
   }
 
   /** A call that this node has sent. */
@@ -153,7 +161,7 @@ public final class Rpc {
 
   private final RelayRouter router;
   private final Scheduler scheduler;
-  private final Map<Class<?>, AbortableHandler<Message, Message>> handlers = new HashMap<>();
+  private final Map<Class<?>, BiConsumer<Message, HandledCall>> handlers = new HashMap<>();
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
   private final RepeatedCallFilter repeatedCalls = new RepeatedCallFilter();
   private final SequencedMap<Long, HandledCall> handledCalls = new LinkedHashMap<>();
@@ -196,10 +204,26 @@ public final class Rpc {
   @SuppressWarnings("unchecked")
   public <R extends Message, Q extends Request<R>> void registerAbortableHandler(
       Class<Q> type, AbortableHandler<Q, R> handler) {
+    putHandler(
+        type,
+        (request, call) ->
+            handler.handleRequest(call.caller, type.cast(request), call, (Callback<R>) call));
+  }
+
+  /** As {@link #registerHandler}, for a handler that needs the ID of the call. */
+  @SuppressWarnings("unchecked")
+  public <R extends Message, Q extends Request<R>> void registerOrderedHandler(
+      Class<Q> type, OrderedHandler<Q, R> handler) {
+    putHandler(
+        type,
+        (request, call) ->
+            handler.handleRequest(
+                call.caller, call.callId, type.cast(request), (Callback<R>) call));
+  }
+
+  private void putHandler(Class<? extends Message> type, BiConsumer<Message, HandledCall> handler) {
     for (Class<?> concreteType : MessageTypes.registerTypes(type)) {
-      Object previous =
-          handlers.put(
-              concreteType, (AbortableHandler<Message, Message>) (AbortableHandler<?, ?>) handler);
+      Object previous = handlers.put(concreteType, handler);
       Invariants.checkInvariant(previous == null, "%s already has a handler", concreteType);
     }
   }
@@ -259,7 +283,7 @@ public final class Rpc {
     if (handledCalls.size() > MAX_HANDLED_CALL_COUNT) {
       handledCalls.pollFirstEntry();
     }
-    AbortableHandler<Message, Message> handler = handlers.get(call.request().getClass());
+    BiConsumer<Message, HandledCall> handler = handlers.get(call.request().getClass());
     try {
       if (handler == null) {
         throw new WulanException(
@@ -267,7 +291,7 @@ public final class Rpc {
             "action_not_found_transport_exception",
             "this node does not serve " + call.request().getClass().getSimpleName());
       }
-      handler.handleRequest(sender, call.request(), reply, reply);
+      handler.accept(call.request(), reply);
     } catch (WulanException failure) {
       reply.onFailure(failure);
     }

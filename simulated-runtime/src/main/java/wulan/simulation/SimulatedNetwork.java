@@ -103,6 +103,15 @@ public final class SimulatedNetwork {
     blockedDirections.clear();
   }
 
+  /** Tells {@code source} that its connection has failed. The messages in flight still arrive. */
+  public void resetConnection(NodeAddress source, NodeAddress destination, Lane.Kind lane) {
+    SimulatedMachine machine = simulation.findMachine(source);
+    SimulatedProcess process = machine == null ? null : machine.getProcess();
+    if (process != null) {
+      sendReset(destination, process.getEndpoint(lane));
+    }
+  }
+
   void transmitMessage(SimulatedEndpoint source, NodeAddress destination, Message message) {
     NodeAddress sourceAddress = source.process.getIdentity().address();
     for (int i = 0; i < filters.size(); i++) {

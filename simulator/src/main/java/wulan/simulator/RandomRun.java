@@ -156,7 +156,8 @@ final class RandomRun {
             random.nextInt(2, 6),
             tightLimits ? 24_000 : 1 << 20,
             tightLimits ? 8_000 : 1 << 20,
-            random.nextBoolean() ? random.nextInt(5_000) : 1 << 20),
+            random.nextBoolean() ? random.nextInt(5_000) : 1 << 20,
+            random.nextInt(3) == 0 ? 8 << random.nextInt(4) : 16_384),
         random.nextInt(4) == 0
             ? new StoreModel(random.nextInt(600_000), random.nextInt(200_000, 5_000_000))
             : StoreModel.FREE,

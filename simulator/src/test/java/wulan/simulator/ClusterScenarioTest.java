@@ -13,16 +13,13 @@ import wulan.api.document.WriteOptions;
 import wulan.api.search.SearchResponse;
 import wulan.api.write.RefreshPolicy;
 import wulan.coordinator.search.Preference;
-import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Disk;
 import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedNetwork;
@@ -79,7 +76,7 @@ class ClusterScenarioTest {
     Runnable restart = checked.supervisor.holdNode(offlineNode);
     Cancellable delay =
         network.addDelayRule(
-            (_, _, message) -> isCall(message, WriteRequest.class) ? Nanos.ofSeconds(30) : 0);
+            (_, _, message) -> MessageKinds.carriesWriteItems(message) ? Nanos.ofSeconds(30) : 0);
     checked.temporaryIndex.writeDocument(getClient());
     simulation.runFor(Nanos.ofMillis(10));
     delay.cancelTask();
@@ -320,9 +317,5 @@ class ClusterScenarioTest {
 
   private static ShardId getShardId(IndexMetadata index) {
     return new ShardId(index.uuid(), 0);
-  }
-
-  private static boolean isCall(Message message, Class<?> requestType) {
-    return message instanceof Rpc.Call call && requestType.isInstance(call.request());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -13,16 +14,17 @@ import wulan.api.document.WriteOptions;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
-import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Json;
+import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
+import wulan.simulation.SimulatedNetwork;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.fault.MessageKinds;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
 import wulan.state.IndexBlock;
@@ -88,9 +90,7 @@ class WriteScenarioTest {
             .getNetwork()
             .addDelayRule(
                 (_, _, message) ->
-                    message instanceof Rpc.Call call && call.request() instanceof WriteRequest
-                        ? Nanos.ofSeconds(1)
-                        : 0);
+                    MessageKinds.carriesWriteItems(message) ? Nanos.ofSeconds(1) : 0);
     WriteCall write = sendItems(RefreshPolicy.NONE, new WriteItem.Delete()).getFirst();
     simulation.runFor(Nanos.ofMillis(10));
     delay.cancelTask();
@@ -100,6 +100,39 @@ class WriteScenarioTest {
 
     assertThat(blockAcknowledged).isTrue();
     assertThat(((WriteResult.Failed) write.getResult()).failure().status()).isEqualTo(403);
+  }
+
+  @Test
+  void firstAttemptThatArrivesAfterItsConflictAndManyNoOpsIsRefused() {
+    SimulatedNetwork network = simulation.getNetwork();
+    AtomicBoolean delayed = new AtomicBoolean();
+    network.addDelayRule(
+        (source, destination, message) -> {
+          if (!MessageKinds.carriesWriteItems(message) || delayed.getAndSet(true)) {
+            return 0;
+          }
+          network.resetConnection(source, destination, Lane.Kind.DATA);
+          return Nanos.ofSeconds(10);
+        });
+    WriteCall create =
+        sendItems(RefreshPolicy.NONE, new WriteItem.Create(createSource(1))).getFirst();
+    checked.waitUntilAnswered();
+    assertThat(((WriteResult.Failed) create.getResult()).failure().status()).isEqualTo(409);
+    sendItems(RefreshPolicy.NONE, new WriteItem.Delete());
+    for (int i = 0; i < 1100; i++) {
+      WriteItem.Action update = new WriteItem.Update(createSource(0), null, true, false);
+      checked.documents.sendItems(
+          getPrimary().getProcess(),
+          indices.getFirst(),
+          List.of(new WriteItem("missing-" + i, null, update, WriteItem.Condition.NONE)),
+          WriteOptions.DEFAULT);
+    }
+    simulation.runFor(Nanos.ofSeconds(11));
+
+    WriteCall delete = sendItems(RefreshPolicy.NONE, new WriteItem.Delete()).getFirst();
+    checked.waitUntilAnswered();
+    assertThat(((WriteResult.Success) delete.getResult()).kind())
+        .isEqualTo(WriteResult.Kind.NOT_FOUND);
   }
 
   @Test

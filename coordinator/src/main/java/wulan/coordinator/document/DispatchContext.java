@@ -10,4 +10,5 @@ record DispatchContext(
     Scheduler scheduler,
     Rpc rpc,
     ClusterView clusterView,
+    CommitPointCache commitPoints,
     Set<PrimaryDispatch<?, ?>> activeDispatches) {}

@@ -67,7 +67,13 @@ public final class DocumentCoordinator {
     Lane lane = runtime.getLane(Lane.Kind.DATA);
     this.clusterView = clusterView;
     this.maxInFlightBytes = maxInFlightBytes;
-    context = new DispatchContext(lane.scheduler(), lane.rpc(), clusterView, new LinkedHashSet<>());
+    context =
+        new DispatchContext(
+            lane.scheduler(),
+            lane.rpc(),
+            clusterView,
+            new CommitPointCache(lane.scheduler()),
+            new LinkedHashSet<>());
     autoCreator = new IndexAutoCreator(lane.scheduler(), masterClient);
     newIndexGate = new NewIndexGate(lane.scheduler(), clusterView, masterClient);
     importLimiter = new ImportLimiter(lane.scheduler());

@@ -189,10 +189,13 @@ abstract class PrimaryDispatch<I, R extends Message> {
     ShardCopy primary = shard.findActivePrimary(state);
     String delayReason =
         primary == null ? "primary shard is not active" : findDelayReason(batch, shard, state);
-    if (primary != null && delayReason == null && (!expired || batch.primaryTerm == 0)) {
+    if (primary != null
+        && delayReason == null
+        && (!expired || batch.primaryTerm == 0 || batch.prepared)) {
       batch.primaryTerm = shard.primaryTerm();
       return primary.nodeId();
     }
+    batch.prepared = false;
     if (expired) {
       failBatch(
           batch,
@@ -226,14 +229,20 @@ abstract class PrimaryDispatch<I, R extends Message> {
   }
 
   private void handleResponse(Call call, List<ShardBatch<I>> nodeBatches, R response) {
+    boolean anyPrepared = false;
     for (int i = 0; i < nodeBatches.size(); i++) {
       ShardBatch<I> batch = nodeBatches.get(i);
       if (batch.call == call) {
         batch.call = null;
         handleOutcome(batch, response, i);
+        anyPrepared |= batch.prepared;
       }
     }
-    completeOrScheduleRetry();
+    if (anyPrepared) {
+      sendWaitingBatches();
+    } else {
+      completeOrScheduleRetry();
+    }
   }
 
   private void handleCallFailure(
@@ -261,7 +270,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
 
   protected final void markAttemptLost(ShardBatch<I> batch, String problem) {
     batch.call = null;
-    batch.possiblyExecuted = true;
+    batch.possiblyExecuted |= !batch.preparing;
     batch.lastProblem = problem;
   }
 

@@ -24,8 +24,17 @@ final class ShardBatch<I> {
   /** Whether an attempt has ended without telling if it was executed. */
   boolean possiblyExecuted;
 
-  /** A sequence number that was assigned before the first attempt, or -1. */
-  long knownCommitPoint = -1;
+  /** Whether the latest attempt only asks for what the next one needs, and carries no items. */
+  boolean preparing;
+
+  /** Whether such an attempt has been answered, so that the next one follows at once. */
+  boolean prepared;
+
+  /** When the latest attempt of a write was sent. */
+  long sentNanos;
+
+  /** What was committed before the first attempt of a write that can have been executed. */
+  CommitPointCache.@Nullable Entry commitPoint;
 
   /** Why the latest attempt failed. */
   String lastProblem = "primary shard is not active";

@@ -31,7 +31,8 @@ import wulan.state.job.IndexSwap;
 
 /**
  * Delivers the writes of one request. Every attempt carries the same request ID and the same items,
- * by which a primary recognizes a retry. After an attempt that may have been executed, a failure is
+ * by which a primary recognizes a retry, and a commit point from before the first, by which it
+ * knows whether it remembers enough. After an attempt that may have been executed, a failure is
  * reported as an unknown outcome.
  */
 final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
@@ -41,6 +42,12 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private final WriteOptions options;
   private final Callback<List<WriteOutcome>> callback;
   private final boolean imported;
+
+  /**
+   * False in format version 2, where the nodes' monotonic clocks bound the first attempt instead.
+   */
+  private final boolean usesCommitPoints;
+
   private final long requestId;
   private int attemptCount;
   private final long startNanos;
@@ -59,6 +66,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     this.callback = callback;
     requestId = context.scheduler().getRandom().nextLong() | 1;
     startNanos = context.scheduler().getNanos();
+    usesCommitPoints = context.clusterView().getState().formatVersion() >= 3;
   }
 
   /** {@code creationFailures} tells why each index that is still missing was not created. */
@@ -147,15 +155,26 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   protected WriteRequest createRequest(
       long stateVersion, long timeoutNanos, List<ShardBatch<WriteItem>> nodeBatches) {
     List<WriteRequest.Shard> shards = new ArrayList<>(nodeBatches.size());
+    boolean lacksCommitPoint = false;
     for (ShardBatch<WriteItem> batch : nodeBatches) {
+      if (needsCommitPoint(batch)) {
+        batch.commitPoint = context.commitPoints().findEntry(batch.shardId, batch.primaryTerm);
+        lacksCommitPoint |= batch.commitPoint == null;
+      }
+    }
+    for (ShardBatch<WriteItem> batch : nodeBatches) {
+      // A node answers for all of its shards together, so a write would delay the others' answers.
+      batch.preparing = lacksCommitPoint && needsCommitPoint(batch);
+      batch.prepared = false;
+      batch.sentNanos = context.scheduler().getNanos();
       shards.add(
           new WriteRequest.Shard(
               batch.shardId,
               batch.primaryTerm,
               ++attemptCount,
               batch.possiblyExecuted,
-              batch.knownCommitPoint,
-              batch.items));
+              getKnownCommitPoint(batch),
+              batch.preparing ? List.of() : batch.items));
     }
     return new WriteRequest(
         requestId,
@@ -167,6 +186,21 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         shards);
   }
 
+  private boolean needsCommitPoint(ShardBatch<WriteItem> batch) {
+    return usesCommitPoints && !batch.possiblyExecuted && !batch.prepared;
+  }
+
+  /** The promotion of a stale copy assigns committed sequence numbers again. */
+  private long getKnownCommitPoint(ShardBatch<WriteItem> batch) {
+    ShardRouting shard = requireNonNull(context.clusterView().getState().getShard(batch.shardId));
+    CommitPointCache.Entry known = batch.commitPoint;
+    return known == null || known.primaryTerm() < shard.historyId() ? -1 : known.seqNo();
+  }
+
+  private static CommitPointCache.Entry createCommitPoint(ShardBatch<WriteItem> batch, long seqNo) {
+    return new CommitPointCache.Entry(batch.primaryTerm, seqNo, batch.sentNanos);
+  }
+
   @Override
   protected void handleOutcome(
       ShardBatch<WriteItem> batch, WriteResponse response, int outcomeIndex) {
@@ -175,13 +209,25 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         for (int i = 0; i < results.size(); i++) {
           recordResult(batch, i, results.get(i));
         }
+        // The sequence number of a no-op or of a recognized retry can be old.
+        if (!batch.possiblyExecuted
+            && results.getLast() instanceof WriteResult.Success success
+            && success.kind() != WriteResult.Kind.NOOP) {
+          context.commitPoints().putEntry(batch.shardId, createCommitPoint(batch, success.seqNo()));
+        }
         finishBatch(batch);
+      }
+      case WriteResponse.CommitPoint(long seqNo) -> {
+        batch.commitPoint = createCommitPoint(batch, seqNo);
+        batch.prepared = true;
+        context.commitPoints().putEntry(batch.shardId, batch.commitPoint);
       }
       case WriteResponse.NotExecuted(Failure failure) -> handleRefusal(batch, failure);
       case WriteResponse.Unknown(Failure failure) -> markAttemptLost(batch, failure.reason());
       case WriteResponse.RetryUnverified unverified -> {
-        if (unverified.precedesFirstAttempt(context.scheduler().getNanos() - startNanos)) {
-          batch.knownCommitPoint = unverified.seqNo();
+        if (!usesCommitPoints
+            && unverified.precedesFirstAttempt(context.scheduler().getNanos() - startNanos)) {
+          batch.commitPoint = createCommitPoint(batch, unverified.seqNo());
           // The primary keeps evicting request IDs, so the answer is soon out of date.
           resetBackoff();
         } else {

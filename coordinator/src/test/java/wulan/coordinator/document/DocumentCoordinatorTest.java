@@ -31,6 +31,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.FormatVersions;
 import wulan.simulation.Simulation;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -145,6 +146,7 @@ class DocumentCoordinatorTest {
     for (int i = 0; i < 2; i++) {
       int nodeIndex = i;
       NodeRuntime runtime = simulation.addMachine("data-" + i).startProcess();
+      runtime.getFormat().raiseVersion(1, FormatVersions.getLatest());
       NodeIdentity identity = runtime.getIdentity();
       runtime
           .getLane(Lane.Kind.DATA)
@@ -278,6 +280,62 @@ class DocumentCoordinatorTest {
     awaitAttempt(2).sendReply(new WriteResponse.RetryUnverified(41, Nanos.ofMillis(1)));
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
     assertThat(attempts).hasSize(3);
+  }
+
+  @Test
+  void retryNamesTheCommitPointFromBeforeTheFirstAttemptAndTrustsNoClock() {
+    view.applyChange(new StateChange.SetFormatVersion(3));
+    promoteCopy(0, 1);
+    submitWrite();
+    assertThat(awaitAttempt(0).getShard().items()).isEmpty();
+    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(40));
+    assertThat(awaitAttempt(1).getShard().retry()).isFalse();
+    assertThat(awaitAttempt(1).getShard().items()).hasSize(1);
+
+    simulation.runFor(Nanos.ofMillis(500));
+    promoteCopy(1, 2);
+    assertThat(awaitAttempt(2).getShard().retry()).isTrue();
+    assertThat(awaitAttempt(2).getShard().knownCommitPoint()).isEqualTo(40);
+    awaitAttempt(2).sendReply(new WriteResponse.RetryUnverified(41, Nanos.ofSeconds(3600)));
+
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
+    assertThat(attempts).hasSize(3);
+  }
+
+  @Test
+  void asksForTheCommitPointOnlyWithoutARecentResponse() {
+    view.applyChange(new StateChange.SetFormatVersion(3));
+    promoteCopy(0, 1);
+    submitWrite();
+    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(-1));
+    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    awaitResult();
+
+    submitWrite();
+    assertThat(awaitAttempt(2).getShard().knownCommitPoint()).isZero();
+    awaitAttempt(2).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
+
+    simulation.runFor(Nanos.ofSeconds(11));
+    submitWrite();
+    assertThat(awaitAttempt(3).getShard().items()).isEmpty();
+    // An unanswered request for the commit point has written nothing.
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.NOT_PRIMARY);
+  }
+
+  @Test
+  void writeWithZeroTimeoutFollowsItsCommitPoint() {
+    view.applyChange(new StateChange.SetFormatVersion(3));
+    promoteCopy(0, 1);
+    coordinator.writeDocuments(
+        List.of(
+            new DocumentWrite(
+                "listings", "a", null, new WriteItem.Delete(), WriteItem.Condition.NONE, false)),
+        new WriteOptions(0, RefreshPolicy.NONE, 1),
+        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
+    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(7));
+    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
   @Test

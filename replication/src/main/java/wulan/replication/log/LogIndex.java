@@ -8,13 +8,17 @@ import java.util.List;
  */
 final class LogIndex {
   final LongWindow positions = new LongWindow();
-  final RequestTable requests = new RequestTable();
+  final RequestTable requests;
   TermHistory terms = TermHistory.EMPTY;
   long commitPoint = -1;
   long flushedSeqNo = -1;
 
   /** Whether the log may lack entries that were durable. */
   boolean damaged;
+
+  LogIndex(int requestTableSize) {
+    requests = new RequestTable(requestTableSize);
+  }
 
   long getLastSeqNo() {
     return positions.getEnd() - 1;

@@ -17,9 +17,11 @@ final class LogReplay implements WriteAheadLog.Visitor {
 
   private final SortedMap<ShardId, LogIndex> indexes = new TreeMap<>();
   private final long nowNanos;
+  private final int requestTableSize;
   private final List<CorruptRangeFile.Range> corruptRanges = new ArrayList<>();
 
-  LogReplay(long nowNanos) {
+  LogReplay(long nowNanos, int requestTableSize) {
+    this.requestTableSize = requestTableSize;
     this.nowNanos = nowNanos;
   }
 
@@ -36,7 +38,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
     return indexes.computeIfAbsent(
         shardId,
         _ -> {
-          LogIndex index = new LogIndex();
+          LogIndex index = new LogIndex(requestTableSize);
           index.damaged = !corruptRanges.isEmpty();
           return index;
         });
@@ -54,7 +56,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
         index.flushedSeqNo = -1;
         index.damaged = false;
       }
-      case WalRecord.Reset(ShardId shardId) -> indexes.put(shardId, new LogIndex());
+      case WalRecord.Reset(ShardId shardId) -> indexes.put(shardId, new LogIndex(requestTableSize));
       case WalRecord.Checkpoint(List<WalRecord.Summary> logs) -> logs.forEach(this::replaySummary);
     }
   }

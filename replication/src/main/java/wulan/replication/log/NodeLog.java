@@ -34,10 +34,10 @@ public final class NodeLog {
   private boolean releasing;
 
   /** Replays the WAL. Blocks. */
-  public NodeLog(NodeRuntime runtime, int segmentBytes) throws IOException {
+  public NodeLog(NodeRuntime runtime, int segmentBytes, int requestTableSize) throws IOException {
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     format = runtime.getFormat();
-    replay = new LogReplay(scheduler.getNanos());
+    replay = new LogReplay(scheduler.getNanos(), requestTableSize);
     wal = new WriteAheadLog(runtime, segmentBytes, replay);
     currentBootId = runtime.getIdentity().bootId();
     replayedShards = new TreeSet<>(replay.getIndexes().keySet());

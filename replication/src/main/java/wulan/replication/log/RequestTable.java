@@ -14,10 +14,8 @@ import wulan.runtime.Nanos;
  */
 public final class RequestTable {
   static final int MIN_SIZE = 256;
-  static final int MAX_SIZE = 16_384;
   private static final long RETENTION_NANOS = Nanos.ofSeconds(60);
   private static final long EVICTION_STEP_NANOS = Nanos.ofSeconds(10);
-  private static final int EVICTION_STEP_SIZE = 2048;
   private static final int MIN_BUCKET_COUNT = 16;
 
   /** An operation that a request has already caused. */
@@ -43,10 +41,12 @@ public final class RequestTable {
   /** By sequence number, for the few operations that have any. Each counts toward the size. */
   private final NavigableMap<Long, List<UnwrittenItem>> unwrittenItems = new TreeMap<>();
 
+  private final int capacity;
   private long unwrittenItemCount;
   private long horizonNanos;
 
-  RequestTable() {
+  RequestTable(int capacity) {
+    this.capacity = capacity;
     restartAt(0, 0);
   }
 
@@ -114,10 +114,10 @@ public final class RequestTable {
    */
   void evictExpired(long nowNanos) {
     long start = requestIds.getStart();
-    if (!exceedsLimits(start, MAX_SIZE, nowNanos - RETENTION_NANOS - EVICTION_STEP_NANOS)) {
+    if (!exceedsLimits(start, capacity, nowNanos - RETENTION_NANOS - EVICTION_STEP_NANOS)) {
       return;
     }
-    while (exceedsLimits(start, MAX_SIZE - EVICTION_STEP_SIZE, nowNanos - RETENTION_NANOS)) {
+    while (exceedsLimits(start, capacity - capacity / 8, nowNanos - RETENTION_NANOS)) {
       removeUnwrittenItems(unwrittenItems.headMap(start, true));
       horizonNanos = arrivalNanos.getValue(start++);
     }

@@ -50,8 +50,9 @@ public record WriteRequest(
    *     refused
    * @param retry whether an earlier attempt ended in a transport failure, was cancelled, or had an
    *     unknown outcome
-   * @param knownCommitPoint a sequence number assigned before the first attempt. Send -1, until
-   *     {@link WriteResponse.RetryUnverified} supplies one: a coordinator caches nothing
+   * @param knownCommitPoint a sequence number that was committed before the first attempt that can
+   *     have been executed, or -1
+   * @param items empty to ask for a {@link WriteResponse.CommitPoint}, from format version 3 on
    * @param filter applies to every item, or null
    */
   public record Shard(

@@ -5,6 +5,7 @@ import wulan.api.write.WriteResult;
 import wulan.runtime.Failure;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /** One outcome for each shard of a {@link WriteRequest}, in the same order. */
@@ -31,9 +32,9 @@ public record WriteResponse(List<Outcome> shards) implements Message {
 
   /**
    * A retry was not executed, because the primary remembers only the request IDs after {@code
-   * seqNo}, which is above {@code knownCommitPoint}. If {@link #precedesFirstAttempt} holds, resend
-   * at once with {@code seqNo} as the known commit point. Otherwise the outcome is unknown for
-   * good.
+   * seqNo}, which is committed and above {@code knownCommitPoint}. The outcome is unknown for good.
+   * Only a coordinator in format version 2, which cannot ask for a {@link CommitPoint}, resends
+   * with {@code seqNo} as the known commit point if {@link #precedesFirstAttempt} holds.
    *
    * @param ageNanos a lower bound on the time since {@code seqNo} was assigned
    */
@@ -44,4 +45,9 @@ public record WriteResponse(List<Outcome> shards) implements Message {
       return ageNanos > Nanos.addClockDrift(elapsedNanos);
     }
   }
+
+  /** The answer for a shard without items: a sequence number that is committed, or -1. */
+  @TypeId(5)
+  @Since(3)
+  public record CommitPoint(long seqNo) implements Outcome {}
 }

@@ -11,6 +11,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import wulan.replication.Operation;
+import wulan.replication.ReplicationOptions;
 import wulan.runtime.Nanos;
 
 /** Compares the term history and the request table with a plain list of entries. */
@@ -18,7 +19,7 @@ final class LogIndexTest {
   @Property(tries = 50)
   void findsTheSameRequestsAsAScan(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    LogIndex index = new LogIndex();
+    LogIndex index = new LogIndex(ReplicationOptions.DEFAULT.requestTableSize());
     List<LogEntry> entries = new ArrayList<>();
     for (long nanos = 0; nanos < Nanos.ofSeconds(300); nanos += Nanos.ofSeconds(1)) {
       if (random.nextInt(10) == 0) {
@@ -49,7 +50,7 @@ final class LogIndexTest {
   @Property(tries = 10)
   void horizonRarelyMovesUnderSteadyWrites(
       @ForAll @IntRange(min = 100, max = 1000) int writesPerSecond) {
-    LogIndex index = new LogIndex();
+    LogIndex index = new LogIndex(ReplicationOptions.DEFAULT.requestTableSize());
     Set<Long> horizons = new HashSet<>();
     int writeCount = 200 * writesPerSecond;
     for (int seqNo = 0; seqNo < writeCount; seqNo++) {

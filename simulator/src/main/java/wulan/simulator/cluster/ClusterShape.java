@@ -26,7 +26,7 @@ public record ClusterShape(
         dataNodeCount,
         false,
         zoneCount,
-        new ReplicationOptions(16 << 10, 4, 1 << 20, 1 << 20, 24_000),
+        new ReplicationOptions(16 << 10, 4, 1 << 20, 1 << 20, 24_000, 16_384),
         StoreModel.FREE,
         MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT);
   }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import wulan.master.protocol.MasterCalls;
+import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Message;
 import wulan.runtime.Rpc;
 
@@ -23,6 +24,13 @@ public final class MessageKinds {
           submit.request().decodeMessage(Message.class).getClass().getName();
       default -> message.getClass().getName();
     };
+  }
+
+  /** Returns whether {@code message} carries the items of a write to a primary. */
+  public static boolean carriesWriteItems(Message message) {
+    return message instanceof Rpc.Call call
+        && call.request() instanceof WriteRequest write
+        && write.shards().stream().anyMatch(shard -> !shard.items().isEmpty());
   }
 
   void recordMessage(Message message) {

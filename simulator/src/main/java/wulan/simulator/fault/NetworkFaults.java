@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Cancellable;
+import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.Rpc;
@@ -101,6 +102,7 @@ final class NetworkFaults {
                             ? random.nextLong(Nanos.ofSeconds(30))
                             : 0)
                 ::cancelTask);
+    faults.put("late writes", _ -> delayWritesPastReset());
     faults.put(
         "slow node",
         node ->
@@ -159,6 +161,19 @@ final class NetworkFaults {
       rule.cancelTask();
       network.setConditions(SimulatedNetwork.Conditions.RELIABLE);
     };
+  }
+
+  /** Holds some attempts of writes and resets their connection, so that a retry overtakes them. */
+  private Runnable delayWritesPastReset() {
+    return network.addDelayRule(
+            (source, destination, message) -> {
+              if (!MessageKinds.carriesWriteItems(message) || random.nextInt(4) > 0) {
+                return 0;
+              }
+              network.resetConnection(source, destination, Lane.Kind.DATA);
+              return drawLongDelay();
+            })
+        ::cancelTask;
   }
 
   private Predicate<Message> drawMessageKind() {
