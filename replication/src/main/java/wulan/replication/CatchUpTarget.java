@@ -48,7 +48,7 @@ final class CatchUpTarget extends RecoveryTarget {
   void startRecovery() {
     callSource(
         new RecoveryMessages.OpenChanges(header, store.getLastCommit().seqNo()),
-        Callback.createCallback(this::awaitMapping, this::handleOpenFailure));
+        Callback.createCallback(this::awaitMapping, this::handleSourceFailure));
   }
 
   @Override
@@ -80,7 +80,7 @@ final class CatchUpTarget extends RecoveryTarget {
     }
   }
 
-  private void handleOpenFailure(WulanException cause) {
+  private void handleSourceFailure(WulanException cause) {
     endRecovery(
         cause.hasType(StoreFailures.REFUSED)
             ? new NeedsFiles(cause.getFailure().reason())
@@ -108,13 +108,15 @@ final class CatchUpTarget extends RecoveryTarget {
       abortRecovery(StoreFailures.createRefusal("the disk is at the flood stage"));
       return;
     }
-    callSourceOrAbort(
+    callSource(
         new RecoveryMessages.ReadChanges(header, nextBatchIndex++),
-        batch -> {
-          receivedBatch = batch;
-          totalBytes += batch.bytes();
-          advanceRecovery();
-        });
+        Callback.createCallback(
+            batch -> {
+              receivedBatch = batch;
+              totalBytes += batch.bytes();
+              advanceRecovery();
+            },
+            this::handleSourceFailure));
   }
 
   private void commitChanges(ChangeRange received) {

@@ -275,6 +275,16 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
   }
 
   @Override
+  public boolean isSoleCopy() {
+    for (ShardCopy copy : routing.copies()) {
+      if (copy.isInSync() && !copy.nodeId().equals(context.identity.id())) {
+        return false;
+      }
+    }
+    return assignment != null && assignment.isInSync();
+  }
+
+  @Override
   public @Nullable IndexMetadata findIndex() {
     IndexState index = context.clusterView.getState().getIndex(shardId.index());
     return index == null ? null : index.metadata();

@@ -19,9 +19,11 @@ import wulan.state.IndexMetadata;
  *
  * <ul>
  *   <li>{@link StoreRefusedException}: the store is intact, and only the request fails.
- *   <li>{@link CorruptRecordException}: one document is unreadable, and only the request fails.
- *   <li>{@link wulan.runtime.CorruptDataException}: stored bytes are wrong or unreadable. The copy
- *       fails, and is rebuilt from another one. No other failure discards files.
+ *   <li>{@link CorruptRecordException}: one document is corrupt, and only the request fails.
+ *   <li>{@link wulan.runtime.CorruptDataException}: stored bytes are wrong. The copy fails, and is
+ *       rebuilt from another one.
+ *   <li>{@link ReadFailedException}: the copy fails if another one is active, and keeps its files.
+ *       It is rebuilt only if the error persists. No other failure discards files.
  *   <li>Any other {@link IOException} is transient. The copy fails, and its store is opened again.
  * </ul>
  */
@@ -56,10 +58,19 @@ public interface ShardStore extends Closeable {
     public enum Kind {
       /** The store has closed itself, but its last commit is intact. */
       TRANSIENT,
-      /** The store has closed itself, because stored bytes are wrong or unreadable. */
+      /** The store has closed itself, because stored bytes are wrong. */
       CORRUPT,
-      /** Some documents are unreadable. Every response that the store does give is correct. */
-      CORRUPT_RECORDS
+      /** The store has closed itself, because a read has failed. */
+      UNREADABLE,
+      /** Some documents are corrupt. Every response that the store does give is correct. */
+      CORRUPT_RECORDS,
+      /** Like {@link #CORRUPT_RECORDS}, after a failed read, until a retry of it succeeds. */
+      UNREADABLE_RECORDS;
+
+      /** Returns whether the store still serves its other documents. */
+      public boolean isPartial() {
+        return this == CORRUPT_RECORDS || this == UNREADABLE_RECORDS;
+      }
     }
   }
 
@@ -78,6 +89,9 @@ public interface ShardStore extends Closeable {
     /**
      * Returns the next operations in ascending order of sequence number, or an empty list after the
      * last one. The list ends with the operation that makes it reach {@code maxBytes}.
+     *
+     * @throws StoreRefusedException if a document is too large for a catch-up, which then needs
+     *     files
      */
     List<Operation> readOperations(int maxBytes) throws IOException;
   }
@@ -110,6 +124,12 @@ public interface ShardStore extends Closeable {
    * of {@code index} is at or past each operation's {@code mappingVersion}.
    */
   void applyOperations(IndexMetadata index, List<Operation> operations) throws IOException;
+
+  /**
+   * Sets whether the shard has no other in-sync copy, online or not; initially it has one. Only a
+   * sole copy may apply a patch whose omitted values are lost with a corrupt record. Never blocks.
+   */
+  default void setSoleCopy(boolean soleCopy) {}
 
   /** Makes every applied operation visible to searches that start after this returns. */
   void refreshReader() throws IOException;

@@ -36,6 +36,9 @@ final class StoreDriver implements StoreApplier.Owner {
 
     /** Returns whether another copy of the shard is active, from which this one can be rebuilt. */
     boolean hasActivePeer();
+
+    /** See {@link ShardStore#setSoleCopy}. */
+    boolean isSoleCopy();
   }
 
   private record FlushWaiter(long seqNo, Callback<Unit> callback) {}
@@ -179,6 +182,7 @@ final class StoreDriver implements StoreApplier.Owner {
       return;
     }
     taskCount++;
+    store.setSoleCopy(listener.isSoleCopy());
     // Reads of large values mostly wait for the disk, so they do not share a thread.
     BlockingExecutor selected =
         executor == context.batchingExecutor && store.hasLargeValues()
@@ -192,7 +196,9 @@ final class StoreDriver implements StoreApplier.Owner {
                 finishTask(
                     () -> {
                       checkFaults();
-                      if (StoreFailures.isFatal(failure)) {
+                      if (StoreFailures.isFatal(failure)
+                          || (failure.hasType(StoreFailures.READ_FAILED)
+                              && listener.hasActivePeer())) {
                         reportFailure(failure);
                       }
                       // The coordinator retries a request to a closed store on the next primary.
@@ -212,8 +218,7 @@ final class StoreDriver implements StoreApplier.Owner {
    */
   private void checkFaults() {
     ShardStore.Fault fault = store.findFault();
-    if (fault != null
-        && (fault.kind() != ShardStore.Fault.Kind.CORRUPT_RECORDS || listener.hasActivePeer())) {
+    if (fault != null && (!fault.kind().isPartial() || listener.hasActivePeer())) {
       reportFailure(StoreFailures.convertFault(fault));
     }
   }

@@ -15,6 +15,9 @@ final class StoreFailureState {
   private static final long MIN_RETRY_NANOS = Nanos.ofMillis(500);
   private static final long MAX_RETRY_NANOS = Nanos.ofSeconds(10);
 
+  /** A store whose reads fail for this long, without a successful open, counts as damaged. */
+  private static final long PERSISTENT_READ_FAILURE_NANOS = Nanos.ofSeconds(30);
+
   private final long bootId;
 
   /** The allocation under which the store last failed, or 0. */
@@ -33,6 +36,9 @@ final class StoreFailureState {
 
   /** Whether the store failed on a corrupt WAL record, and has not been opened since. */
   private boolean logCorrupt;
+
+  /** When the read failures since the last successful open become persistent. */
+  private long persistentFromNanos = Long.MAX_VALUE;
 
   private long retryDelayNanos = MIN_RETRY_NANOS;
   private long retryNanos;
@@ -53,9 +59,18 @@ final class StoreFailureState {
     return unopenable;
   }
 
+  /** Returns whether {@code failure} is corruption, or a read error that has become persistent. */
+  boolean showsDamage(WulanException failure, long nowNanos) {
+    return StoreFailures.isCorruption(failure)
+        || (failure.hasType(StoreFailures.READ_FAILED) && nowNanos >= persistentFromNanos);
+  }
+
   void recordFailure(WulanException failure, long allocationId, long nowNanos) {
     failing = true;
-    corrupt |= StoreFailures.isCorruption(failure);
+    corrupt |= showsDamage(failure, nowNanos);
+    if (failure.hasType(StoreFailures.READ_FAILED)) {
+      persistentFromNanos = Math.min(persistentFromNanos, nowNanos + PERSISTENT_READ_FAILURE_NANOS);
+    }
     logCorrupt |= failure.hasType(ShardLog.CORRUPT_LOG);
     failedAllocationId = allocationId;
     unopenableAllocationId = unopenableAllocationId == 0 ? allocationId : unopenableAllocationId;
@@ -80,6 +95,7 @@ final class StoreFailureState {
     corrupt = false;
     unopenable = false;
     logCorrupt = false;
+    persistentFromNanos = Long.MAX_VALUE;
   }
 
   /** Records that the copy has recovered, so that its next failure is retried quickly. */

@@ -8,11 +8,14 @@ import wulan.runtime.WulanException;
 
 /** The failure types of work on a store, which decide what happens to its copy. */
 final class StoreFailures {
-  /** Store files are wrong or unreadable. */
+  /** Store files are wrong. */
   static final String CORRUPT_STORE = "corrupt_store_exception";
 
-  /** One document is unreadable, and the store can serve the others. */
+  /** One document is corrupt, and the store can serve the others. */
   static final String CORRUPT_RECORD = "corrupt_index_exception";
+
+  /** A read of a store file has failed, and a later one can succeed. */
+  static final String READ_FAILED = "read_failed_exception";
 
   /** The store has declined the work, and is intact. */
   static final String REFUSED = "store_refused_exception";
@@ -40,6 +43,7 @@ final class StoreFailures {
           case TRANSIENT -> WulanException.IO_FAILURE;
           case CORRUPT -> CORRUPT_STORE;
           case CORRUPT_RECORDS -> CORRUPT_RECORD;
+          case UNREADABLE, UNREADABLE_RECORDS -> READ_FAILED;
         };
     return new WulanException(500, type, fault.description());
   }
@@ -66,9 +70,9 @@ final class StoreFailures {
           convertThrowable(unchecked.getCause());
       case StoreRefusedException _ -> createRefusal(reason);
       case CorruptRecordException _ -> new WulanException(500, CORRUPT_RECORD, reason);
-      // The JVM reports a failed read of a mapped file as an InternalError.
-      case CorruptDataException _, InternalError _ ->
-          new WulanException(500, CORRUPT_STORE, thrown.toString());
+      case ReadFailedException _ -> new WulanException(500, READ_FAILED, reason);
+      case InternalError _ -> new WulanException(500, WulanException.IO_FAILURE, thrown.toString());
+      case CorruptDataException _ -> new WulanException(500, CORRUPT_STORE, thrown.toString());
       default -> WulanException.convertException(thrown);
     };
   }

@@ -140,8 +140,10 @@ final class StoreLifecycle {
 
   void openStore(IndexMetadata index, BlockingExecutor executor) {
     leaveClosed(new Opening());
+    boolean hasActivePeer = listener.hasActivePeer();
     executor.submitTask(
-        StoreFailures.classifyFailures(() -> readCommit(context.stores.openStore(shardId, index))),
+        StoreFailures.classifyFailures(
+            () -> readCommit(context.stores.openStore(shardId, index), hasActivePeer)),
         Callback.createCallback(
             opened -> {
               if (failures.recordOpen()) {
@@ -150,7 +152,7 @@ final class StoreLifecycle {
               startDriver(opened, index);
             },
             failure -> {
-              failures.setUnopenable(StoreFailures.isCorruption(failure));
+              failures.setUnopenable(failures.showsDamage(failure, context.scheduler.getNanos()));
               failTransition(failure);
             }));
   }
@@ -165,8 +167,9 @@ final class StoreLifecycle {
   /** Reads the position of a store that is not opened, and deletes its abandoned received files. */
   void inspectStore() {
     leaveClosed(new Inspecting());
+    boolean damaged = failures.isUnopenable();
     runInBackground(
-        this::describeFiles,
+        () -> describeFiles(damaged),
         inspected -> {
           if (inspected.position != null) {
             log.attachCommit(inspected.position.seqNo, inspected.position.terms);
@@ -266,9 +269,14 @@ final class StoreLifecycle {
     }
   }
 
-  /** Runs in a pool. */
-  private static OpenedStore readCommit(ShardStore opened) throws IOException {
+  /** Runs in a pool. A copy with a known fault does not rejoin a shard that has an active copy. */
+  private static OpenedStore readCommit(ShardStore opened, boolean hasActivePeer)
+      throws IOException {
     try {
+      ShardStore.Fault fault = hasActivePeer ? opened.findFault() : null;
+      if (fault != null) {
+        throw StoreFailures.convertFault(fault);
+      }
       return new OpenedStore(opened, CommitPosition.readPosition(opened.getLastCommit()));
     } catch (IOException | RuntimeException exception) {
       opened.close();
@@ -276,8 +284,10 @@ final class StoreLifecycle {
     }
   }
 
-  /** Runs in a pool. */
-  private InspectedStore describeFiles() throws IOException {
+  /**
+   * Runs in a pool. An unreadable commit is an error, unless the store is known as {@code damaged}.
+   */
+  private InspectedStore describeFiles(boolean damaged) throws IOException {
     context.stores.deleteReceivedFiles(shardId, List.of());
     try {
       StoreSummary summary = context.stores.describeStore(shardId);
@@ -285,7 +295,10 @@ final class StoreLifecycle {
           ? new InspectedStore(new Files(true, 0), new CommitPosition(-1, TermHistory.EMPTY))
           : new InspectedStore(
               new Files(true, summary.sizeBytes()), CommitPosition.readPosition(summary.commit()));
-    } catch (CorruptDataException _) {
+    } catch (CorruptDataException | ReadFailedException exception) {
+      if (exception instanceof ReadFailedException && !damaged) {
+        throw exception;
+      }
       return new InspectedStore(new Files(false, 0), null);
     }
   }

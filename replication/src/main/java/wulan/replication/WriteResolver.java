@@ -88,6 +88,9 @@ final class WriteResolver {
   /** Matching analyzes the source, which costs several times as much as reading it. */
   private static final int MATCH_COST_FACTOR = 4;
 
+  /** A write keeps no value of a previous version that is over this many times its own size. */
+  private static final int MAX_VERIFIED_SIZE_FACTOR = 4;
+
   private final DocumentProcessor documents;
   private final FilterCompiler filters;
   private final ShardView shard;
@@ -307,7 +310,7 @@ final class WriteResolver {
                 item.routing(),
                 PartialSource.wrapWhole(source),
                 live != null && PartialSource.canHaveLargeValues(source)
-                    ? findReusableHead(item.id())
+                    ? findReusableHead(item.id(), source.length)
                     : null);
         case WriteItem.Create(byte[] source) -> {
           if (live != null) {
@@ -392,6 +395,13 @@ final class WriteResolver {
         return reserveResponse(
             createSuccess(item, Kind.NOOP, StoredDocument.fromOperation(base, true)));
       }
+      if (merged != null) {
+        DocumentSizes.checkGrowth(
+            item.id(),
+            source.computeWholeLength(),
+            merged.computeWholeLength(),
+            DocumentSizes.MAX_SOURCE_BYTES);
+      }
       String routing = item.routing() != null ? item.routing() : live.routing();
       return resolveWrite(item, itemIndex, live, routing, merged != null ? merged : source, head);
     }
@@ -413,17 +423,21 @@ final class WriteResolver {
 
     /**
      * Returns the live version without its large values, or null if a write must not keep those. A
-     * write of the whole document is the way to replace a corrupt value.
+     * write of the whole document is the way to replace a corrupt value, so each value is verified,
+     * unless that would read much more than the {@code sourceLength} bytes that the write has.
      */
-    private @Nullable Operation findReusableHead(String id) throws IOException {
+    private @Nullable Operation findReusableHead(String id, long sourceLength) throws IOException {
       try {
         Operation head = readLatest(id, ValueSelector.NONE);
         if (head != null && head.isPatch()) {
-          // The store will read these values to index the write, when it can no longer refuse it.
-          restoreValues(head, documents.selectIndexedValues(patchedIndex));
+          if (head.getPartialSource().computeWholeLength()
+              > MAX_VERIFIED_SIZE_FACTOR * sourceLength) {
+            return null;
+          }
+          restoreValues(head, ValueSelector.ALL);
         }
         return shard.store().findFault() == null ? head : null;
-      } catch (CorruptRecordException _) {
+      } catch (CorruptRecordException | ReadFailedException | WulanException _) {
         return null;
       }
     }

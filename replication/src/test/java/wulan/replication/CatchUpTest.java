@@ -58,6 +58,19 @@ final class CatchUpTest {
   }
 
   @Test
+  void copyReceivesFilesIfADocumentIsTooLargeForACatchUp() {
+    second.crashNode();
+    fixture.putDocument("edited", "2");
+    recovery.rollOverWal(SHARD);
+    first.getStore().refuseOperations();
+
+    second.startNode();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(recovery.countFileBytes()).isPositive();
+  }
+
+  @Test
   void catchUpIsShorterThanTheAbsenceUnderWritesAtAnyThrottle() {
     recovery.putClusterSetting(RATE_CEILING, "100kb");
     second.crashNode();

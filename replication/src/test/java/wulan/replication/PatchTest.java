@@ -35,6 +35,17 @@ final class PatchTest extends WriteTestBase {
   }
 
   @Test
+  void aResentListingIsLoggedWholeIfAStoredValueIsCorrupt() {
+    primary.getStore().corruptValues();
+    fixture.partitionNodes(primary, replica);
+
+    fixture.startWrite(primary, createListing("1", TEXT));
+
+    fixture.waitUntil(() -> primary.service.getStats().backlogBytes() > 0);
+    assertThat(primary.service.getStats().backlogBytes()).isGreaterThan(TEXT.length());
+  }
+
+  @Test
   void aValueThatIsReplacedAndRestoredWithinOneRequestIsLoggedAgain() {
     String other = "y".repeat(20_000);
 

@@ -46,9 +46,6 @@ final class StoreFailureTest {
   static Stream<InjectedFailure> listCorruptions() {
     return Stream.of(
         () -> {
-          throw new InternalError("a fault occurred in an unsafe memory access operation");
-        },
-        () -> {
           throw new CorruptDataException("block 7 fails its checksum");
         },
         () -> {
@@ -63,6 +60,9 @@ final class StoreFailureTest {
         },
         () -> {
           throw new StackOverflowError();
+        },
+        () -> {
+          throw new InternalError("a fault occurred in an unsafe memory access operation");
         },
         () -> {
           throw new OutOfMemoryError("Cannot reserve direct buffer memory");
@@ -96,6 +96,58 @@ final class StoreFailureTest {
     assertThat(first.searchDocument("a")).isEqualTo("2");
     assertThat(recovery.countFileBytes()).isZero();
     assertOtherShardIsUnaffected();
+  }
+
+  @Test
+  void transientReadErrorsKeepTheFiles() {
+    failReadsOfPrimary();
+    retryCopyForSeconds(first, 20);
+    first.stores.setUnreadable(false);
+
+    retryCopyForSeconds(first, 30);
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(recovery.countFileBytes()).isZero();
+  }
+
+  @Test
+  void persistentReadErrorsRebuildTheCopy() {
+    failReadsOfPrimary();
+
+    retryCopyForSeconds(first, 90);
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(recovery.countFileBytes()).isGreaterThan(STORE_BYTES);
+  }
+
+  @Test
+  void persistentReadErrorsNeverDiscardTheLastCopy() {
+    second.crashNode();
+    fixture.putDocument("a", "2");
+    first.stores.setUnreadable(true);
+    fixture.startMaintenance(first, new MaintenanceRequest.Flush());
+    fixture.runForMillis(90_000);
+    first.stores.setUnreadable(false);
+
+    fixture.waitUntil(() -> fixture.isActive(first));
+    assertThat(fixture.getDocument("a")).isEqualTo("2");
+  }
+
+  @Test
+  void onlyACopyWithoutAnInSyncPeerIsTheSoleCopy() {
+    second.crashNode();
+    first.crashNode();
+    first.startNode();
+    fixture.runForMillis(5000);
+    assertThat(first.getStore().isSoleCopy()).isFalse();
+
+    second.startNode();
+    fixture.assertConverges(List.of(first, second));
+    second.crashNode();
+    fixture.putDocument("a", "2");
+    fixture.refreshShard();
+    fixture.putDocument("a", "3");
+    assertThat(first.getStore().isSoleCopy()).isTrue();
   }
 
   @Test
@@ -168,6 +220,23 @@ final class StoreFailureTest {
 
     assertThat(first.getStore().isCommitDue()).isTrue();
     fixture.waitUntil(() -> !first.getStore().isCommitDue());
+  }
+
+  private void failReadsOfPrimary() {
+    first.stores.setUnreadable(true);
+    assertThat(fixture.awaitReply(fixture.startGet(first, "a")))
+        .isInstanceOf(GetResponse.Failed.class);
+    fixture.waitUntil(() -> fixture.getCopy(first) == null);
+  }
+
+  /** Assigns the copy again after each failure, as the allocator does. */
+  private void retryCopyForSeconds(DataNode node, int seconds) {
+    for (int elapsed = 0; elapsed < seconds; elapsed++) {
+      if (fixture.getCopy(node) == null) {
+        fixture.addCopy(node, null);
+      }
+      fixture.runForMillis(1000);
+    }
   }
 
   private void reassignFailedCopy(DataNode node) {

@@ -112,6 +112,40 @@ class CorruptStoreTest {
   }
 
   @Test
+  void searchReportsAShardWithAnIncompleteDocumentUntilThatIsOverwritten() throws Exception {
+    int primary = createIndex(0);
+    String source = "{\"title\":\"" + "motor ".repeat(300) + "\"}";
+    cluster.sendOk("PUT", "/ads/_doc/large", source);
+    cluster.sendOk("POST", "/ads/_flush", null);
+    cluster.sendOk("POST", "/ads/_update/large", "{\"doc\":{\"price\":2}}");
+    Path index =
+        listDirectory(cluster.getDataDirectory(primary).resolve("shards"))
+            .getFirst()
+            .resolve("index");
+    Path values =
+        listDirectory(index).stream()
+            .filter(file -> file.toString().contains("/values-"))
+            .findAny()
+            .orElseThrow();
+    cluster.stopNode(primary);
+    byte[] content = Files.readAllBytes(values);
+    content[30] ^= 1;
+    Files.write(values, content);
+    cluster.startNode(primary);
+
+    TestCluster.waitUntil(
+        () ->
+            cluster
+                .sendRequest("GET", "/ads/_count?q=title:motor", null)
+                .body()
+                .contains("document [large] is not fully indexed"));
+    cluster.sendOk("PUT", "/ads/_doc/large", source);
+
+    assertThat(cluster.sendOk("GET", "/ads/_count?q=title:motor", null).path("count").asInt())
+        .isEqualTo(DOCUMENT_COUNT + 1);
+  }
+
+  @Test
   void restartedLastCopyRepairsItsIndexBeforeItAnswers() throws Exception {
     int primary = createIndex(0);
     cluster.stopNode(primary);

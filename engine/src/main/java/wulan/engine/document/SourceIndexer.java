@@ -6,6 +6,7 @@ import java.util.Set;
 import org.apache.lucene.document.Document;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.engine.store.MetaFields;
 import wulan.runtime.NodeMemory;
 import wulan.runtime.WulanException;
 
@@ -31,6 +32,7 @@ final class SourceIndexer {
     List<Document> documents =
         SourceParser.parseDocuments(schema, id, source, new ValueParser(null, format1), budgets);
     if (budgets != null) {
+      MetaFields.addDefect(documents, MetaFields.Defect.UNINDEXED_FIELDS);
       budgets
           .getExceededPaths()
           .forEach(

@@ -12,6 +12,7 @@ import wulan.engine.store.Manifest.SegmentEntry;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.IncompleteDocuments;
 import wulan.engine.store.segment.SegmentReindexer;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueFile;
@@ -53,8 +54,8 @@ final class CommitLoader implements AutoCloseable {
    * Returns the state at the last commit.
    *
    * @param followsCorruption whether corruption has failed the previous store of these files, which
-   *     only a shard's last copy opens again. Every block is then verified now, and a document is
-   *     indexed without a value that is lost
+   *     a copy opens again only while no other one is active. Every block is then verified now, and
+   *     a document with a corrupt value is indexed as incomplete
    */
   StoreState loadState(boolean followsCorruption) throws IOException {
     Manifest manifest = commits.recoverManifest();
@@ -67,8 +68,17 @@ final class CommitLoader implements AutoCloseable {
       segments.add(new DiskSegment(files, entry.name(), followsCorruption));
       entry.applyDeletions(segments.getLast());
     }
-    if (segments.stream().anyMatch(DiskSegment::needsReindexing)) {
-      manifest = reindexSegments(manifest, followsCorruption);
+    List<DiskSegment> reindexed = new ArrayList<>();
+    try (ValueFileSet values = new ValueFileSet(valueFiles)) {
+      for (DiskSegment segment : segments) {
+        if (segment.needsReindexing()
+            || IncompleteDocuments.verifyValues(segment.createView(), values)) {
+          reindexed.add(segment);
+        }
+      }
+    }
+    if (!reindexed.isEmpty()) {
+      manifest = reindexSegments(manifest, reindexed, followsCorruption);
       commits.writeCommit(manifest);
     }
     try (ValueFileSet values = new ValueFileSet(valueFiles)) {
@@ -82,8 +92,8 @@ final class CommitLoader implements AutoCloseable {
     valueFiles.forEach(ValueFile::releaseReference);
   }
 
-  private Manifest reindexSegments(Manifest manifest, boolean followsCorruption)
-      throws IOException {
+  private Manifest reindexSegments(
+      Manifest manifest, List<DiskSegment> inputs, boolean followsCorruption) throws IOException {
     AtomicInteger nextOrigin = new AtomicInteger(manifest.nextOrigin());
     try (ValueAppender appender =
         ValueAppender.createCollecting(
@@ -91,16 +101,14 @@ final class CommitLoader implements AutoCloseable {
       SegmentReindexer reindexer =
           new SegmentReindexer(
               files, schema, order, dictionaries, valueFiles, appender, followsCorruption);
-      for (DiskSegment segment : List.copyOf(segments)) {
-        if (segment.needsReindexing()) {
-          LOGGER.warn(
-              "reindexing {}, whose index is corrupt",
-              files.getDirectory().getPath().resolve(segment.getName()));
-          reindexer.reindexSegment(
-              segment, replacement -> segments.add(segments.indexOf(segment), replacement));
-          segments.remove(segment);
-          segment.releaseReference();
-        }
+      for (DiskSegment segment : inputs) {
+        LOGGER.warn(
+            "reindexing {}, whose index is corrupt, unreadable or incomplete",
+            files.getDirectory().getPath().resolve(segment.getName()));
+        reindexer.reindexSegment(
+            segment, replacement -> segments.add(segments.indexOf(segment), replacement));
+        segments.remove(segment);
+        segment.releaseReference();
       }
       appender.sealFile();
     }

@@ -115,14 +115,10 @@ final class LuceneShardStore implements ShardStore {
     collector = new ValueCollector(state, files, limits);
     verifier =
         new StoreVerifier(
-            files.getDirectory().getPath(),
-            state,
-            commits,
-            compactor,
-            collector,
-            this::recommitIdleStore);
+            files.getDirectory(), state, commits, compactor, collector, this::recommitIdleStore);
     maintenance =
         nodeMaintenance.registerShard(
+            files.getDirectory(),
             health,
             compactor,
             collector,
@@ -199,12 +195,14 @@ final class LuceneShardStore implements ShardStore {
               : "the operations after seqNo %d are incomplete: tombstones up to %d may be dropped"
                   .formatted(afterSeqNo, checkpoint.droppedSeqNo()));
     }
-    return new StoreOperationReader(checkpoint, afterSeqNo, afterSeqNo, false);
+    return new StoreOperationReader(
+        checkpoint, afterSeqNo, limits.getMaxCatchUpValueBytes(), false);
   }
 
   @Override
   public OperationReader openScan(long afterSeqNo, boolean tombstonesOnly) throws IOException {
-    return new StoreOperationReader(state.createCheckpoint(), afterSeqNo, -1, tombstonesOnly);
+    return new StoreOperationReader(
+        state.createCheckpoint(), afterSeqNo, StoreOperationReader.SCAN, tombstonesOnly);
   }
 
   @Override
@@ -276,8 +274,20 @@ final class LuceneShardStore implements ShardStore {
   @Override
   public @Nullable Fault findFault() {
     Fault fault = health.findFault();
-    String damage = fault == null ? state.peekSegments().findDamage() : null;
-    return damage == null ? fault : new Fault(damage, Fault.Kind.CORRUPT_RECORDS);
+    if (fault != null) {
+      return fault;
+    }
+    String damage = state.peekSegments().findDamage();
+    if (damage != null) {
+      return new Fault(damage, Fault.Kind.CORRUPT_RECORDS);
+    }
+    String readFailure = files.getDirectory().getUnreadableRanges().findDescription();
+    return readFailure == null ? null : new Fault(readFailure, Fault.Kind.UNREADABLE_RECORDS);
+  }
+
+  @Override
+  public void setSoleCopy(boolean soleCopy) {
+    state.setSoleCopy(soleCopy);
   }
 
   @Override
@@ -368,7 +378,7 @@ final class LuceneShardStore implements ShardStore {
         }
         // The tail can have received the record, and a new file its values, after the acquisition.
         if (record.hasValuesIn(segments.getValues()) || segments == state.peekSegments()) {
-          return header.withSource(record.readSource(segments.getValues(), selector));
+          return header.withSource(record.readRequestedSource(segments.getValues(), selector));
         }
       }
     }

@@ -55,6 +55,9 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   /** The shards whose last store found a corrupt block. Their next store verifies every block. */
   private final Set<ShardId> corruptShards = ConcurrentHashMap.newKeySet();
 
+  /** The directory of each shard's last store, whose state the next one inherits. */
+  private final Map<ShardId, StoreDirectory> lastDirectories = new ConcurrentHashMap<>();
+
   private volatile BiConsumer<ShardId, IndexMetadata> openListener = (_, _) -> {};
 
   /** Uses the memory budgets of this process. */
@@ -151,11 +154,13 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   public ShardStore openStore(ShardId shardId, IndexMetadata index) throws IOException {
     ShardDirectory shardDirectory = resolveClosedShard(shardId);
     shardDirectory.prepareIndex();
-    StoreFiles files =
-        new StoreFiles(
-            directoryFactory.apply(shardDirectory.getIndexPath()),
-            cache,
-            maintenance::executeCleanup);
+    StoreDirectory storeDirectory = directoryFactory.apply(shardDirectory.getIndexPath());
+    StoreDirectory previous = lastDirectories.put(shardId, storeDirectory);
+    if (previous != null) {
+      storeDirectory.inheritState(previous);
+      storeDirectory.getUnreadableRanges().retryReads(storeDirectory);
+    }
+    StoreFiles files = new StoreFiles(storeDirectory, cache, maintenance::executeCleanup);
     try {
       LuceneShardStore store =
           new LuceneShardStore(
@@ -227,6 +232,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public void deleteStore(ShardId shardId) throws IOException {
     resolveClosedShard(shardId).deleteAll();
+    lastDirectories.remove(shardId);
     corruptShards.remove(shardId);
   }
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.StoredIndex;
+import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.SegmentView;
 import wulan.replication.StoreRefusedException;
 
@@ -79,7 +80,7 @@ record MergePlanner(long heapBytes) {
   /** Returns the newest segment of layout 2 that can be converted, or null. */
   static @Nullable Range selectConversion(List<SegmentView> views) throws IOException {
     for (int index = views.size() - 1; index >= 0; index--) {
-      if (views.get(index).isLayout2() && views.get(index).isMergeable()) {
+      if (views.get(index).isLayout2() && isReadable(views.get(index))) {
         return new Range(index, index + 1);
       }
     }
@@ -102,7 +103,13 @@ record MergePlanner(long heapBytes) {
 
   /** Returns whether a flush or an automatic merge can include {@code view}. */
   static boolean isOrdinaryInput(SegmentView view) throws IOException {
-    return !view.isLayout2() && view.isMergeable();
+    return !view.isLayout2() && isReadable(view);
+  }
+
+  /** Returns false if a merge of {@code view} would probably fail on one of its records. */
+  private static boolean isReadable(SegmentView view) throws IOException {
+    return view.isMergeable()
+        && !(view.segment() instanceof DiskSegment file && file.hasUnreadableRange());
   }
 
   private int selectStart(List<SegmentView> views, int to, Goal goal, Limit limit)

@@ -25,7 +25,28 @@ public final class MetaFields {
   /** Numeric doc values on top-level documents only. */
   public static final String VERSION = "_version";
 
+  /**
+   * The {@link Defect}s of a top-level document, as terms. No mapped field can have this name, so
+   * no request can refer to it.
+   */
+  public static final String DEFECTS = ".defects";
+
+  /** What a document lacks. The names are stored in segments. */
+  public enum Defect {
+    /** Indexing the source has failed, or needed too much heap. */
+    UNINDEXED_FIELDS,
+    /** An indexed large value was corrupt when the document was indexed. */
+    UNINDEXED_VALUE,
+    /** A large value was lost with a corrupt record, and has a placeholder in a value file. */
+    LOST_VALUE
+  }
+
   private MetaFields() {}
+
+  /** Adds {@code defect} to {@code block}, which ends with the top level. */
+  public static void addDefect(List<Document> block, Defect defect) {
+    block.getLast().add(new StringField(DEFECTS, defect.name(), Field.Store.NO));
+  }
 
   /** Adds the fields of {@code operation} to {@code block}, which ends with the top level. */
   public static void addFields(List<Document> block, Operation operation) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
@@ -19,6 +20,7 @@ import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueReference;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
+import wulan.replication.ReadFailedException;
 import wulan.replication.source.OmittedValue;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueDigest;
@@ -32,9 +34,13 @@ import wulan.runtime.CorruptDataException;
  * @param segments the store's current list, which changes when {@code appender} starts a file
  * @param skipsCorruptValues whether an operation is applied although the previous version of its
  *     document is corrupt; see {@link IndexedSourceReader}
+ * @param isSoleCopy whether no other copy can have the values that a corrupt record refers to
  */
 record OperationApplier(
-    Supplier<SegmentList> segments, ValueAppender appender, boolean skipsCorruptValues) {
+    Supplier<SegmentList> segments,
+    ValueAppender appender,
+    boolean skipsCorruptValues,
+    BooleanSupplier isSoleCopy) {
   /**
    * What an operation keeps of the previous version of its document.
    *
@@ -64,8 +70,12 @@ record OperationApplier(
     Base base;
     try {
       base = readBase(operation, previous);
-    } catch (CorruptRecordException exception) {
-      if (!skipsCorruptValues) {
+    } catch (CorruptRecordException | ReadFailedException exception) {
+      boolean mayLoseValues =
+          exception instanceof CorruptRecordException
+              && skipsCorruptValues
+              && isSoleCopy.getAsBoolean();
+      if (operation.isPatch() && !mayLoseValues) {
         throw exception;
       }
       base = createLostBase(operation);

@@ -28,6 +28,7 @@ import wulan.engine.store.segment.TailSegment;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueFile;
 import wulan.replication.CorruptRecordException;
+import wulan.replication.ReadFailedException;
 
 /**
  * Flushes a store's tail and merges its segments while operations are applied. One flush and one
@@ -256,7 +257,7 @@ final class SegmentCompactor {
     start = Math.min(firstTail, start + planner.selectFlushStart(views.subList(start, end), goal));
     try (MergeResult result = mergeRange(checkpoint, new Range(start, end))) {
       return describeFiles(checkpoint, start, result);
-    } catch (CorruptRecordException _) {
+    } catch (CorruptRecordException | ReadFailedException _) {
       try (MergeResult result = mergeRange(checkpoint, new Range(firstTail, end))) {
         return describeFiles(checkpoint, firstTail, result);
       }

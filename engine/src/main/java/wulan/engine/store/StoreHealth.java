@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.replication.CorruptRecordException;
+import wulan.replication.ReadFailedException;
 import wulan.replication.ShardStore.Fault;
 import wulan.replication.StoreRefusedException;
 import wulan.runtime.CorruptDataException;
@@ -65,12 +66,13 @@ final class StoreHealth {
   }
 
   /**
-   * Returns what a flush, merge or garbage collection throws after {@code cause}. A corrupt record
-   * or a failure to write leaves the store as it was; anything else fails it.
+   * Returns what a flush, merge or garbage collection throws after {@code cause}. A corrupt or
+   * unreadable record or a failure to write leaves the store as it was; anything else fails it.
    */
   IOException classifyRewriteFailure(Exception cause) {
     if (isOpen() && cause instanceof IOException exception) {
       if (exception instanceof CorruptRecordException
+          || exception instanceof ReadFailedException
           || exception instanceof StoreRefusedException) {
         return exception;
       } else if (!isCorruption(exception)) {
@@ -82,10 +84,16 @@ final class StoreHealth {
 
   @Nullable Fault findFault() {
     Exception cause = failure.get();
-    return cause == null
-        ? null
-        : new Fault(
-            cause.toString(), isCorruption(cause) ? Fault.Kind.CORRUPT : Fault.Kind.TRANSIENT);
+    return cause == null ? null : new Fault(cause.toString(), classifyCause(cause));
+  }
+
+  private static Fault.Kind classifyCause(Exception exception) {
+    for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
+      if (cause instanceof ReadFailedException) {
+        return Fault.Kind.UNREADABLE;
+      }
+    }
+    return isCorruption(exception) ? Fault.Kind.CORRUPT : Fault.Kind.TRANSIENT;
   }
 
   /** Returns the exception for a call of a store that is not open. */
@@ -95,6 +103,9 @@ final class StoreHealth {
       return new IOException("the store is closed");
     }
     String message = "the store has failed: " + cause;
+    if (classifyCause(cause) == Fault.Kind.UNREADABLE) {
+      return new ReadFailedException(message, cause);
+    }
     IOException exception =
         isCorruption(cause) ? new CorruptDataException(message) : new IOException(message);
     exception.initCause(cause);

@@ -29,6 +29,14 @@ record StoreLimits(
         memory.heapBytes(), memory.getTailBytes(), 2048, 256, memory.blockCacheBytes(), 8 << 20);
   }
 
+  /**
+   * Returns the most bytes of one document's values that a catch-up reads. It has a fixed maximum,
+   * because the receiver can have a smaller heap.
+   */
+  long getMaxCatchUpValueBytes() {
+    return Math.min(32 << 20, heapBytes / 16);
+  }
+
   long getMaxValueFileBytes() {
     return MAX_VALUE_FILE_FACTOR * minValueFileBytes;
   }

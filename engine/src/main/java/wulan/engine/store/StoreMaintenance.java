@@ -25,6 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.MergePlanner.Goal;
+import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.replication.StoreRefusedException;
 import wulan.runtime.IndexUuid;
@@ -46,6 +47,7 @@ final class StoreMaintenance implements Closeable {
   private static final int WRITE_IDLE_TICK_COUNT = 4;
   private static final int MERGE_RETRY_TICK_COUNT = 120;
   private static final int FLUSH_RETRY_TICK_COUNT = 4;
+  private static final int READ_RETRY_TICK_COUNT = 4;
   private static final int SEARCH_IDLE_TICK_COUNT = 20;
 
   /** After this long without a write or a search, no client is likely to be paging. */
@@ -104,6 +106,7 @@ final class StoreMaintenance implements Closeable {
 
   /** {@code mergeListener} runs on the merge thread after each merge or garbage collection. */
   Shard registerShard(
+      StoreDirectory directory,
       StoreHealth health,
       SegmentCompactor compactor,
       ValueCollector collector,
@@ -113,7 +116,14 @@ final class StoreMaintenance implements Closeable {
       IORunnable mergeListener) {
     Shard shard =
         new Shard(
-            health, compactor, collector, usage, filterStatistics, hasDeletedDocs, mergeListener);
+            directory,
+            health,
+            compactor,
+            collector,
+            usage,
+            filterStatistics,
+            hasDeletedDocs,
+            mergeListener);
     shards.add(shard);
     return shard;
   }
@@ -183,6 +193,7 @@ final class StoreMaintenance implements Closeable {
 
   /** The schedule of one store. */
   final class Shard {
+    private final StoreDirectory directory;
     private final StoreHealth health;
     private final SegmentCompactor compactor;
     private final ValueCollector collector;
@@ -194,6 +205,7 @@ final class StoreMaintenance implements Closeable {
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicBoolean mergeScheduled = new AtomicBoolean();
     private final AtomicBoolean preloadScheduled = new AtomicBoolean();
+    private final AtomicBoolean readRetryScheduled = new AtomicBoolean();
     private volatile boolean mergeRequested;
     private volatile long mergeRetryTick;
     private volatile long collectionRetryTick;
@@ -206,6 +218,7 @@ final class StoreMaintenance implements Closeable {
     private volatile boolean compactionDeferred;
 
     private Shard(
+        StoreDirectory directory,
         StoreHealth health,
         SegmentCompactor compactor,
         ValueCollector collector,
@@ -213,6 +226,7 @@ final class StoreMaintenance implements Closeable {
         FilterStatistics filterStatistics,
         BooleanSupplier hasDeletedDocs,
         IORunnable mergeListener) {
+      this.directory = directory;
       this.hasDeletedDocs = hasDeletedDocs;
       this.health = health;
       this.collector = collector;
@@ -314,7 +328,20 @@ final class StoreMaintenance implements Closeable {
       return tick - lastWriteTick >= WRITE_IDLE_TICK_COUNT;
     }
 
+    private void scheduleReadRetry() {
+      if (tick % READ_RETRY_TICK_COUNT == 0
+          && directory.getUnreadableRanges().findDescription() != null
+          && readRetryScheduled.compareAndSet(false, true)) {
+        preloadPool.execute(
+            () -> {
+              directory.getUnreadableRanges().retryReads(directory);
+              readRetryScheduled.set(false);
+            });
+      }
+    }
+
     private void handleTick() {
+      scheduleReadRetry();
       if (traffic.endPeriod() && isSearched() && !isIdle()) {
         scheduleCompaction(getMaxTailDocCount());
       } else if ((idleCheckPending && isIdle()) || (compactionDeferred && isUnused())) {

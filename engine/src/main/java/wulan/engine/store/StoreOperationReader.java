@@ -10,19 +10,24 @@ import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.StoredRecord;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
+import wulan.replication.StoreRefusedException;
+import wulan.replication.source.ValueSelector;
 
 /**
  * The live records of a checkpoint above one sequence number. Segments and their records ascend by
- * sequence number, so they are a suffix. A write omits the values that its document has had since
- * {@code knownValuesSeqNo} or earlier.
+ * sequence number, so they are a suffix. In a catch-up, a write omits the values that its document
+ * has had since {@code afterSeqNo} or earlier.
  */
 final class StoreOperationReader implements ShardStore.OperationReader {
   /** About what an operation takes beside its ID and source. */
   private static final int OPERATION_OVERHEAD_BYTES = 32;
 
+  /** The {@code maxCatchUpValueBytes} of a scan, whose writes have their whole sources. */
+  static final long SCAN = -1;
+
   private final Checkpoint checkpoint;
   private final long afterSeqNo;
-  private final long knownValuesSeqNo;
+  private final long maxCatchUpValueBytes;
   private final boolean tombstonesOnly;
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -32,12 +37,16 @@ final class StoreOperationReader implements ShardStore.OperationReader {
   private Segment.@Nullable RecordReader scanner;
   private int nextRecord;
 
-  /** Takes ownership of {@code checkpoint}. */
+  /**
+   * Takes ownership of {@code checkpoint}.
+   *
+   * @param maxCatchUpValueBytes the most bytes of large values in one write, or {@link #SCAN}
+   */
   StoreOperationReader(
-      Checkpoint checkpoint, long afterSeqNo, long knownValuesSeqNo, boolean tombstonesOnly) {
+      Checkpoint checkpoint, long afterSeqNo, long maxCatchUpValueBytes, boolean tombstonesOnly) {
     this.checkpoint = checkpoint;
     this.afterSeqNo = afterSeqNo;
-    this.knownValuesSeqNo = knownValuesSeqNo;
+    this.maxCatchUpValueBytes = maxCatchUpValueBytes;
     this.tombstonesOnly = tombstonesOnly;
     remainingViews = checkpoint.views();
   }
@@ -106,8 +115,17 @@ final class StoreOperationReader implements ShardStore.OperationReader {
     if (header.isDelete()) {
       return SegmentView.isSuperseded(remainingViews, record, header.id()) ? null : header;
     }
-    return header.withSource(
-        stored.readValuesAfter(checkpoint.segments().getValues(), knownValuesSeqNo));
+    if (maxCatchUpValueBytes == SCAN) {
+      return header.withSource(
+          stored.readRequestedSource(checkpoint.segments().getValues(), ValueSelector.ALL));
+    }
+    long valueBytes = stored.sumValueLengthsAfter(afterSeqNo);
+    if (valueBytes > maxCatchUpValueBytes) {
+      throw new StoreRefusedException(
+          "document [%s] has %d bytes of new values, and a catch-up sends at most %d at a time"
+              .formatted(header.id(), valueBytes, maxCatchUpValueBytes));
+    }
+    return header.withSource(stored.readValuesAfter(checkpoint.segments().getValues(), afterSeqNo));
   }
 
   private int findFirstRecord(SegmentView view) throws IOException {

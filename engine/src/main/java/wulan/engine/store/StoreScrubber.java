@@ -40,8 +40,10 @@ final class StoreScrubber implements Closeable {
     for (String name : store.getVerifier().commits().getLastFileNames()) {
       try {
         store.getVerifier().verifyFile(name, rateLimiter::pause);
-      } catch (IOException | RuntimeException exception) {
-        // The store is closed or has failed, which it reports itself.
+      } catch (IOException | RuntimeException | OutOfMemoryError exception) {
+        // The store is closed or has failed, which it reports itself, or direct memory is
+        // exhausted.
+        // An uncaught error would cancel all later passes.
         LOGGER.debug("a verification has stopped: {}", exception.getMessage());
       }
     }

@@ -15,6 +15,7 @@ import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.store.segment.IncompleteDocuments;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
@@ -25,6 +26,7 @@ import wulan.replication.ShardStore;
 import wulan.replication.StoredDocument;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.Invariants;
+import wulan.runtime.WulanException;
 
 /** The views of a store's segments at one refresh. Its references are those of the segment list. */
 final class StoreSnapshot implements ShardSnapshot {
@@ -43,6 +45,8 @@ final class StoreSnapshot implements ShardSnapshot {
   private volatile @Nullable IndexReader reader;
 
   private volatile @Nullable Object attachment;
+
+  private volatile boolean fullyIndexed;
 
   StoreSnapshot(SegmentList segments, List<SegmentView> views, long visibleSeqNo) {
     this.segments = segments;
@@ -111,6 +115,20 @@ final class StoreSnapshot implements ShardSnapshot {
   }
 
   @Override
+  public void ensureFullyIndexed() throws IOException {
+    if (fullyIndexed) {
+      return;
+    }
+    for (SegmentView view : leafViews) {
+      String description = IncompleteDocuments.describeUnindexed(view);
+      if (description != null) {
+        throw new WulanException(500, "incomplete_index_exception", description);
+      }
+    }
+    fullyIndexed = true;
+  }
+
+  @Override
   public int getMaxDoc() {
     return maxDoc;
   }
@@ -148,7 +166,7 @@ final class StoreSnapshot implements ShardSnapshot {
     }
     StoredRecord record = segment.readDocument(segmentDoc);
     return new StoredDocument(
-        record.getHeader(), record.readSource(segments.getValues(), selector).json());
+        record.getHeader(), record.readRequestedSource(segments.getValues(), selector).json());
   }
 
   @Override

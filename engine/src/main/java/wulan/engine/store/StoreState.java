@@ -43,6 +43,8 @@ final class StoreState {
   private volatile boolean catchingUp;
   private volatile long uncommittedValueBytes;
 
+  private volatile boolean soleCopy;
+
   /** Takes its own references to {@code committed} and {@code values}. */
   StoreState(
       StoreFiles files,
@@ -66,12 +68,17 @@ final class StoreState {
             nextOrigin,
             () -> limits.computeValueFileBytes(segments.getValues().computeSizeBytes()),
             file -> replaceFiles(segments.getSegments(), List.of(), List.of(file)));
-    applier = new OperationApplier(() -> segments, appender, skipsCorruptValues);
+    applier = new OperationApplier(() -> segments, appender, skipsCorruptValues, () -> soleCopy);
     files.setFailureListener(health::failStore);
   }
 
   StoreHealth getHealth() {
     return health;
+  }
+
+  /** See {@link wulan.replication.ShardStore#setSoleCopy}. */
+  void setSoleCopy(boolean newSoleCopy) {
+    soleCopy = newSoleCopy;
   }
 
   /** Returns the counter of appended value files. */

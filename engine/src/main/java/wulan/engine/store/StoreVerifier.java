@@ -1,14 +1,17 @@
 package wulan.engine.store;
 
+import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.MergePlanner.Range;
+import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
@@ -16,6 +19,7 @@ import wulan.engine.store.transfer.VerifiedFiles;
 import wulan.engine.store.value.ValueFile;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.StoreFile;
+import wulan.runtime.CorruptDataException;
 
 /**
  * Checks a store's committed files on the disk, and rewrites the damaged ones. A file is damaged if
@@ -24,7 +28,7 @@ import wulan.replication.StoreFile;
  * @param recommit commits again if the store has applied no operation since its last commit
  */
 record StoreVerifier(
-    Path path,
+    StoreDirectory directory,
     StoreState state,
     CommitFiles commits,
     SegmentCompactor compactor,
@@ -32,15 +36,23 @@ record StoreVerifier(
     IORunnable recommit) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreVerifier.class);
 
-  /** {@code throttle} receives the length of each chunk that is read. */
+  /**
+   * A file that cannot be opened or read does not count as damaged. {@code throttle} receives the
+   * length of each chunk that is read.
+   */
   void verifyFile(String name, IOConsumer<Integer> throttle) throws IOException {
-    boolean intact = matchesChecksum(name, throttle);
+    boolean corrupt = failsChecksum(name, throttle);
     state.getHealth().ensureOpen();
-    if (intact || !commits.getLastFileNames().contains(name)) {
+    if (!corrupt || !commits.getLastFileNames().contains(name)) {
       return;
     }
-    String damage = path.resolve(name) + " is unreadable or fails its checksum";
+    String damage = directory.getPath().resolve(name) + " fails its checksum";
     LOGGER.error(damage);
+    String commitName = commits.getLastFileNames().getFirst();
+    if (!name.equals(commitName)) {
+      // A corrupt section fails the store, which can then no longer replace a corrupt commit file.
+      verifyFile(commitName, throttle);
+    }
     try (SegmentList segments = state.acquireSegments()) {
       for (DiskSegment segment : segments.listDiskSegments()) {
         if (segment.getName().equals(name)) {
@@ -58,10 +70,23 @@ record StoreVerifier(
     recommit.run();
   }
 
-  /** Makes the files match their checksums again. Throws if a live document is corrupt. */
+  /**
+   * Makes the files readable and match their checksums again. Throws if a live document is corrupt
+   * or unreadable.
+   */
   void rewriteDamagedFiles() throws IOException {
+    directory.getUnreadableRanges().retryReads(directory);
+    if (directory.getUnreadableRanges().findDescription() != null) {
+      while (compactor.mergeSegments(
+          views -> selectSegment(views, DiskSegment::hasUnreadableRange))) {
+        recommit.run();
+      }
+      collector.rewriteUnreadableFiles();
+      recommit.run();
+    }
     for (String damage; (damage = state.peekSegments().findDamage()) != null; recommit.run()) {
-      if (!compactor.mergeSegments(StoreVerifier::selectDamagedSegment)
+      if (!compactor.mergeSegments(
+              views -> selectSegment(views, segment -> segment.getDamage() != null))
           && !collector.rewriteDamagedFiles()
           && state.peekSegments().findDamage() != null) {
         throw new CorruptRecordException(damage);
@@ -69,7 +94,7 @@ record StoreVerifier(
     }
   }
 
-  private boolean matchesChecksum(String name, IOConsumer<Integer> throttle) {
+  private boolean failsChecksum(String name, IOConsumer<Integer> throttle) {
     IOConsumer<Integer> listener =
         length -> {
           state.getHealth().ensureOpen();
@@ -77,18 +102,24 @@ record StoreVerifier(
         };
     try {
       StoreFile file = commits.describeFile(name, listener);
-      return VerifiedFiles.measureIntactLength(path.resolve(name), file, listener) == file.length();
-    } catch (IOException exception) {
+      return VerifiedFiles.measureIntactLength(directory, file, listener) != file.length();
+    } catch (CorruptDataException | EOFException | NoSuchFileException _) {
       // Also thrown for a file that a later commit has deleted.
-      LOGGER.debug("cannot read {}: {}", path.resolve(name), exception.toString());
+      return true;
+    } catch (IOException exception) {
+      if (state.getHealth().isOpen()) {
+        LOGGER.warn(
+            "cannot verify {}: {}", directory.getPath().resolve(name), exception.toString());
+      }
       return false;
     }
   }
 
-  private static @Nullable Range selectDamagedSegment(List<SegmentView> views) throws IOException {
+  private static @Nullable Range selectSegment(
+      List<SegmentView> views, Predicate<DiskSegment> needsRewrite) throws IOException {
     for (int position = 0; position < views.size(); position++) {
       SegmentView view = views.get(position);
-      if (((DiskSegment) view.segment()).getDamage() != null && view.isMergeable()) {
+      if (needsRewrite.test((DiskSegment) view.segment()) && view.isMergeable()) {
         return new Range(position, position + 1);
       }
     }

@@ -110,6 +110,17 @@ final class ValueCollector {
     return compactFiles(1, usage -> usage.file.getDamage() != null);
   }
 
+  /** Rewrites the files that have an unreadable range, which fails if a live value is in it. */
+  void rewriteUnreadableFiles() throws IOException {
+    if (state.peekSegments().getValues().getFiles().stream().anyMatch(this::hasUnreadableRange)) {
+      compactFiles(1, usage -> hasUnreadableRange(usage.file));
+    }
+  }
+
+  private boolean hasUnreadableRange(ValueFile file) {
+    return files.getDirectory().getUnreadableRanges().containsFile(file.getEntry().name());
+  }
+
   /** Returns when no file is being written. Called after the state is closed, which aborts that. */
   @SuppressWarnings("LockNotBeforeTry")
   void awaitTermination() {
@@ -129,7 +140,8 @@ final class ValueCollector {
       long valueCount = 0;
       for (FileUsage usage : candidates) {
         if (valueCount < MAX_VALUE_COUNT
-            && (garbageBytes > targetShare * sizeBytes || isRequired.test(usage))) {
+            && ((garbageBytes > targetShare * sizeBytes && !hasUnreadableRange(usage.file))
+                || isRequired.test(usage))) {
           selected.add(usage);
           valueCount += usage.liveCount;
           garbageBytes -= usage.getGarbageBytes();
@@ -226,6 +238,8 @@ final class ValueCollector {
   }
 
   private boolean isSmall(ValueFile file) {
-    return file.getSizeBytes() < limits.minValueFileBytes() / 4 && file.getDamage() == null;
+    return file.getSizeBytes() < limits.minValueFileBytes() / 4
+        && file.getDamage() == null
+        && !hasUnreadableRange(file);
   }
 }

@@ -14,6 +14,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
+import wulan.replication.ReadFailedException;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.OperationReader;
 import wulan.replication.StoreRefusedException;
@@ -309,19 +312,146 @@ class LargeValueTest {
     assertThat(store.findFault()).isNull();
   }
 
-  @Test
-  void aStoreThatIsReopenedAfterCorruptionReplaysAPatchWithoutTheLostValue() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {VALUES, "segment"})
+  void aPatchIsReplayedWholeOnceReadsSucceedAgain(String unreadablePrefix) throws IOException {
     List<Operation> patches = List.of(history.addOperation("id1", "price"));
-    isUnreadable = (name, _) -> name.startsWith(VALUES);
+    for (int attempt = 0; attempt < 3; attempt++) {
+      store.setSoleCopy(true);
+      // Loads the ID table, so that the next read of the segment is that of a record.
+      store.getDocument("id2", false);
+      directory.isUnreadable = (name, _) -> name.startsWith(unreadablePrefix);
+      assertThatThrownBy(() -> store.applyOperations(INDEX, patches))
+          .isInstanceOf(ReadFailedException.class);
+      reopenStore();
+    }
+
+    store.applyOperations(INDEX, patches);
+    store.refreshReader();
+
+    verifyStore();
+    assertThat(store.findFault()).isNull();
+  }
+
+  @Test
+  void aTransientReadErrorDoesNotPreventAFileCopy() throws IOException {
+    directory.isUnreadable = (name, _) -> name.startsWith(VALUES);
+    assertThatThrownBy(() -> store.getDocument("id1", true))
+        .isInstanceOf(ReadFailedException.class);
+    assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.UNREADABLE_RECORDS);
+    directory.isUnreadable = (_, _) -> false;
+
+    store.pinLastCommit().close();
+
+    assertThat(store.findFault()).isNull();
+    assertThat(directory.getWrittenBytes(VALUES)).isZero();
+  }
+
+  @Test
+  void aPersistentReadErrorOutlastsAReopeningUntilItsDocumentIsOverwritten() throws IOException {
+    Map<String, Long> badOffsets = new ConcurrentHashMap<>();
+    directory.isUnreadable =
+        (name, offset) -> name.startsWith(VALUES) && badOffsets.putIfAbsent(name, offset) == null;
+    isUnreadable = (name, offset) -> offset.equals(badOffsets.get(name));
+    directory.isUnreadable = directory.isUnreadable.or(isUnreadable);
+    assertThatThrownBy(() -> store.getDocument("id1", true))
+        .isInstanceOf(ReadFailedException.class);
     reopenStore();
+    assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.UNREADABLE_RECORDS);
+    assertThatThrownBy(store::pinLastCommit).isInstanceOf(ReadFailedException.class);
+
+    store.applyOperations(
+        INDEX, List.of(history.addOperation("id1", "description", "photo", "details")));
+    store.refreshReader();
+    store.commitStore(new byte[0]);
+
+    try (ShardStore.PinnedCommit pinned = store.pinLastCommit()) {
+      assertThat(pinned.listFiles()).noneMatch(file -> badOffsets.containsKey(file.name()));
+    }
+    verifyStore();
+  }
+
+  @Test
+  void aVerificationThatCannotReadAFileDoesNotMarkItAsCorrupt() throws IOException {
+    directory.isUnreadable = (_, _) -> true;
+    for (Path file : listFiles("")) {
+      store.verifyFile(file.getFileName().toString());
+    }
+    directory.isUnreadable = (_, _) -> false;
+
+    TestIndices.waitUntil(() -> store.findFault() == null);
+    verifyStore();
+  }
+
+  @Test
+  void aSnapshotReadsUncommittedValuesAfterItsStoreHasReopened() throws IOException {
+    store.applyOperations(INDEX, List.of(history.addOperation("id1", "photo")));
+    store.commitStore(new byte[0]);
+    store.applyOperations(INDEX, List.of(history.addOperation("id2", "photo")));
+    store.refreshReader();
+
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+      reopenStore();
+      history.verifySnapshot(snapshot);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDocumentThatIsIndexedWithoutACorruptValueFailsSearchesUntilItIsRepaired(
+      boolean restoresByte) throws IOException {
+    Path file = findValueFile("id0");
+    invertFirstValueByte(file);
+    List<Operation> patches = List.of(history.addOperation("id0", "price"));
     assertThatThrownBy(() -> store.applyOperations(INDEX, patches))
         .isInstanceOf(CorruptDataException.class);
-
     reopenStore();
     store.applyOperations(INDEX, patches);
-
-    assertThat(store.getDocument("id1", false).seqNo()).isEqualTo(ID_COUNT);
+    store.refreshReader();
+    assertThatThrownBy(this::verifyStoreIsFullyIndexed)
+        .hasMessageContaining("document [id0] is not fully indexed");
+    store.commitStore(new byte[0]);
+    reopenStore();
+    assertThatThrownBy(this::verifyStoreIsFullyIndexed)
+        .hasMessageContaining("document [id0] is not fully indexed");
     assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT_RECORDS);
+
+    if (restoresByte) {
+      invertFirstValueByte(file);
+      reopenStore();
+    } else {
+      store.applyOperations(INDEX, List.of(history.addOperation("id0", "description")));
+      store.refreshReader();
+    }
+
+    verifyStoreIsFullyIndexed();
+    verifyStore();
+  }
+
+  @Test
+  void aCopyLosesNoValueWhileAnotherCopyIsInSync() throws IOException {
+    store.close();
+    corruptHeader("id71");
+    List<Operation> patches = List.of(history.addOperation("id71", "price"));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      reopenStore();
+      assertThatThrownBy(() -> store.applyOperations(INDEX, patches))
+          .isInstanceOf(CorruptDataException.class);
+    }
+  }
+
+  @Test
+  void aLostValueIsStillKnownAfterARestart() throws IOException {
+    aCopyLosesNoValueWhileAnotherCopyIsInSync();
+    reopenStore();
+    store.setSoleCopy(true);
+    store.applyOperations(INDEX, history.listOperations(ID_COUNT - 1));
+    store.commitStore(new byte[0]);
+
+    reopenStore();
+
+    assertThatThrownBy(store::pinLastCommit).hasMessageContaining("document [id71]");
   }
 
   @Test
@@ -343,6 +473,7 @@ class LargeValueTest {
         .isInstanceOf(CorruptDataException.class);
 
     reopenStore();
+    store.setSoleCopy(true);
     store.applyOperations(INDEX, operations);
 
     assertThat(store.getDocument("id71", false).seqNo()).isEqualTo(operations.getFirst().seqNo());
@@ -361,6 +492,25 @@ class LargeValueTest {
       String content = Files.readString(file, ISO_8859_1);
       String field = (char) id.length() + id + "\0";
       Files.writeString(file, content.replace(field, field.replace('i', 'h')), ISO_8859_1);
+    }
+  }
+
+  private Path findValueFile(String id) throws IOException {
+    List<String> names = new CopyOnWriteArrayList<>();
+    directory.isUnreadable = (name, _) -> name.startsWith(VALUES) && !names.add(name);
+    store.getDocument(id, true);
+    return directory.getPath().resolve(names.getFirst());
+  }
+
+  private static void invertFirstValueByte(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[100] = (byte) ~content[100];
+    Files.write(file, content, StandardOpenOption.WRITE);
+  }
+
+  private void verifyStoreIsFullyIndexed() throws IOException {
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+      snapshot.ensureFullyIndexed();
     }
   }
 

@@ -182,6 +182,7 @@ class MigrationTest {
         .isInstanceOf(CorruptDataException.class);
 
     openStore();
+    store.setSoleCopy(true);
     store.applyOperations(INDEX, patches);
     store.applyOperations(INDEX, List.of(history.addOperation(id, "price")));
 

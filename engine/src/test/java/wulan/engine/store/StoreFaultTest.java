@@ -32,6 +32,7 @@ import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.transfer.ShardDirectory;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
+import wulan.replication.ReadFailedException;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.PinnedCommit;
 import wulan.replication.StoreFile;
@@ -158,8 +159,7 @@ class StoreFaultTest {
     }
     try (LuceneStoreProvider provider = new LuceneStoreProvider(root, schemas)) {
       LuceneShardStore store = (LuceneShardStore) provider.openStore(SHARD_ID, index);
-
-      readIndex(reader, provider, store);
+      readIndex(reader, provider, store, CorruptDataException.class);
 
       assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT);
       assertThat(provider.acquireSnapshot(SHARD_ID)).isNull();
@@ -177,20 +177,19 @@ class StoreFaultTest {
       ShardStore other = provider.openStore(new ShardId(index.uuid(), 0), index);
       LuceneShardStore store = (LuceneShardStore) provider.openStore(SHARD_ID, index);
       faults.isUnreadable = (name, offset) -> name.startsWith("segment") && offset < 4096;
+      readIndex(reader, provider, store, ReadFailedException.class);
 
-      readIndex(reader, provider, store);
-
-      assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT);
+      assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.UNREADABLE);
       assertThat(store.findFault().description()).contains("Input/output error");
       assertThatThrownBy(() -> store.getDocument("id1", false))
-          .isInstanceOf(CorruptDataException.class);
+          .isInstanceOf(ReadFailedException.class);
       applyOperations(other, 0, 10);
       assertThat(other.findFault()).isNull();
     }
   }
 
   @Test
-  void reportsAnUnreadableBlockAsCorruptionWhenItOpensOrFetches() throws IOException {
+  void reportsAnUnreadableBlockAsAFailedReadWhenItOpensOrFetches() throws IOException {
     Path root = createStore("unreadable", 100);
     try (LuceneStoreProvider provider = TestIndices.createProvider(root, this::createFaults)) {
       ShardStore store = provider.openStore(SHARD_ID, index);
@@ -198,13 +197,33 @@ class StoreFaultTest {
       faults.isUnreadable = (_, _) -> true;
 
       assertThatThrownBy(() -> store.getDocument("id42", true))
-          .isInstanceOf(CorruptRecordException.class)
+          .isInstanceOf(ReadFailedException.class)
           .hasMessageContaining("Input/output error");
     }
     try (LuceneStoreProvider provider = TestIndices.createProvider(root, _ -> faults)) {
       assertThatThrownBy(() -> provider.openStore(SHARD_ID, index))
-          .isInstanceOf(CorruptDataException.class)
+          .isInstanceOf(ReadFailedException.class)
           .hasMessageContaining("Input/output error");
+    }
+  }
+
+  @Test
+  void rebuildsAnIndexThatIsStillUnreadableWhenTheStoreReopens() throws IOException {
+    Path root = createLargeStore("unreadable");
+    String segmentName =
+        listFiles(findShard(root).getIndexPath()).getLast().getFileName().toString();
+    try (LuceneStoreProvider provider =
+        TestIndices.createProvider(root, path -> faults == null ? createFaults(path) : faults)) {
+      ShardStore store = provider.openStore(SHARD_ID, index);
+      faults.isUnreadable =
+          (name, offset) -> name.equals(segmentName) && offset > 0 && offset < 4096;
+      assertThatThrownBy(() -> countTitlePostings(provider))
+          .hasStackTraceContaining("Input/output error");
+      store.close();
+
+      provider.openStore(SHARD_ID, index);
+
+      assertThat(countTitlePostings(provider)).isEqualTo(2L * LARGE_ID_COUNT);
     }
   }
 
@@ -407,13 +426,16 @@ class StoreFaultTest {
   }
 
   private static void readIndex(
-      IndexReader reader, LuceneStoreProvider provider, LuceneShardStore store) throws IOException {
+      IndexReader reader,
+      LuceneStoreProvider provider,
+      LuceneShardStore store,
+      Class<?> expectedType)
+      throws IOException {
     switch (reader) {
       case SEARCH ->
           assertThatThrownBy(() -> countTitlePostings(provider))
-              .hasStackTraceContaining("CorruptDataException");
-      case MERGE ->
-          assertThatThrownBy(() -> store.forceMerge(1)).isInstanceOf(CorruptDataException.class);
+              .hasStackTraceContaining(expectedType.getSimpleName());
+      case MERGE -> assertThatThrownBy(() -> store.forceMerge(1)).isInstanceOf(expectedType);
       case SCRUBBER -> {
         try (StoreScrubber _ = new StoreScrubber(List.of(store), 1)) {
           TestIndices.waitUntil(() -> store.findFault() != null);

@@ -2,6 +2,7 @@ package wulan.engine.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static wulan.engine.store.TestIndices.SHARD_ID;
 
 import java.io.IOException;
@@ -93,6 +94,10 @@ class StoredSourceTest {
     for (int round = 0; round < 2; round++) {
       assertThat(countMatches("title", "motor")).isEqualTo(expectedCount);
       assertThat(countMatches("_id", "id1")).isEqualTo(1);
+      try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+        assertThat(catchThrowable(snapshot::ensureFullyIndexed) != null)
+            .isEqualTo(expectedCount < 5);
+      }
       assertSourcesStored();
       store.commitStore(new byte[0]);
     }

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
@@ -75,6 +76,9 @@ public final class MemoryStore implements ShardStore {
   private @Nullable Fault fault;
   private boolean mergedSinceCommit;
   private boolean writesFail;
+  private boolean soleCopy;
+  private boolean valuesCorrupt;
+  private boolean refusesOperations;
   private boolean conversionNeeded;
   private boolean converting;
   private boolean closed;
@@ -123,6 +127,25 @@ public final class MemoryStore implements ShardStore {
     failure = newFailure;
   }
 
+  /** Makes each read that selects all large values fail, without a fault before it. */
+  public void corruptValues() {
+    valuesCorrupt = true;
+  }
+
+  /** Makes each catch-up fail at its first batch, as a document that is too large does. */
+  public void refuseOperations() {
+    refusesOperations = true;
+  }
+
+  public boolean isSoleCopy() {
+    return soleCopy;
+  }
+
+  @Override
+  public void setSoleCopy(boolean newSoleCopy) {
+    soleCopy = newSoleCopy;
+  }
+
   /** Makes {@link #findFault} return {@code newFault}, as if a search or a merge had found it. */
   public void setFault(Fault newFault) {
     fault = newFault;
@@ -138,6 +161,9 @@ public final class MemoryStore implements ShardStore {
   @Override
   public @Nullable Operation readOperation(String id, ValueSelector selector) throws IOException {
     beginOperation();
+    if (valuesCorrupt && selector == ValueSelector.ALL) {
+      throw new CorruptRecordException("a value of document [" + id + "] is corrupt");
+    }
     Operation operation = documents.get(id);
     if (operation == null || operation.isDelete() || !provider.areValuesSeparated()) {
       return operation;
@@ -230,6 +256,9 @@ public final class MemoryStore implements ShardStore {
       @Override
       public List<Operation> readOperations(int maxBytes) throws IOException {
         beginOperation();
+        if (refusesOperations) {
+          throw new StoreRefusedException("a document is too large for a catch-up");
+        }
         List<Operation> batch = new ArrayList<>();
         long bytes = 0;
         while (bytes < maxBytes && !remaining.isEmpty()) {

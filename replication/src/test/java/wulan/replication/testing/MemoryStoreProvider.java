@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
+import wulan.replication.ReadFailedException;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStoreProvider;
 import wulan.replication.StoreFile;
@@ -42,6 +43,7 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   private long applyNanos;
   private boolean valuesSeparated;
   private int operationsUntilFailure = -1;
+  private boolean unreadable;
 
   public MemoryStoreProvider(SimulatedMachine machine, StoreModel model) throws IOException {
     this.machine = machine;
@@ -73,6 +75,11 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   /** Makes one store operation fail with an I/O error, after {@code operationCount} others. */
   public void failOperationAfter(int operationCount) {
     operationsUntilFailure = operationCount;
+  }
+
+  /** Makes every read of the existing stores fail, until one of them is deleted. */
+  public void setUnreadable(boolean newUnreadable) {
+    unreadable = newUnreadable;
   }
 
   /** Returns the names of the files that have been received but not installed. */
@@ -142,6 +149,7 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   @Override
   public void deleteStore(ShardId shardId) throws IOException {
     checkClosed(shardId);
+    unreadable = false;
     throwInjectedFailure();
     deleteReceivedFiles(shardId, List.of());
     deleteFiles(padding, shardId, List.of());
@@ -206,6 +214,9 @@ public class MemoryStoreProvider implements ShardStoreProvider {
 
   /** Counts one operation, and throws if {@link #failOperationAfter} has selected it. */
   public void throwInjectedFailure() throws IOException {
+    if (unreadable) {
+      throw new ReadFailedException("cannot read a store", new IOException("Input/output error"));
+    }
     if (operationsUntilFailure >= 0 && operationsUntilFailure-- == 0) {
       throw new IOException("injected failure of a store operation");
     }

@@ -7,6 +7,7 @@ import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.replication.ReadFailedException;
 import wulan.runtime.CorruptDataException;
 
 /**
@@ -36,7 +37,7 @@ public final class CachedFrames implements Closeable {
   public void preloadFrames() throws IOException {
     try {
       section.preloadBlocks();
-    } catch (CorruptDataException exception) {
+    } catch (CorruptDataException | ReadFailedException exception) {
       // The read of an affected frame reports it.
       LOGGER.debug("cannot preload {}: {}", section, exception.getMessage());
     }

@@ -7,6 +7,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.zip.CRC32C;
+import wulan.replication.ReadFailedException;
 import wulan.runtime.CorruptDataException;
 
 /**
@@ -68,8 +69,8 @@ public final class ReadableFile implements ByteSource, Closeable {
   }
 
   /**
-   * Fills {@code target} from {@code offset}. A read error or the end of the file is a {@link
-   * CorruptDataException}.
+   * Fills {@code target} from {@code offset}. A read error is a {@link ReadFailedException}, and
+   * the end of the file a {@link CorruptDataException}.
    */
   public void readFully(ByteBuffer target, long offset) throws IOException {
     for (long position = offset; target.hasRemaining(); ) {
@@ -79,8 +80,9 @@ public final class ReadableFile implements ByteSource, Closeable {
       } catch (ClosedChannelException exception) {
         throw new IOException(this + " is closed", exception);
       } catch (IOException exception) {
-        throw new CorruptDataException(
-            "cannot read offset %d of %s: %s".formatted(position, this, exception.getMessage()));
+        throw directory
+            .getUnreadableRanges()
+            .recordFailure(directory, name, position, target.remaining(), exception);
       }
       if (count < 0) {
         throw new CorruptDataException("%s ends before offset %d".formatted(this, position));

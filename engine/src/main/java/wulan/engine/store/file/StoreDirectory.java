@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
@@ -18,6 +20,10 @@ import org.apache.lucene.util.IOUtils;
  */
 public class StoreDirectory {
   private final Path path;
+  private UnreadableRanges unreadableRanges = new UnreadableRanges();
+
+  /** For each file, the number of open handles that this or an earlier store has references to. */
+  private Map<String, Integer> openCounts = new ConcurrentHashMap<>();
 
   public StoreDirectory(Path path) {
     this.path = path;
@@ -31,6 +37,25 @@ public class StoreDirectory {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
+  }
+
+  /** Continues the state of the shard's {@code previous} directory. Called before any other use. */
+  public final void inheritState(StoreDirectory previous) {
+    unreadableRanges = previous.unreadableRanges;
+    openCounts = previous.openCounts;
+  }
+
+  public final UnreadableRanges getUnreadableRanges() {
+    return unreadableRanges;
+  }
+
+  /** Returns whether this store, or a search of an earlier one, has the file {@code name} open. */
+  public final boolean isFileOpen(String name) {
+    return openCounts.containsKey(name);
+  }
+
+  final void addOpenCount(String name, int delta) {
+    openCounts.merge(name, delta, (count, added) -> count + added == 0 ? null : count + added);
   }
 
   public final Path getPath() {

@@ -73,13 +73,16 @@ public final class StoreFiles {
    */
   public ReferenceCount retainOpenFile(String name, List<? extends Closeable> resources) {
     retainFile(name);
+    directory.addOpenCount(name, 1);
     return new ReferenceCount(
-        () ->
-            closeExecutor.execute(
-                () -> {
-                  IOUtils.closeWhileHandlingException(resources);
-                  releaseFile(name);
-                }));
+        () -> {
+          directory.addOpenCount(name, -1);
+          closeExecutor.execute(
+              () -> {
+                IOUtils.closeWhileHandlingException(resources);
+                releaseFile(name);
+              });
+        });
   }
 
   public synchronized void retainFile(String name) {

@@ -23,8 +23,10 @@ import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.ReferenceCount;
 import wulan.engine.store.file.SectionEntry;
 import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.file.UnreadableRanges;
 import wulan.engine.store.tail.DecodedLuceneIndex;
 import wulan.replication.CorruptRecordException;
+import wulan.replication.ReadFailedException;
 import wulan.runtime.CorruptDataException;
 
 /**
@@ -42,6 +44,7 @@ public final class DiskSegment extends Segment {
   private final @Nullable FixedBitSet rootDocs;
   private final ReferenceCount references;
   private final RecordCache recordCache;
+  private final UnreadableRanges unreadableRanges;
 
   /** Null if the segment has only tombstones, or needs reindexing. */
   private final @Nullable SegmentIndex index;
@@ -65,13 +68,16 @@ public final class DiskSegment extends Segment {
   public DiskSegment(StoreFiles files, String name, boolean verifiesBlocks) throws IOException {
     file = new ReadableFile(files.getDirectory(), name);
     List<Closeable> resources = new ArrayList<>(List.of(file));
+    // An index is rebuilt from the records only if a read of the file has already failed before.
+    boolean unreadable = files.getDirectory().getUnreadableRanges().containsFile(name);
+    unreadableRanges = files.getDirectory().getUnreadableRanges();
     try {
       sizeBytes = file.readLength();
       layout2 = SegmentLayout.FORMAT.readVersion(file) == Layout2Format.VERSION;
       boolean indexIntact = true;
       List<SectionEntry> sections;
       if (layout2) {
-        Layout2Format.Contents contents = Layout2Format.readContents(file);
+        Layout2Format.Contents contents = Layout2Format.readContents(file, unreadable);
         layout = contents.layout();
         sections = contents.sections();
         indexIntact = contents.indexIntact();
@@ -100,7 +106,10 @@ public final class DiskSegment extends Segment {
               file, tables.getRecordOffset(0), layout.recordsEndOffset(), files.getCache());
       resources.addFirst(cachedRecords);
       rootDocs = hasNestedDocs() ? readRootDocs() : null;
-      index = layout.docCount() > 0 && indexIntact ? tryOpenIndex(verifiesBlocks, resources) : null;
+      index =
+          layout.docCount() > 0 && indexIntact
+              ? tryOpenIndex(verifiesBlocks, unreadable, resources)
+              : null;
     } catch (IOException | RuntimeException exception) {
       IOUtils.closeWhileHandlingException(resources);
       throw exception;
@@ -144,6 +153,11 @@ public final class DiskSegment extends Segment {
     }
   }
 
+  /** Returns whether a read of the file has failed, and no retry of it has succeeded yet. */
+  public boolean hasUnreadableRange() {
+    return unreadableRanges.containsFile(getName());
+  }
+
   public @Nullable String getDamage() {
     return damage;
   }
@@ -179,17 +193,17 @@ public final class DiskSegment extends Segment {
 
   /**
    * Returns whether {@code record}, whose hash is that of {@code id}, has that ID. If its header is
-   * corrupt, the index decides for a write and the hash for a tombstone, so that a logged operation
-   * can still replace the record.
+   * corrupt or unreadable, the index decides for a write. The hash decides for a corrupt tombstone,
+   * so that a logged operation can still replace the record.
    */
   private boolean hasId(int record, String id) throws IOException {
     try {
       return readRecord(record, false).getHeader().id().equals(id);
-    } catch (CorruptRecordException exception) {
+    } catch (CorruptRecordException | ReadFailedException exception) {
       int doc = getDoc(record);
-      if (doc == NONE) {
+      if (doc == NONE && exception instanceof CorruptRecordException) {
         return true;
-      } else if (index == null) {
+      } else if (doc == NONE || index == null) {
         throw exception;
       }
       PostingsEnum postings =
@@ -270,11 +284,14 @@ public final class DiskSegment extends Segment {
     references.releaseReference();
   }
 
-  /** Returns null if the index is corrupt. Adds what must be closed to {@code resources}. */
-  private @Nullable SegmentIndex tryOpenIndex(boolean verifiesBlocks, List<Closeable> resources)
-      throws IOException {
+  /**
+   * Returns null if the index is corrupt, or if it cannot be read and the file is already known as
+   * {@code unreadable}. Adds what must be closed to {@code resources}.
+   */
+  private @Nullable SegmentIndex tryOpenIndex(
+      boolean verifiesBlocks, boolean unreadable, List<Closeable> resources) throws IOException {
     try {
-      if (verifiesBlocks) {
+      if (verifiesBlocks || unreadable) {
         blocks.verifySections();
       }
       if (!layout2) {
@@ -286,7 +303,8 @@ public final class DiskSegment extends Segment {
     } catch (IOException | UncheckedIOException exception) {
       // Lucene wraps some exceptions of its inputs.
       for (Throwable cause = exception; cause != null; cause = cause.getCause()) {
-        if (cause instanceof CorruptDataException) {
+        if (cause instanceof CorruptDataException
+            || (unreadable && cause instanceof ReadFailedException)) {
           return null;
         }
       }

@@ -1,38 +1,53 @@
 package wulan.engine.store.segment;
 
 import java.io.IOException;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.store.MetaFields.Defect;
 import wulan.engine.store.value.ValueFileSet;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
+import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueSelector;
 
 /**
  * Reads the part of a record's source that is indexed.
  *
  * @param skipsCorruptValues whether a corrupt value stays omitted instead of causing an exception.
- *     A shard's last copy needs that to replay its log; any other copy is rebuilt instead
+ *     A shard's last copy needs that to replay its log; any other copy is rebuilt instead. A value
+ *     that is only unreadable is never omitted
  */
 public record IndexedSourceReader(
     IndexSchema schema, ValueFileSet values, boolean skipsCorruptValues) {
-  /**
-   * Returns the record's write, with those of its large values that its mapping version indexes.
-   */
-  Operation readWrite(StoredRecord record) throws IOException {
+  /** A write with those of its large values that its mapping version indexes, and what it lacks. */
+  record IndexedWrite(Operation write, Set<Defect> defects) {}
+
+  IndexedWrite readWrite(StoredRecord record) throws IOException {
+    Set<Defect> defects = EnumSet.noneOf(Defect.class);
+    for (StoredValue value : record.getValues()) {
+      if (value.reference().isLost()) {
+        defects.add(Defect.LOST_VALUE);
+      }
+    }
     Operation header = record.getHeader();
     ValueSelector selector =
         record.getValues().isEmpty()
             ? ValueSelector.NONE
             : schema.selectIndexedValues(header.mappingVersion());
     try {
-      return header.withSource(record.readSource(values, selector));
+      return new IndexedWrite(header.withSource(record.readSource(values, selector)), defects);
     } catch (CorruptRecordException exception) {
       if (!skipsCorruptValues) {
         throw exception;
       }
-      return header.withSource(
-          record.decodeHead().restoreValues(selector, index -> tryReadValue(record, index)));
+      PartialSource source =
+          record.decodeHead().restoreValues(selector, index -> tryReadValue(record, index));
+      if (!source.selectValues(selector).isEmpty()) {
+        defects.add(Defect.UNINDEXED_VALUE);
+      }
+      return new IndexedWrite(header.withSource(source), defects);
     }
   }
 

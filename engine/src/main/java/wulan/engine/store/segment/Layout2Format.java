@@ -12,6 +12,7 @@ import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.SectionEntry;
 import wulan.replication.Operation;
+import wulan.replication.ReadFailedException;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
@@ -49,7 +50,8 @@ final class Layout2Format {
 
   private Layout2Format() {}
 
-  static Contents readContents(ReadableFile file) throws IOException {
+  /** If {@code toleratesReadErrors}, an index that cannot be read counts as not intact. */
+  static Contents readContents(ReadableFile file, boolean toleratesReadErrors) throws IOException {
     long trailerOffset = Math.max(0, file.readLength() - CodecUtil.footerLength() - TRAILER_LENGTH);
     ByteArrayDataInput trailer =
         new ByteArrayDataInput(file.readBytes(trailerOffset, TRAILER_LENGTH));
@@ -75,7 +77,10 @@ final class Layout2Format {
       for (LuceneFile luceneFile : layout.luceneFiles()) {
         sections.add(verifyLuceneFile(file, luceneFile));
       }
-    } catch (CorruptDataException _) {
+    } catch (CorruptDataException | ReadFailedException exception) {
+      if (exception instanceof ReadFailedException && !toleratesReadErrors) {
+        throw exception;
+      }
       sections = List.of(tables);
       indexIntact = false;
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.ReadableFile;
+import wulan.replication.ReadFailedException;
 import wulan.runtime.CorruptDataException;
 
 /** Serves the reads of a scan in ascending order with few system calls. One thread. */
@@ -29,7 +30,7 @@ final class ReadAheadBuffer implements ByteSource {
       try {
         buffer = file.readBytes(offset, (int) Math.min(BUFFER_BYTES, endOffset - offset));
         bufferOffset = offset;
-      } catch (CorruptDataException _) {
+      } catch (CorruptDataException | ReadFailedException _) {
         // The unreadable block can belong to a deleted record, which the scan skips.
         return file.readBytes(offset, length);
       }

@@ -18,11 +18,15 @@ import wulan.replication.source.OmittedValue;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueDigest;
 import wulan.replication.source.ValueSelector;
+import wulan.runtime.MemoryPool;
 
 /** A write or a tombstone as a segment has it. Immutable. */
 public final class StoredRecord {
   /** The source in the header of a write. */
   static final byte[] NO_SOURCE = new byte[0];
+
+  /** A read of fewer bytes of large values reserves no memory. */
+  private static final long MIN_RESERVED_BYTES = 1 << 20;
 
   private final Operation header;
   private final @Nullable Head head;
@@ -101,13 +105,49 @@ public final class StoredRecord {
     return values.isEmpty() ? source : restoreValues(source, files, source.selectValues(selector));
   }
 
+  /**
+   * Like {@link #readSource}, for a request. It reserves memory for the values before it reads
+   * them, and throws a 429 if the node has too little.
+   */
+  public PartialSource readRequestedSource(ValueFileSet files, ValueSelector selector)
+      throws IOException {
+    PartialSource source = decodeHead();
+    if (values.isEmpty()) {
+      return source;
+    }
+    BitSet selected = source.selectValues(selector);
+    long byteCount = sumLengths(selected);
+    if (byteCount < MIN_RESERVED_BYTES) {
+      return restoreValues(source, files, selected);
+    }
+    try (MemoryPool.Reservation reservation = MemoryPool.RESPONSES.createReservation()) {
+      reservation.reserveBytes(byteCount);
+      return restoreValues(source, files, selected);
+    }
+  }
+
   /** Like {@link #decodeHead}, with the values that were written after {@code seqNo}. */
   public PartialSource readValuesAfter(ValueFileSet files, long seqNo) throws IOException {
+    return restoreValues(decodeHead(), files, selectValuesAfter(seqNo));
+  }
+
+  /** Returns the total length of the values that were written after {@code seqNo}. */
+  public long sumValueLengthsAfter(long seqNo) {
+    return sumLengths(selectValuesAfter(seqNo));
+  }
+
+  private long sumLengths(BitSet selected) {
+    return selected.stream()
+        .mapToLong(index -> values.get(index).omitted().digest().length())
+        .sum();
+  }
+
+  private BitSet selectValuesAfter(long seqNo) {
     BitSet selected = new BitSet();
     for (int index = 0; index < values.size(); index++) {
       selected.set(index, values.get(index).seqNo() > seqNo);
     }
-    return restoreValues(decodeHead(), files, selected);
+    return selected;
   }
 
   /** Returns the bytes of {@code getValues().get(index)}. */

@@ -17,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.store.MetaFields;
+import wulan.engine.store.MetaFields.Defect;
 import wulan.engine.store.tail.TailIndex;
 import wulan.replication.Operation;
 
@@ -59,18 +60,18 @@ public final class TailSegment extends Segment {
 
   /**
    * Appends and indexes a write. The caller deletes the write that it supersedes. A source that
-   * cannot be indexed is kept without indexed fields, because the write is committed, and every
-   * copy would otherwise fail on it after each restart.
+   * cannot be indexed is kept without indexed fields and with a {@link Defect}, because the write
+   * is committed, and every copy would otherwise fail on it after each restart.
    *
    * @param reader can read every live record
    */
   public void addWrite(StoredRecord record, IndexedSourceReader reader) throws IOException {
     Operation header = record.getHeader();
     IndexSchema schema = reader.schema();
-    Operation write = reader.readWrite(record);
+    IndexedSourceReader.IndexedWrite write = reader.readWrite(record);
     boolean indexModified = false;
     try {
-      List<Document> block = schema.parseDocument(write);
+      List<Document> block = parseWrite(write, schema);
       indexModified = true;
       addBlock(header, recordCount, block, schema);
     } catch (RuntimeException | StackOverflowError failure) {
@@ -80,7 +81,7 @@ public final class TailSegment extends Segment {
         rebuildIndex(reader);
       }
       unindexedRecords.set(recordCount);
-      addBlock(header, recordCount, createEmptyBlock(1), schema);
+      addBlock(header, recordCount, createUnindexedBlock(1), schema);
     }
     int headLength = requireNonNull(record.getHead()).length();
     headBytes += headLength;
@@ -98,15 +99,24 @@ public final class TailSegment extends Segment {
         // The values of a deleted record can already be collected.
         List<Document> block =
             isDeleted(rootDoc) || unindexedRecords.get(record)
-                ? createEmptyBlock(rootDoc + 1 - index.getDocCount())
-                : schema.parseDocument(reader.readWrite(records[record]));
+                ? createUnindexedBlock(rootDoc + 1 - index.getDocCount())
+                : parseWrite(reader.readWrite(records[record]), schema);
         addBlock(records[record].getHeader(), record, block, schema);
       }
     }
   }
 
-  private static List<Document> createEmptyBlock(int docCount) {
-    return Stream.generate(Document::new).limit(docCount).toList();
+  private static List<Document> parseWrite(
+      IndexedSourceReader.IndexedWrite write, IndexSchema schema) {
+    List<Document> block = schema.parseDocument(write.write());
+    write.defects().forEach(defect -> MetaFields.addDefect(block, defect));
+    return block;
+  }
+
+  private static List<Document> createUnindexedBlock(int docCount) {
+    List<Document> block = Stream.generate(Document::new).limit(docCount).toList();
+    MetaFields.addDefect(block, Defect.UNINDEXED_FIELDS);
+    return block;
   }
 
   /** Returns the sequence number of the last record, or -1. */

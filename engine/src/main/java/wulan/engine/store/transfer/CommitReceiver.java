@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -12,7 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
+import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.value.ValueFile;
+import wulan.replication.ReadFailedException;
 import wulan.replication.ShardStoreProvider;
 import wulan.replication.StoreFile;
 
@@ -92,13 +95,13 @@ public final class CommitReceiver implements ShardStoreProvider.FileReceiver {
     }
     if (Files.exists(local)
         && Files.size(local) >= file.length()
-        && VerifiedFiles.measureIntactLength(local, file, _ -> {}) == file.length()) {
+        && measureReusableLength(directory.getIndexPath(), file) == file.length()) {
       Files.deleteIfExists(incoming);
       Files.createLink(incoming, local);
       changeOrDelete(file, () -> IOUtils.fsync(incoming, false));
       return file.length();
     }
-    long length = VerifiedFiles.measureIntactLength(incoming, file, _ -> {});
+    long length = measureReusableLength(directory.getIncomingPath(), file);
     if (Files.exists(incoming)) {
       changeOrDelete(
           file,
@@ -109,6 +112,15 @@ public final class CommitReceiver implements ShardStoreProvider.FileReceiver {
           });
     }
     return length;
+  }
+
+  /** A file that is missing or unreadable is received from the source instead. */
+  private static long measureReusableLength(Path parent, StoreFile file) throws IOException {
+    try {
+      return VerifiedFiles.measureIntactLength(new StoreDirectory(parent), file, _ -> {});
+    } catch (NoSuchFileException | ReadFailedException _) {
+      return 0;
+    }
   }
 
   /** After a failed fsync, the page cache no longer shows what the disk holds. */

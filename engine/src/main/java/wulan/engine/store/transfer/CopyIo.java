@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.ReadFailedException;
 import wulan.runtime.ByteChunk;
 
 /**
@@ -75,7 +76,12 @@ public final class CopyIo {
   private static void readAtLeast(FileChannel channel, long offset, ByteBuffer target, int length)
       throws IOException {
     for (int index = 0; index < length; ) {
-      int count = channel.read(sliceRequest(target, index, target.limit()), offset + index);
+      int count;
+      try {
+        count = channel.read(sliceRequest(target, index, target.limit()), offset + index);
+      } catch (IOException exception) {
+        throw new ReadFailedException(String.valueOf(exception.getMessage()), exception);
+      }
       if (count < 0) {
         throw new EOFException("the file ends at offset " + (offset + index));
       }

@@ -12,6 +12,7 @@ import org.apache.lucene.util.IOConsumer;
 import wulan.engine.store.file.ChecksumTable;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.StoreDirectory;
+import wulan.replication.ReadFailedException;
 import wulan.replication.StoreFile;
 import wulan.runtime.ByteChunk;
 import wulan.runtime.CorruptDataException;
@@ -62,14 +63,14 @@ public final class VerifiedFiles {
     return chunk;
   }
 
-  /** Returns how many leading bytes of {@code path} are intact blocks of {@code file}. */
-  public static long measureIntactLength(Path path, StoreFile file, IOConsumer<Integer> throttle)
-      throws IOException {
-    long size = Files.exists(path) ? Files.size(path) : 0;
+  /** Returns how many leading bytes of {@code file} in {@code directory} are intact blocks. */
+  public static long measureIntactLength(
+      StoreDirectory directory, StoreFile file, IOConsumer<Integer> throttle) throws IOException {
+    long size = Files.size(directory.getPath().resolve(file.name()));
     long endOffset = size >= file.length() ? file.length() : size / BLOCK_BYTES * BLOCK_BYTES;
     for (long offset = 0; offset < endOffset; offset += SCAN_BYTES) {
       int length = (int) Math.min(SCAN_BYTES, endOffset - offset);
-      ByteChunk chunk = CopyIo.readRange(path, offset, length);
+      ByteChunk chunk = readRange(directory, file.name(), offset, length);
       int intactBytes = file.countIntactBytes(offset, chunk.bytes());
       chunk.releaseBuffer();
       if (intactBytes < length) {
@@ -78,6 +79,17 @@ public final class VerifiedFiles {
       throttle.accept(length);
     }
     return endOffset;
+  }
+
+  private static ByteChunk readRange(StoreDirectory directory, String name, long offset, int length)
+      throws IOException {
+    try {
+      return CopyIo.readRange(directory.getPath().resolve(name), offset, length);
+    } catch (ReadFailedException exception) {
+      throw directory
+          .getUnreadableRanges()
+          .recordFailure(directory, name, offset, length, exception);
+    }
   }
 
   /**
@@ -95,7 +107,7 @@ public final class VerifiedFiles {
     CRC32 checksum = new CRC32();
     for (long offset = 0; offset < length; offset += SCAN_BYTES) {
       int count = (int) Math.min(SCAN_BYTES, length - offset);
-      ByteChunk chunk = CopyIo.readRange(directory.getPath().resolve(name), offset, count);
+      ByteChunk chunk = readRange(directory, name, offset, count);
       int[] computed = StoreFile.computeBlockChecksums(chunk.bytes());
       System.arraycopy(computed, 0, checksums, (int) (offset / BLOCK_BYTES), computed.length);
       checksum.update(chunk.bytes().slice(0, Math.clamp(length - Long.BYTES - offset, 0, count)));

@@ -82,11 +82,14 @@ public final class ValueFile {
     references = files.retainOpenFile(entry.name(), List.of(appended));
   }
 
-  /** Frees what follows the committed prefix. Only a store that is being opened may call it. */
+  /**
+   * Frees what follows the committed prefix, unless a scroll of the shard's previous store can
+   * still read it. Only a store that is being opened may call it.
+   */
   public static void truncateUncommitted(StoreDirectory directory, ValueFileEntry entry)
       throws IOException {
     try (ReadableFile file = new ReadableFile(directory, entry.name())) {
-      if (file.readLength() > entry.length()) {
+      if (file.readLength() > entry.length() && !directory.isFileOpen(entry.name())) {
         directory.truncateFile(entry.name(), entry.length());
       }
     }

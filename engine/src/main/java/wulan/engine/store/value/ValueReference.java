@@ -21,6 +21,11 @@ public record ValueReference(long id, int frameLength) {
     return frameLength - ValueFile.CHECKSUM_LENGTH;
   }
 
+  /** Returns whether the frame is a placeholder of {@link ValueAppender#appendLostValue}. */
+  public boolean isLost() {
+    return getCompressedLength() == 0;
+  }
+
   public int getOrigin() {
     return (int) (id >>> Integer.SIZE);
   }

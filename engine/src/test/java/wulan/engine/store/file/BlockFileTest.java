@@ -23,6 +23,7 @@ import org.apache.lucene.store.IndexOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.store.TestIndices;
+import wulan.replication.ReadFailedException;
 import wulan.runtime.CorruptDataException;
 
 class BlockFileTest {
@@ -71,7 +72,7 @@ class BlockFileTest {
   }
 
   @Test
-  void reportsAReadErrorAsCorruption() throws IOException {
+  void doesNotReportAReadErrorAsCorruption() throws IOException {
     writeFile(2 * BLOCK_BYTES);
     StoreDirectory failing =
         new StoreDirectory(path) {
@@ -86,7 +87,7 @@ class BlockFileTest {
         };
     try (BlockFile file = openFile(failing)) {
       assertThatThrownBy(() -> file.getSection("0").openInput().readByte())
-          .isInstanceOf(CorruptDataException.class)
+          .isInstanceOf(ReadFailedException.class)
           .hasMessageContaining("Input/output error");
       assertThat(failures).hasSize(1);
     }

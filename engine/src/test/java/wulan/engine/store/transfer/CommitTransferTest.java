@@ -119,7 +119,7 @@ class CommitTransferTest {
 
   private boolean isIntact(long length) throws IOException {
     StoreFile file = VerifiedFiles.describeFile(source, NAME, length, _ -> {});
-    return VerifiedFiles.measureIntactLength(sourcePath, file, _ -> {}) == length;
+    return VerifiedFiles.measureIntactLength(source, file, _ -> {}) == length;
   }
 
   private CommitReceiver receiveUpTo(StoreFile file, long endOffset) throws IOException {

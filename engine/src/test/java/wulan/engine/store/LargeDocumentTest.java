@@ -1,0 +1,81 @@
+package wulan.engine.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.engine.store.ListingHistory.INDEX;
+import static wulan.engine.store.TestIndices.SHARD_ID;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.engine.document.IndexSchemas;
+import wulan.replication.ShardStore;
+import wulan.replication.ShardStore.OperationReader;
+import wulan.replication.StoreRefusedException;
+import wulan.replication.source.ValueSelector;
+import wulan.runtime.Limit;
+
+/** A store refuses to read a document that is too large for its node before it reads a value. */
+class LargeDocumentTest {
+  private static final int HEAP_BYTES = 16 << 20;
+  private static final String SOURCE = "{\"price\":%d,\"photo\":\"" + "A".repeat(2 << 20) + "\"}";
+
+  private final ListingHistory history = new ListingHistory(1, 1);
+  private final long responseMemoryBytes = Limit.RESPONSE_MEMORY.getValue();
+  private LuceneStoreProvider provider;
+  private FaultyDirectory directory;
+  private ShardStore store;
+
+  @BeforeEach
+  void storeDocument(@TempDir Path root) throws IOException {
+    provider =
+        new LuceneStoreProvider(
+            root,
+            new IndexSchemas(),
+            new StoreMaintenance(
+                new StoreLimits(HEAP_BYTES, 64 << 20, 2048, 2048, 64 << 20, 8 << 20)),
+            path -> directory = new FaultyDirectory(path));
+    store = provider.openStore(SHARD_ID, INDEX);
+    store.applyOperations(INDEX, List.of(history.addSource("large", SOURCE.formatted(1))));
+    store.refreshReader();
+    Limit.RESPONSE_MEMORY.setValue(1 << 20);
+  }
+
+  @AfterEach
+  void closeProvider() throws IOException {
+    Limit.RESPONSE_MEMORY.setValue(responseMemoryBytes);
+    provider.close();
+  }
+
+  @Test
+  void getsHitsAndScansReserveMemoryBeforeTheyReadAValue() throws IOException {
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID);
+        OperationReader scan = store.openScan(-1, false)) {
+      for (ThrowingCallable read :
+          List.<ThrowingCallable>of(
+              () -> store.getDocument("large", true),
+              () -> snapshot.readDocument(0, ValueSelector.ALL),
+              () -> scan.readOperations(1))) {
+        assertThatThrownBy(read).hasMessageContaining("http.max_response_memory");
+      }
+    }
+    assertThat(directory.getReadBytes("values")).isZero();
+  }
+
+  @Test
+  void catchUpRefusesTheWholeDocumentButSendsItsPatch() throws IOException {
+    store.applyOperations(INDEX, List.of(history.addSource("large", SOURCE.formatted(2))));
+
+    try (OperationReader whole = store.openOperations(-1);
+        OperationReader patch = store.openOperations(0)) {
+      assertThatThrownBy(() -> whole.readOperations(1)).isInstanceOf(StoreRefusedException.class);
+      assertThat(patch.readOperations(1).getFirst().isPatch()).isTrue();
+    }
+    assertThat(directory.getReadBytes("values")).isZero();
+  }
+}
