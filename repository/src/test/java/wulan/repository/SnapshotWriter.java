@@ -81,7 +81,9 @@ final class SnapshotWriter {
         new SnapshotSpec("backups", List.of(), false, false, false, Json.createObject());
     SortedMap<IndexUuid, BackupRun.SourceIndex> indices =
         new TreeMap<>(
-            Map.of(SHARD.index(), new BackupRun.SourceIndex(METADATA.name(), 1, new TreeMap<>())));
+            Map.of(
+                SHARD.index(),
+                BackupRun.SourceIndex.describeIndex(METADATA, repository.formatVersion())));
     BackupRun.Snapshot run =
         new BackupRun.Snapshot(
             runId, "snapshot-" + runId, spec, null, 0, 1, indices, 0, new TreeMap<>());

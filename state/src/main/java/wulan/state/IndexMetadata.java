@@ -71,6 +71,17 @@ public record IndexMetadata(
         swap);
   }
 
+  /** {@code newSettings} must have the same numbers of shards and replicas. */
+  public IndexMetadata withSettings(Settings newSettings) {
+    return new IndexMetadata(
+        uuid, name, shardCount, replicaCount, newSettings, mapping, aliases, analysisVersion, swap);
+  }
+
+  public IndexMetadata withName(String newName) {
+    return new IndexMetadata(
+        uuid, newName, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, swap);
+  }
+
   public IndexMetadata withMapping(Mapping newMapping) {
     return new IndexMetadata(
         uuid, name, shardCount, replicaCount, settings, newMapping, aliases, analysisVersion, swap);

@@ -100,8 +100,7 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
           RepositoryFormat.formatIndexName(contentName, member.getKey()),
           RepositoryFormat.INDEX,
           new IndexContent(
-              index == null ? null : index.metadata().withAliases(member.getValue().aliases()),
-              shards));
+              index == null ? null : member.getValue().combineMetadata(index.metadata()), shards));
     }
     if (run.spec().includeGlobalState()) {
       writeRecord(

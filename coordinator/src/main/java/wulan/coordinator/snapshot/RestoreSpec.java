@@ -95,7 +95,7 @@ public record RestoreSpec(
       }
       restored.put(
           metadata.uuid(),
-          new BackupRun.RestoredIndex(metadata.name(), index.uuid(), content.shards()));
+          new BackupRun.RestoredIndex(metadata.name(), index.uuid(), content.shards(), null));
     }
     if (includeAliases == null) {
       checkAliasesAreFree(state, indices);
@@ -107,7 +107,8 @@ public record RestoreSpec(
         List.copyOf(indices.values()),
         settingChanges,
         global == null ? null : global.settings(),
-        global == null ? List.of() : global.templates());
+        global == null ? List.of() : global.templates(),
+        state.version());
   }
 
   /** A restored index is open, and keeps its other blocks. */

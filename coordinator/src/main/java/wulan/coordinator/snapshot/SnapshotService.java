@@ -18,6 +18,7 @@ import wulan.runtime.Unit;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
+import wulan.state.backup.BackupChange;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
@@ -128,14 +129,42 @@ public final class SnapshotService {
       return;
     }
     masterClient.submitRequest(
-        new BackupRequest.DropSnapshots(definition.name(), runIds),
+        new BackupRequest.DropSnapshots(definition.name(), runIds, definition),
         MasterClient.Completion.APPLIED_LOCALLY,
         timeoutNanos,
         callback.onResult(
-            _ ->
-                client.runAction(
-                    definition,
-                    repository -> repository.dropSnapshots(Set.copyOf(runIds)),
-                    callback)));
+            _ -> finishDeletions(definition, Set.copyOf(runIds), timeoutNanos, callback)));
+  }
+
+  /**
+   * Drops snapshots whose deletion the master has permitted from the root, and tells the master. It
+   * then no longer deletes them, which would be wrong in a copy of the repository.
+   */
+  void finishDeletions(
+      RepositoryDefinition definition,
+      Set<Long> runIds,
+      long timeoutNanos,
+      Callback<Unit> callback) {
+    if (runIds.isEmpty()) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    client.runAction(
+        definition,
+        repository -> repository.dropSnapshots(runIds),
+        callback.onResult(
+            _ -> {
+              if (runtime.getFormat().getVersion()
+                  < BackupChange.DropSnapshot.MIN_ENDING_FORMAT_VERSION) {
+                callback.onSuccess(Unit.INSTANCE);
+                return;
+              }
+              masterClient.submitRequest(
+                  new BackupRequest.EndDeletions(
+                      definition.name(), runIds.stream().sorted().toList()),
+                  MasterClient.Completion.APPLIED_LOCALLY,
+                  timeoutNanos,
+                  callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)));
+            }));
   }
 }

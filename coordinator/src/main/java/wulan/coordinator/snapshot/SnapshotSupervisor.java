@@ -8,12 +8,9 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.repository.Repository;
-import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
@@ -80,6 +77,7 @@ final class SnapshotSupervisor {
   private final Map<Long, RunState> runStates = new TreeMap<>();
   private final SortedSet<String> dirtyRepositories = new TreeSet<>();
   private List<BackupChange.DropSnapshot> knownDrops = List.of();
+  private int knownFormatVersion;
   private boolean elected;
   private boolean cleaning;
   private boolean scheduling;
@@ -111,9 +109,12 @@ final class SnapshotSupervisor {
     if (!elected) {
       runStates.clear();
       return;
-    } else if (!wasElected || backups.droppedSnapshots() != knownDrops) {
+    } else if (!wasElected
+        || backups.droppedSnapshots() != knownDrops
+        || state.formatVersion() != knownFormatVersion) {
       // The node that asked for a deletion can fail before it has changed the repository.
       knownDrops = backups.droppedSnapshots();
+      knownFormatVersion = state.formatVersion();
       dirtyRepositories.addAll(backups.repositories().keySet());
     }
     for (Long runId : List.copyOf(runStates.keySet())) {
@@ -221,34 +222,31 @@ final class SnapshotSupervisor {
                   });
               resume.run();
             });
-    client.runAction(
-        definition,
-        repository -> repository.failAbandonedSnapshots(state, nowMillis),
+    Callback<Unit> deleteExpired =
         end.onResult(
             _ ->
                 service.deleteSnapshots(
                     state,
                     definition.name(),
-                    snapshots -> listDeletable(state, definition.name(), snapshots),
+                    snapshots -> SnapshotSchedules.listExpired(state, definition.name(), snapshots),
                     REQUEST_TIMEOUT_NANOS,
-                    end)));
-  }
-
-  /**
-   * Returns the snapshots whose deletion has started, and those that a policy no longer retains.
-   */
-  private static List<SnapshotEntry> listDeletable(
-      ClusterState state, String repository, List<SnapshotEntry> snapshots) {
-    Map<Boolean, List<SnapshotEntry>> byDropped =
-        snapshots.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    entry -> state.backups().isDropped(repository, entry.runId())));
-    return Stream.concat(
-            requireNonNull(byDropped.get(true)).stream(),
-            SnapshotSchedules.listExpired(state, repository, requireNonNull(byDropped.get(false)))
-                .stream())
-        .toList();
+                    end));
+    client.runAction(
+        definition,
+        repository -> repository.failAbandonedSnapshots(state, nowMillis),
+        end.onResult(
+            _ -> {
+              BackupState backups = view.getState().backups();
+              if (definition.equals(backups.repositories().get(definition.name()))) {
+                service.finishDeletions(
+                    definition,
+                    backups.listPendingDeletions(definition.name()),
+                    REQUEST_TIMEOUT_NANOS,
+                    deleteExpired);
+              } else {
+                end.onSuccess(Unit.INSTANCE);
+              }
+            }));
   }
 
   private void startScheduledSnapshot() {

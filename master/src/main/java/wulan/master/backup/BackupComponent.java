@@ -2,35 +2,31 @@ package wulan.master.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.master.ChangeCursor;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
-import wulan.master.metadata.IndexCreation;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
 import wulan.state.IndexOptions;
 import wulan.state.IndexResolver;
 import wulan.state.IndexState;
 import wulan.state.IndexValidator;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
-import wulan.state.Settings;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
@@ -52,6 +48,7 @@ import wulan.state.backup.BackupState;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
+import wulan.state.backup.StagedIndex;
 
 /**
  * Keeps the {@link BackupState}. It reads and writes no repository: the data nodes and the master's
@@ -84,7 +81,12 @@ public final class BackupComponent implements MasterComponent {
   @Override
   public void checkRequest(ClusterState state, MasterRequest request) {
     if (request instanceof MetadataRequest.DeleteIndices(List<IndexUuid> indices)) {
-      indices.forEach(index -> checkNotInSnapshot(state, index));
+      indices.stream()
+          .map(state::getIndex)
+          .filter(Objects::nonNull)
+          .forEach(index -> state.backups().checkDeletable(index.metadata()));
+    } else if (request instanceof MetadataRequest.UpdateIndexSettings update) {
+      IndexReplacement.checkStaysClosed(state, update);
     }
   }
 
@@ -95,8 +97,7 @@ public final class BackupComponent implements MasterComponent {
     }
     ClusterState state = builder.getState();
     switch (backupRequest) {
-      case PutRepository put ->
-          builder.applyOnce(put.requestId(), () -> wrapChange(putRepository(state.backups(), put)));
+      case PutRepository put -> builder.applyOnce(put.requestId(), () -> putRepository(state, put));
       case PutPolicy put ->
           builder.applyOnce(put.requestId(), () -> wrapChange(putPolicy(state.backups(), put)));
       case StartSnapshot(long runId, String name, SnapshotSpec spec) ->
@@ -110,6 +111,9 @@ public final class BackupComponent implements MasterComponent {
       }
       case EndSnapshot end -> endSnapshot(builder, end);
       case BackupRequest.DropSnapshots drop -> dropSnapshots(builder, drop);
+      case BackupRequest.EndDeletions(String repository, List<Long> runIds) ->
+          endDeletions(state, repository, Set.copyOf(runIds)::contains)
+              .forEach(builder::applyChange);
       case ReportOutcome report ->
           report.shardIds().forEach(shardId -> recordOutcome(builder, sender, report, shardId));
       case StartRestore start ->
@@ -129,15 +133,22 @@ public final class BackupComponent implements MasterComponent {
           failOverriddenShard(builder, run, put);
         }
       }
-      if (run instanceof BackupRun.Restore && isRestoreOver(builder.getState(), run)) {
-        applyChange(builder, new BackupChange.EndRun(run.id(), null));
+      if (run instanceof BackupRun.Restore restore) {
+        IndexReplacement.reconcileRun(builder, restore);
+        if (isRestoreOver(builder.getState(), restore)) {
+          applyChange(builder, new BackupChange.EndRun(run.id(), null));
+        }
       }
     }
   }
 
-  private static BackupChange putRepository(BackupState backups, PutRepository put) {
+  /** A pending deletion is abandoned with its definition, so it never reaches another location. */
+  private static List<StateChange> putRepository(ClusterState state, PutRepository put) {
+    BackupState backups = state.backups();
     String name = put.name();
+    List<StateChange> changes = new ArrayList<>();
     if (!Objects.equals(put.definition(), backups.repositories().get(name))) {
+      changes.addAll(endDeletions(state, name, _ -> true));
       for (BackupRun run : backups.runs().values()) {
         if (run.repository().equals(name)
             && (run instanceof BackupRun.Snapshot || !backups.isFinished(run))) {
@@ -153,7 +164,8 @@ public final class BackupComponent implements MasterComponent {
                 .formatted(policy.name(), name));
       }
     }
-    return new BackupChange.PutRepository(name, put.definition());
+    changes.addAll(wrapChange(new BackupChange.PutRepository(name, put.definition())));
+    return changes;
   }
 
   private BackupChange putPolicy(BackupState backups, PutPolicy put) {
@@ -201,11 +213,11 @@ public final class BackupComponent implements MasterComponent {
     SortedMap<IndexUuid, BackupRun.SourceIndex> indices = new TreeMap<>();
     IndexOptions options = new IndexOptions(spec.ignoreUnavailable(), true, true, true, true);
     for (IndexState index : IndexResolver.resolveIndices(state, spec.indices(), options)) {
-      IndexMetadata metadata = index.metadata();
       indices.put(
-          metadata.uuid(),
-          new BackupRun.SourceIndex(metadata.name(), metadata.shardCount(), metadata.aliases()));
+          index.metadata().uuid(),
+          BackupRun.SourceIndex.describeIndex(index.metadata(), state.formatVersion()));
     }
+    StagedIndex.listStaged(state).forEach(staged -> indices.remove(staged.getUuid()));
     BackupRun run =
         new BackupRun.Snapshot(
             runId,
@@ -258,9 +270,18 @@ public final class BackupComponent implements MasterComponent {
     }
   }
 
-  /** Orders the deletion against restores, one of which could replace a closed index by nothing. */
+  /** Orders the deletion against restores, and against changes of the repository's definition. */
   private static void dropSnapshots(StateBuilder builder, BackupRequest.DropSnapshots drop) {
     BackupState backups = builder.getState().backups();
+    if (drop.definition() != null
+        && !drop.definition().equals(backups.getRepository(drop.repository()))) {
+      throw new WulanException(
+          503,
+          BackupFailures.REPOSITORY,
+          "["
+              + drop.repository()
+              + "] was registered again during the request; nothing was deleted");
+    }
     for (long runId : drop.runIds()) {
       BackupRun.Restore run = backups.findRunningRestore(runId);
       if (run != null) {
@@ -270,69 +291,35 @@ public final class BackupComponent implements MasterComponent {
     }
     Failure abortion =
         new Failure(500, "snapshot_exception", "the snapshot was deleted while it ran");
+    Set<Long> pendingRunIds = backups.listPendingDeletions(drop.repository());
     for (long runId : drop.runIds()) {
-      if (!backups.isDropped(drop.repository(), runId)) {
-        applyChange(builder, new BackupChange.DropSnapshot(drop.repository(), runId));
+      if (!pendingRunIds.contains(runId)) {
+        applyChange(builder, new BackupChange.DropSnapshot(drop.repository(), runId, 0));
       }
       endSnapshot(builder, new EndSnapshot(runId, abortion));
     }
+  }
+
+  /** Returns the changes that end the pending deletions that {@code isEnded} selects by run ID. */
+  private static List<StateChange> endDeletions(
+      ClusterState state, String repository, Predicate<Long> isEnded) {
+    if (state.formatVersion() < BackupChange.DropSnapshot.MIN_ENDING_FORMAT_VERSION) {
+      return List.of();
+    }
+    return state.backups().listPendingDeletions(repository).stream()
+        .filter(isEnded)
+        .<StateChange>map(
+            runId ->
+                new StateChange.ChangeBackups(
+                    new BackupChange.DropSnapshot(repository, runId, state.version() + 1)))
+        .toList();
   }
 
   private List<StateChange> startRestore(ClusterState state, StartRestore start) {
     BackupRun.Restore run = start.run();
     state.backups().getRepository(run.repository());
     checkRunCount(state, run.repository(), run.snapshotName());
-    if (state.backups().isDropped(run.repository(), run.snapshotRunId())) {
-      throw BackupFailures.createRestoreFailure(
-          run.repository(), run.snapshotName(), "the snapshot is being deleted");
-    }
-    StateBuilder trial = new StateBuilder(state);
-    applyChange(trial, new BackupChange.PutRun(run));
-    for (IndexMetadata metadata : start.indices()) {
-      IndexState existing = state.getIndex(metadata.name());
-      if (existing != null && !IndexBlock.CLOSED.isSet(existing.metadata())) {
-        throw BackupFailures.createRestoreFailure(
-            run.repository(),
-            run.snapshotName(),
-            ("cannot restore index [%s] because an open index with the same name already exists;"
-                    + " close or delete it, or set rename_pattern and rename_replacement")
-                .formatted(metadata.name()));
-      } else if (existing != null) {
-        IndexBlock.READ_ONLY.checkNotSet(existing.metadata());
-        checkNotInSnapshot(state, existing.metadata().uuid());
-        trial.applyChange(new StateChange.RemoveIndex(existing.metadata().uuid()));
-      }
-    }
-    for (IndexMetadata metadata : start.indices()) {
-      IndexCreation.addRestoredIndex(trial, metadata, start.settingChanges(), validator);
-      List<ShardOutcome> shards = requireNonNull(run.indices().get(metadata.uuid())).shards();
-      for (ShardId shardId : run.listShardIds(metadata.uuid())) {
-        ShardOutcome stored = shards.get(shardId.number());
-        if (stored.isFailed()) {
-          applyChange(trial, new BackupChange.PutOutcome(run.id(), shardId, stored));
-        }
-      }
-    }
-    restoreGlobalState(trial, start);
-    return trial.getChanges();
-  }
-
-  /** The cluster keeps its name, which its nodes need to join. */
-  private static void restoreGlobalState(StateBuilder builder, StartRestore start) {
-    ClusterState state = builder.getState();
-    if (start.clusterSettings() != null) {
-      SortedMap<String, JsonNode> values = new TreeMap<>(start.clusterSettings().values());
-      values.compute(
-          ClusterSettings.CLUSTER_NAME.key(),
-          (key, _) -> state.persistentSettings().values().get(key));
-      builder.applyChange(
-          new StateChange.PutSettings(new Settings(values), state.transientSettings()));
-    }
-    start
-        .templates()
-        .forEach(
-            template ->
-                builder.applyChange(new StateChange.PutTemplate(template.getKey(), template)));
+    return RestoreStart.computeChanges(state, start, validator);
   }
 
   private static void recordOutcome(
@@ -390,9 +377,9 @@ public final class BackupComponent implements MasterComponent {
     }
   }
 
-  private static boolean isRestoreOver(ClusterState state, BackupRun run) {
+  private static boolean isRestoreOver(ClusterState state, BackupRun.Restore run) {
     BackupState backups = state.backups();
-    if (!backups.isFinished(run)) {
+    if (!backups.isFinished(run) || !StagedIndex.listStaged(state, run).isEmpty()) {
       return false;
     }
     for (ShardId shardId : backups.getOutcomes(run.id()).keySet()) {
@@ -402,19 +389,6 @@ public final class BackupComponent implements MasterComponent {
       }
     }
     return true;
-  }
-
-  private static void checkNotInSnapshot(ClusterState state, IndexUuid uuid) {
-    for (BackupRun.Snapshot run : state.backups().listRuns(BackupRun.Snapshot.class)) {
-      BackupRun.SourceIndex index = run.indices().get(uuid);
-      if (index != null && !run.spec().partial() && state.getIndex(uuid) != null) {
-        throw new WulanException(
-            400,
-            "snapshot_in_progress_exception",
-            "cannot delete index [%s] while snapshot [%s:%s] reads it; wait for the snapshot, or delete it"
-                .formatted(index.name(), run.repository(), run.snapshotName()));
-      }
-    }
   }
 
   private static void checkRunCount(ClusterState state, String repository, String snapshotName) {
@@ -430,7 +404,7 @@ public final class BackupComponent implements MasterComponent {
     return context.getScheduler().getWallMillis();
   }
 
-  private static void applyChange(StateBuilder builder, BackupChange change) {
+  static void applyChange(StateBuilder builder, BackupChange change) {
     builder.applyChange(new StateChange.ChangeBackups(change));
   }
 

@@ -93,6 +93,7 @@ final class AliasUpdate {
       }
       case AliasAction.Remove remove -> removeAliases(indices, remove);
       case AliasAction.RemoveIndex _ -> {
+        indices.forEach(index -> state.backups().checkDeletable(index.metadata()));
         indices.forEach(index -> removedIndices.add(index.metadata().uuid()));
         hasEffect = true;
       }

@@ -62,6 +62,16 @@ public final class IndexCreation {
     AliasUpdate.validateAliases(trial.getState(), metadata.aliases().keySet());
   }
 
+  /**
+   * Throws a 400 if the name or an alias of {@code index} conflicts with another in {@code state}.
+   */
+  public static void validateNames(ClusterState state, IndexMetadata index) {
+    if (state.aliasIndices().containsKey(index.name())) {
+      throw IndexNames.createInvalidIndexName(index.name(), "already exists as alias");
+    }
+    AliasUpdate.validateAliases(state, index.aliases().keySet());
+  }
+
   static void checkShardLimit(ClusterState state, long addedCopyCount) {
     long dataNodeCount = state.nodes().values().stream().filter(NodeInfo::dataNode).count();
     long limit = Math.max(1, dataNodeCount) * ClusterSettings.MAX_SHARDS_PER_NODE.getValue(state);

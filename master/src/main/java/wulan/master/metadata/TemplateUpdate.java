@@ -21,7 +21,7 @@ import wulan.state.admin.MetadataRequest;
  * Turns a change of templates into state changes, after checking that they still define valid
  * indices.
  */
-final class TemplateUpdate {
+public final class TemplateUpdate {
   private static final int MAX_TEMPLATE_COUNT = 1_000;
 
   private TemplateUpdate() {}
@@ -63,6 +63,21 @@ final class TemplateUpdate {
       checkPriority(state, template);
     }
     return trial.getChanges();
+  }
+
+  /**
+   * Adds the templates of a snapshot to {@code trial}. Throws a 400 if one of them would have no
+   * effect, because it overlaps a template that the snapshot lacks and has the same priority.
+   */
+  public static void restoreTemplates(StateBuilder trial, List<Template> templates) {
+    StateBuilder others = new StateBuilder(trial.getState());
+    for (Template template : templates) {
+      others.applyChange(new StateChange.PutTemplate(template.getKey(), null));
+      trial.applyChange(new StateChange.PutTemplate(template.getKey(), template));
+    }
+    templates.stream()
+        .filter(template -> template.kind() == Template.Kind.INDEX)
+        .forEach(template -> checkPriority(others.getState(), template));
   }
 
   static List<StateChange> deleteTemplates(

@@ -27,7 +27,7 @@ public final class ShardDescriptions {
    */
   public static String explainMissingPrimary(ClusterState state, ShardId shardId) {
     ShardRouting routing = state.getShard(shardId);
-    BackupRun restore =
+    BackupRun.Restore restore =
         routing == null ? null : state.backups().findAwaitedRestore(shardId, routing);
     if (restore != null) {
       ShardOutcome outcome = state.backups().getOutcomes(restore.id()).get(shardId);
@@ -36,8 +36,8 @@ public final class ShardDescriptions {
           ? "the shard is being restored from "
               + source
               + "; `wulan admin snapshots` shows the progress"
-          : "the restore from %s failed: %s. Delete the index, and restore it again or from another snapshot"
-              .formatted(source, outcome.failure());
+          : "the restore from %s failed: %s. %s"
+              .formatted(source, outcome.failure(), adviseOnFailedRestore(restore, shardId));
     } else if (routing == null || routing.primaryTerm() == 0) {
       return "the shard is new and waits for a data node to be allocated";
     }
@@ -162,5 +162,13 @@ public final class ShardDescriptions {
 
   private static String getIndexName(ClusterState state, ShardId shardId) {
     return requireNonNull(state.getIndex(shardId.index())).metadata().name();
+  }
+
+  private static String adviseOnFailedRestore(BackupRun.Restore restore, ShardId shardId) {
+    BackupRun.RestoredIndex index = restore.indices().get(shardId.index());
+    return index == null || index.replacement() == null
+        ? "Delete the index, and restore it again or from another snapshot"
+        : "The closed index [%s] is unchanged: open it, or restore another snapshot onto it"
+            .formatted(index.name());
   }
 }

@@ -33,6 +33,7 @@ import wulan.runtime.Request;
 import wulan.runtime.Rpc;
 import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.state.ClusterState;
 import wulan.state.CreateIndexRequest;
 import wulan.state.MasterRequest;
@@ -306,7 +307,9 @@ public final class ModelMaster implements MasterContext, Scheduler {
       if (!builder.getChanges().isEmpty()) {
         StateDelta delta =
             new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges());
-        state = state.applyDelta(delta, delta.toBytes());
+        state =
+            state.applyDelta(
+                delta, StateDelta.encodeEntry(delta.changes(), FormatVersions.getLatest()));
       }
       Set<ShardId> changedShards = new TreeSet<>();
       for (StateChange change : builder.getChanges()) {

@@ -25,6 +25,7 @@ import wulan.state.IndexOptions;
 import wulan.state.IndexResolver;
 import wulan.state.IndexState;
 import wulan.state.NodeInfo;
+import wulan.state.backup.StagedIndex;
 
 /** {@code GET /_cluster/health}. */
 public record HealthHandler(AdminContext context) implements RestHandler {
@@ -97,7 +98,8 @@ public record HealthHandler(AdminContext context) implements RestHandler {
     long version = context.qualifyHealth(Health.EMPTY).equals(Health.EMPTY) ? state.version() : 0;
     if (version != checkedVersion || version == 0 || remainingNanos <= 0) {
       List<IndexState> indices =
-          IndexResolver.resolveIndices(state, query.expression(), query.options());
+          StagedIndex.addStaged(
+              state, IndexResolver.resolveIndices(state, query.expression(), query.options()));
       boolean indexMissing = query.expression().stream().anyMatch(name -> isMissing(state, name));
       Health health =
           context

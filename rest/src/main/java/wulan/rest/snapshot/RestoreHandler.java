@@ -28,6 +28,7 @@ import wulan.state.ClusterState;
 import wulan.state.Settings;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.ShardOutcome;
+import wulan.state.backup.StagedIndex;
 
 /** {@code POST /_snapshot/{repository}/{snapshot}/_restore}. */
 record RestoreHandler(AdminContext context, SnapshotService service) implements RestHandler {
@@ -75,9 +76,16 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
     SnapshotRoutes.awaitState(
         context,
         request,
-        state -> !state.backups().runs().containsKey(run.id()) || state.backups().isFinished(run),
+        state -> hasEnded(state, run.id()),
         callback.onResult(
             state -> callback.onSuccess(RestResponse.ofJson(200, renderResult(state, run)))));
+  }
+
+  private static boolean hasEnded(ClusterState state, long runId) {
+    return !(state.backups().runs().get(runId) instanceof BackupRun.Restore run)
+        || (state.backups().isFinished(run)
+            && StagedIndex.listStaged(state, run).stream()
+                .allMatch(staged -> staged.hasFailed(state.backups())));
   }
 
   private static JsonNode renderResult(ClusterState state, BackupRun.Restore run) {
@@ -120,7 +128,7 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
 
   private static RestoreSpec parseSpec(String snapshotName, ObjectNode body) {
     JsonFields.checkKeys(body, "a restore", KEYS);
-    List<String> listed = SnapshotRoutes.parseList(body, "indices");
+    List<String> listed = SnapshotRoutes.parseIndices(body);
     List<String> patterns =
         !listed.isEmpty() && listed.getFirst().startsWith("-")
             ? Stream.concat(Stream.of("*"), listed.stream()).toList()
@@ -133,9 +141,12 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
     return new RestoreSpec(
         snapshotName,
         name -> IndexParameters.matchName(patterns, name),
-        SnapshotRoutes.getBoolean(body, "ignore_unavailable", false)
-            ? List.of()
-            : SnapshotRoutes.listNames(patterns),
+        Stream.concat(
+                SnapshotRoutes.listExcludedNames(patterns).stream(),
+                SnapshotRoutes.getBoolean(body, "ignore_unavailable", false)
+                    ? Stream.of()
+                    : SnapshotRoutes.listNames(patterns).stream())
+            .toList(),
         SnapshotRoutes.getBoolean(body, "partial", false),
         SnapshotRoutes.getBoolean(body, "include_global_state", false),
         JsonFields.findBoolean(body, "include_aliases"),

@@ -80,6 +80,16 @@ public final class SnapshotRoutes {
         .toList();
   }
 
+  /**
+   * Returns the excluded names. A mistyped one must fail, or it would select what it should keep.
+   */
+  static List<String> listExcludedNames(List<String> patterns) {
+    return patterns.stream()
+        .filter(pattern -> pattern.startsWith("-") && !Wildcards.isPattern(pattern))
+        .map(pattern -> pattern.substring(1))
+        .toList();
+  }
+
   /** Returns the path variable {@code key}, which names something new, or throws a 400. */
   static String requireNewName(RestRequest request, String key, String failureType) {
     String name = request.getRequiredString(key);
@@ -105,11 +115,21 @@ public final class SnapshotRoutes {
     }
     return new SnapshotSpec(
         repository,
-        parseList(body, "indices"),
+        parseIndices(body),
         getBoolean(body, "ignore_unavailable", false),
         getBoolean(body, "partial", false),
         getBoolean(body, "include_global_state", true),
         metadata);
+  }
+
+  /** Parses {@code indices}. Only commas, as from unset shell variables, must not select all. */
+  static List<String> parseIndices(JsonNode body) {
+    List<String> patterns = parseList(body, "indices");
+    if (patterns.isEmpty() && !JsonFields.parseStrings(body.path("indices"), "indices").isEmpty()) {
+      throw WulanException.createValidationError(
+          "[indices] names no index; omit it, or set it to [*], to select all");
+    }
+    return patterns;
   }
 
   /** Parses an array, or text with commas. */
@@ -152,7 +172,10 @@ public final class SnapshotRoutes {
             service.deleteSnapshots(
                 state,
                 repository,
-                snapshots -> selectSnapshots(repository, snapshots, patterns, true),
+                snapshots -> {
+                  selectSnapshots(repository, snapshots, listExcludedNames(patterns), true);
+                  return selectSnapshots(repository, snapshots, patterns, true);
+                },
                 timeoutNanos,
                 callback.onResult(
                     _ ->

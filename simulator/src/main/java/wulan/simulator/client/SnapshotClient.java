@@ -101,7 +101,10 @@ public final class SnapshotClient {
   public @Nullable String findRemainingRun() {
     BackupState backups = checker.getLatestState().backups();
     if (readRoot().listSnapshots().stream()
-        .anyMatch(entry -> backups.isDropped(DEFINITION.name(), entry.runId()))) {
+        .anyMatch(
+            entry ->
+                backups.droppedSnapshots().stream()
+                    .anyMatch(drop -> drop.runId() == entry.runId()))) {
       return "a deletion has not ended: " + backups.droppedSnapshots();
     }
     return backups.runs().isEmpty()

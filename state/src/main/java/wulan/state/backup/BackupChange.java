@@ -3,6 +3,7 @@ package wulan.state.backup;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /** One change of a {@link BackupState}. */
@@ -25,9 +26,20 @@ public sealed interface BackupChange {
 
   /**
    * Records that the snapshot of {@code runId} is about to be deleted, so that no restore starts.
+   * It replaces an earlier record of the same repository and snapshot.
+   *
+   * @param endVersion the state version in which the deletion has ended, or 0 while it is pending
    */
   @TypeId(6)
-  record DropSnapshot(String repository, long runId) implements BackupChange {}
+  record DropSnapshot(String repository, long runId, @Since(3) long endVersion)
+      implements BackupChange {
+    /** In an earlier format version, a deletion stays pending for as long as it is recorded. */
+    public static final int MIN_ENDING_FORMAT_VERSION = 3;
+
+    public boolean isPending() {
+      return endVersion == 0;
+    }
+  }
 
   /** Removes a run. {@code failure} says why a snapshot was not recorded in its repository. */
   @TypeId(5)

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.IndexMetadata;
 import wulan.state.MasterRequest;
@@ -41,9 +42,20 @@ public sealed interface BackupRequest extends MasterRequest {
 
   /**
    * Permits the deletion of snapshots, unless one is being restored, and aborts the running ones.
+   *
+   * @param definition the one that the sender uses, which must still be registered; or null
    */
   @TypeId(28809)
-  record DropSnapshots(String repository, List<Long> runIds) implements BackupRequest {}
+  record DropSnapshots(
+      String repository,
+      List<Long> runIds,
+      @Since(value = 3, droppable = true) @Nullable RepositoryDefinition definition)
+      implements BackupRequest {}
+
+  /** Records that the root of {@code repository} has dropped the snapshots of {@code runIds}. */
+  @TypeId(28813)
+  @Since(3)
+  record EndDeletions(String repository, List<Long> runIds) implements BackupRequest {}
 
   /** Ends a snapshot, which its repository has recorded unless there is a {@code failure}. */
   @TypeId(28806)
@@ -62,6 +74,7 @@ public sealed interface BackupRequest extends MasterRequest {
    *
    * @param settingChanges as for {@link Settings#applyChanges}, for each index
    * @param clusterSettings the persistent settings to restore, or null
+   * @param readVersion a state version that the sender had applied before it read the snapshot
    */
   @TypeId(28808)
   record StartRestore(
@@ -69,6 +82,7 @@ public sealed interface BackupRequest extends MasterRequest {
       List<IndexMetadata> indices,
       Settings settingChanges,
       @Nullable Settings clusterSettings,
-      List<Template> templates)
+      List<Template> templates,
+      @Since(value = 3, droppable = true) long readVersion)
       implements BackupRequest {}
 }

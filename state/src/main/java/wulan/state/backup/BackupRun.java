@@ -1,13 +1,19 @@
 package wulan.state.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.Alias;
+import wulan.state.IndexBlock;
+import wulan.state.IndexMetadata;
+import wulan.state.Settings;
 
 /** A snapshot or a restore that has started. Each of its shards gets one {@link ShardOutcome}. */
 public sealed interface BackupRun {
@@ -88,9 +94,36 @@ public sealed interface BackupRun {
   /**
    * An index of a snapshot, with the aliases that it had at the start. An alias that moves later
    * can point to an index whose shards were uploaded before they had the alias's writes.
+   *
+   * @param blocks its block settings at the start, which belong with those aliases; null in format
+   *     version 2
    */
-  record SourceIndex(String name, int shardCount, SortedMap<String, Alias> aliases)
+  record SourceIndex(
+      String name,
+      int shardCount,
+      SortedMap<String, Alias> aliases,
+      @Since(3) @Nullable Settings blocks)
       implements RunIndex {
+    public static SourceIndex describeIndex(IndexMetadata index, int formatVersion) {
+      SortedMap<String, JsonNode> blocks = new TreeMap<>(index.settings().values());
+      blocks.keySet().removeIf(key -> !key.startsWith(IndexBlock.KEY_PREFIX));
+      return new SourceIndex(
+          index.name(),
+          index.shardCount(),
+          index.aliases(),
+          formatVersion < 3 ? null : new Settings(blocks));
+    }
+
+    /** Returns {@code current} with the aliases and the blocks of the start. */
+    public IndexMetadata combineMetadata(IndexMetadata current) {
+      SortedMap<String, JsonNode> settings = new TreeMap<>(current.settings().values());
+      if (blocks != null) {
+        settings.keySet().removeIf(key -> key.startsWith(IndexBlock.KEY_PREFIX));
+        settings.putAll(blocks.values());
+      }
+      return current.withSettings(new Settings(settings)).withAliases(aliases);
+    }
+
     @Override
     public int getShardCount() {
       return shardCount;
@@ -106,10 +139,31 @@ public sealed interface BackupRun {
       long snapshotRunId,
       long startMillis,
       SortedMap<IndexUuid, RestoredIndex> indices)
-      implements BackupRun {}
+      implements BackupRun {
+    public Restore withIndices(SortedMap<IndexUuid, RestoredIndex> newIndices) {
+      return new Restore(id, repository, snapshotName, snapshotRunId, startMillis, newIndices);
+    }
+  }
 
-  /** A new index, and what the snapshot holds of each shard of the index {@code source}. */
-  record RestoredIndex(String name, IndexUuid source, List<ShardOutcome> shards)
+  /**
+   * What a {@link StagedIndex} needs to take the name of {@code closedIndex}.
+   *
+   * @param aliases those that it gets from the snapshot
+   * @param hiddenValue its own value of {@code index.hidden}, or null
+   */
+  record Replacement(
+      IndexUuid closedIndex, SortedMap<String, Alias> aliases, @Nullable String hiddenValue) {}
+
+  /**
+   * A new index, and what the snapshot holds of each shard of the index {@code source}.
+   *
+   * @param replacement set by the master if the index starts as a {@link StagedIndex}
+   */
+  record RestoredIndex(
+      String name,
+      IndexUuid source,
+      List<ShardOutcome> shards,
+      @Since(3) @Nullable Replacement replacement)
       implements RunIndex {
     @Override
     public int getShardCount() {

@@ -1,13 +1,19 @@
 package wulan.state.backup;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PVector;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePVector;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.state.IndexMetadata;
 import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.backup.BackupChange.EndRun;
@@ -90,7 +96,7 @@ public record BackupState(
               runs,
               outcomes,
               endedRuns,
-              StateBuilder.appendBounded(droppedSnapshots, drop, MAX_DROPPED_COUNT));
+              StateBuilder.appendBounded(removeDrop(drop), drop, MAX_DROPPED_COUNT));
     };
   }
 
@@ -132,9 +138,12 @@ public record BackupState(
     return runs.values().stream().filter(type::isInstance).map(type::cast).toList();
   }
 
-  /** Returns whether the deletion of the snapshot of {@code runId} has started recently. */
-  public boolean isDropped(String repository, long runId) {
-    return droppedSnapshots.contains(new BackupChange.DropSnapshot(repository, runId));
+  /** Returns the run IDs of the snapshots that the root of {@code repository} has yet to drop. */
+  public Set<Long> listPendingDeletions(String repository) {
+    return droppedSnapshots.stream()
+        .filter(drop -> drop.isPending() && drop.repository().equals(repository))
+        .map(BackupChange.DropSnapshot::runId)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   /**
@@ -146,6 +155,26 @@ public record BackupState(
         .filter(run -> run.snapshotRunId() == snapshotRunId && !isFinished(run))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns a running snapshot that would fail if the index {@code uuid} were deleted, or null. */
+  public BackupRun.@Nullable Snapshot findProtectingSnapshot(IndexUuid uuid) {
+    return listRuns(BackupRun.Snapshot.class).stream()
+        .filter(run -> run.indices().containsKey(uuid) && !run.spec().partial())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Throws a 400 if deleting {@code index} would fail a running snapshot. */
+  public void checkDeletable(IndexMetadata index) {
+    BackupRun.Snapshot run = findProtectingSnapshot(index.uuid());
+    if (run != null) {
+      throw new WulanException(
+          400,
+          "snapshot_in_progress_exception",
+          "cannot delete index [%s] while snapshot [%s:%s] reads it; wait for the snapshot, or delete it"
+              .formatted(index.name(), run.repository(), run.snapshotName()));
+    }
   }
 
   public @Nullable EndRun findEnd(long runId) {
@@ -172,6 +201,15 @@ public record BackupState(
   public boolean hasFailedRestore(ShardId shardId, ShardRouting routing) {
     BackupRun restore = findAwaitedRestore(shardId, routing);
     return restore != null && getOutcomes(restore.id()).containsKey(shardId);
+  }
+
+  private PVector<BackupChange.DropSnapshot> removeDrop(BackupChange.DropSnapshot drop) {
+    for (BackupChange.DropSnapshot earlier : droppedSnapshots) {
+      if (earlier.runId() == drop.runId() && earlier.repository().equals(drop.repository())) {
+        return droppedSnapshots.minus(earlier);
+      }
+    }
+    return droppedSnapshots;
   }
 
   private static <V> PSortedMap<String, V> replaceEntry(

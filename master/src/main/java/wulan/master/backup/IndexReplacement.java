@@ -1,0 +1,168 @@
+package wulan.master.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.master.metadata.IndexCreation;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.state.Alias;
+import wulan.state.ClusterState;
+import wulan.state.IndexBlock;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexSettings;
+import wulan.state.IndexState;
+import wulan.state.Settings;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.admin.MetadataRequest;
+import wulan.state.backup.BackupChange;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.ShardOutcome;
+import wulan.state.backup.StagedIndex;
+
+/** Replaces closed indices by {@link StagedIndex staged} ones, once those are whole. */
+final class IndexReplacement {
+  private static final Logger LOG = LoggerFactory.getLogger(IndexReplacement.class);
+
+  private IndexReplacement() {}
+
+  /** Returns the form in which {@code restored} waits to replace a closed index. */
+  static IndexMetadata stageIndex(IndexMetadata restored) {
+    return restored
+        .withName(StagedIndex.formatName(restored.uuid()))
+        .withSettings(restored.settings().withSetting(IndexSettings.HIDDEN.key(), true))
+        .withBlock(IndexBlock.CLOSED)
+        .withAliases(new TreeMap<>());
+  }
+
+  /**
+   * Returns {@code restored} with the aliases of {@code closed} as well, so that none disappears.
+   * Only an alias among {@code restoredAliasNames}, which the restore defines on any index, moves
+   * or changes.
+   */
+  static IndexMetadata inheritAliases(
+      IndexMetadata restored, IndexMetadata closed, Set<String> restoredAliasNames) {
+    SortedMap<String, Alias> aliases = new TreeMap<>(closed.aliases());
+    aliases.keySet().removeAll(restoredAliasNames);
+    aliases.putAll(restored.aliases());
+    return restored.withAliases(aliases);
+  }
+
+  static Set<String> listAliasNames(Collection<IndexMetadata> indices) {
+    Set<String> names = new HashSet<>();
+    indices.forEach(index -> names.addAll(index.aliases().keySet()));
+    return names;
+  }
+
+  /** Refuses to open an index of a running replacement, which would lose the writes to it. */
+  static void checkStaysClosed(ClusterState state, MetadataRequest.UpdateIndexSettings update) {
+    for (StagedIndex staged : StagedIndex.listStaged(state)) {
+      for (IndexUuid uuid : List.of(staged.replacement().closedIndex(), staged.getUuid())) {
+        IndexState index = state.getIndex(uuid);
+        if (index != null
+            && update.indices().contains(uuid)
+            && !IndexBlock.CLOSED.isSet(
+                index
+                    .metadata()
+                    .withSettings(index.metadata().settings().applyChanges(update.changes())))
+            && !staged.hasFailed(state.backups())) {
+          throw createConflict(staged);
+        }
+      }
+    }
+  }
+
+  static WulanException createConflict(StagedIndex staged) {
+    return BackupFailures.createConflict(
+        staged.run().repository(),
+        staged.run().snapshotName(),
+        "is being restored onto the closed index [%s], and opens it when it is done; to abort the restore and keep that index, delete index [%s]"
+            .formatted(staged.getFinalName(), staged.index().metadata().name()));
+  }
+
+  /** Deletes the staged indices of {@code run} that are obsolete, and installs the whole ones. */
+  static void reconcileRun(StateBuilder builder, BackupRun.Restore run) {
+    ClusterState state = builder.getState();
+    List<StagedIndex> whole = new ArrayList<>();
+    for (StagedIndex staged : StagedIndex.listStaged(state, run)) {
+      IndexState closed = state.getIndex(staged.replacement().closedIndex());
+      if (closed == null || !IndexBlock.CLOSED.isSet(closed.metadata())) {
+        builder.applyChange(new StateChange.RemoveIndex(staged.getUuid()));
+      } else if (state.backups().isFinished(run) && !staged.hasFailed(state.backups())) {
+        whole.add(staged);
+      }
+    }
+    if (whole.isEmpty() || !whole.stream().allMatch(staged -> canInstall(state, staged))) {
+      return;
+    }
+    try {
+      installIndices(builder.getState(), run, whole).forEach(builder::applyChange);
+    } catch (WulanException conflict) {
+      String reason = "cannot replace the closed index: " + conflict.getFailure().reason();
+      LOG.warn("restore of [{}:{}]: {}", run.repository(), run.snapshotName(), reason);
+      for (StagedIndex staged : whole) {
+        for (ShardId shardId : run.listShardIds(staged.getUuid())) {
+          BackupComponent.applyChange(
+              builder,
+              new BackupChange.PutOutcome(run.id(), shardId, ShardOutcome.createFailure(reason)));
+        }
+      }
+    }
+  }
+
+  /** A restored shard can have only one copy so far, whose node must not have failed since. */
+  private static boolean canInstall(ClusterState state, StagedIndex staged) {
+    return staged.index().shards().stream()
+            .allMatch(shard -> shard.findActivePrimary(state) != null)
+        && state.backups().findProtectingSnapshot(staged.replacement().closedIndex()) == null;
+  }
+
+  /** One change installs all of {@code whole}, because an alias can move between them. */
+  private static List<StateChange> installIndices(
+      ClusterState state, BackupRun.Restore run, List<StagedIndex> whole) {
+    List<IndexMetadata> installed = whole.stream().map(IndexReplacement::unstageIndex).toList();
+    Set<String> restoredAliasNames = listAliasNames(installed);
+    for (IndexUuid uuid : run.indices().keySet()) {
+      IndexState index = state.getIndex(uuid);
+      if (index != null) {
+        restoredAliasNames.addAll(index.metadata().aliases().keySet());
+      }
+    }
+    StateBuilder trial = new StateBuilder(state);
+    for (IndexMetadata index : installed) {
+      IndexMetadata closed = requireNonNull(state.getIndex(index.name())).metadata();
+      trial.applyChange(new StateChange.RemoveIndex(closed.uuid()));
+      trial.applyChange(
+          new StateChange.PutIndex(inheritAliases(index, closed, restoredAliasNames)));
+    }
+    installed.forEach(index -> IndexCreation.validateNames(trial.getState(), index));
+    return trial.getChanges();
+  }
+
+  private static IndexMetadata unstageIndex(StagedIndex staged) {
+    IndexMetadata metadata = staged.index().metadata();
+    SortedMap<String, JsonNode> values = new TreeMap<>(metadata.settings().values());
+    values.keySet().removeAll(Set.of(IndexBlock.CLOSED.getKey(), IndexSettings.HIDDEN.key()));
+    Settings settings = new Settings(values);
+    String hiddenValue = staged.replacement().hiddenValue();
+    return metadata
+        .withName(staged.getFinalName())
+        .withSettings(
+            hiddenValue == null
+                ? settings
+                : settings.withSetting(IndexSettings.HIDDEN.key(), hiddenValue))
+        .withAliases(staged.replacement().aliases());
+  }
+}

@@ -1,0 +1,241 @@
+package wulan.master.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.master.allocation.ModelMaster;
+import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
+import wulan.state.Alias;
+import wulan.state.IndexBlock;
+import wulan.state.IndexMetadata;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+import wulan.state.Settings;
+import wulan.state.StateChange;
+import wulan.state.Template;
+import wulan.state.admin.AliasAction;
+import wulan.state.admin.MetadataRequest;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.state.backup.ShardOutcome;
+import wulan.state.backup.SnapshotSpec;
+import wulan.state.mapping.Mapping;
+
+/** The orders of requests that the master decides between. */
+class BackupComponentTest {
+  private static final long SNAPSHOT_RUN_ID = 7;
+  private static final IndexUuid RESTORED = new IndexUuid(8);
+  private static final long RESTORE_RUN_ID = 9;
+  private static final RepositoryDefinition DEFINITION = defineRepository("backups", "original");
+  private static final ShardOutcome STORED =
+      new ShardOutcome("manifest", 1, ShardOutcome.Size.ZERO, ShardOutcome.Size.ZERO, 0, 0, null);
+
+  private final ModelMaster master = new ModelMaster(1);
+  private final BackupComponent component = new BackupComponent(master, _ -> {});
+  private NodeInfo node;
+
+  @BeforeEach
+  void registerRepositories() {
+    node = master.addNodes(1, 1).getFirst();
+    setFormatVersion(FormatVersions.getLatest());
+    putRepository(DEFINITION);
+    putRepository(defineRepository("reader", "original"));
+  }
+
+  @Test
+  void refusesARestoreThatHasReadASnapshotBeforeTheEndOfItsDeletion() {
+    executeRequest(
+        new BackupRequest.DropSnapshots("backups", List.of(SNAPSHOT_RUN_ID), DEFINITION));
+    BackupRequest.StartRestore early = createRestore(List.of());
+    assertThatThrownBy(() -> executeRequest(early)).hasMessageContaining("is being deleted");
+
+    executeRequest(new BackupRequest.EndDeletions("backups", List.of(SNAPSHOT_RUN_ID)));
+
+    assertThatThrownBy(() -> executeRequest(early)).hasMessageContaining("is being deleted");
+    executeRequest(createRestore(List.of()));
+    assertThat(master.getState().getIndex(RESTORED)).isNotNull();
+  }
+
+  @Test
+  void appliesNoDeletionToTheNextLocationOfAName() {
+    MasterRequest drop =
+        new BackupRequest.DropSnapshots("backups", List.of(SNAPSHOT_RUN_ID), DEFINITION);
+    executeRequest(drop);
+
+    putRepository(defineRepository("backups", "copy"));
+
+    assertThatThrownBy(() -> executeRequest(drop)).hasMessageContaining("nothing was deleted");
+    assertThat(master.getState().backups().listPendingDeletions("backups")).isEmpty();
+  }
+
+  @Test
+  void replacesAClosedIndexOnlyAfterASnapshotOfItHasEnded() {
+    IndexUuid closed = createClosedIndex();
+    executeRequest(createRestore(List.of()));
+    startSnapshot();
+
+    reportRestoredShard();
+    assertThat(master.getState().indexNames()).containsEntry("cars", closed);
+    executeRequest(new BackupRequest.EndSnapshot(1, null));
+
+    assertThat(master.getState().indexNames()).isEqualTo(Map.of("cars", RESTORED));
+    assertThat(master.getState().backups().runs()).isEmpty();
+  }
+
+  @Test
+  void keepsAClosedIndexIfARestoredAliasHasBecomeAnIndex() {
+    IndexUuid closed = createClosedIndex();
+    executeRequest(createRestore(List.of()));
+    master.createIndex("stored-alias", 1, 0);
+
+    reportRestoredShard();
+
+    assertThat(master.getState().indexNames()).containsEntry("cars", closed);
+    assertThat(master.getState().backups().getOutcomes(RESTORE_RUN_ID).values())
+        .singleElement()
+        .matches(outcome -> outcome.failure().contains("[stored-alias]"));
+  }
+
+  @Test
+  void replacesAClosedIndexAtOnceAndKeepsItsAliasesBeforeAnUpgradeIsFinalized() {
+    setFormatVersion(FormatVersions.BASE);
+    createClosedIndex();
+
+    executeRequest(createRestore(List.of()));
+
+    assertThat(master.getState().indexNames()).isEqualTo(Map.of("cars", RESTORED));
+    assertThat(master.getState().aliasIndices()).containsOnlyKeys("live-alias", "stored-alias");
+  }
+
+  @Test
+  void refusesToRemoveAnIndexOfARunningSnapshotByAnAliasAction() {
+    master.createIndex("cars", 1, 0);
+    startSnapshot();
+    MasterRequest removal =
+        new MetadataRequest.UpdateAliases(2, List.of(new AliasAction.RemoveIndex(List.of("cars"))));
+
+    assertThatThrownBy(() -> master.executeRequest(removal))
+        .hasMessageContaining("while snapshot [backups:monday] reads it");
+  }
+
+  @Test
+  void storesTheBlocksThatAnIndexHadWithItsAliases() {
+    IndexUuid index = master.createIndex("cars", 1, 0);
+    startSnapshot();
+    master.putIndexSetting(index, IndexBlock.WRITE.getKey(), true);
+
+    BackupRun.Snapshot run = (BackupRun.Snapshot) master.getState().backups().runs().get(1L);
+    IndexMetadata stored =
+        run.indices().get(index).combineMetadata(master.getState().getIndex(index).metadata());
+
+    assertThat(IndexBlock.findWriteBlock(stored)).isNull();
+  }
+
+  @Test
+  void refusesToRestoreATemplateThatOverlapsAnother() {
+    master.executeRequest(new MetadataRequest.PutTemplate(1, defineTemplate("live"), false));
+
+    assertThatThrownBy(() -> executeRequest(createRestore(List.of(defineTemplate("stored")))))
+        .hasMessageContaining("with the same priority");
+    assertThat(master.getState().indices()).isEmpty();
+    executeRequest(createRestore(List.of(defineTemplate("live"))));
+  }
+
+  private IndexUuid createClosedIndex() {
+    IndexUuid index = master.createIndex("cars", 1, 0);
+    master.executeRequest(
+        new MetadataRequest.UpdateAliases(
+            3, List.of(new AliasAction.Add(List.of("cars"), defineAlias("live-alias")))));
+    master.putIndexSetting(index, IndexBlock.CLOSED.getKey(), true);
+    return index;
+  }
+
+  private void startSnapshot() {
+    SnapshotSpec spec =
+        new SnapshotSpec("backups", List.of(), false, false, false, Json.createObject());
+    executeRequest(new BackupRequest.StartSnapshot(1, "monday", spec));
+  }
+
+  private BackupRequest.StartRestore createRestore(List<Template> templates) {
+    IndexMetadata metadata =
+        new IndexMetadata(
+            RESTORED,
+            "cars",
+            1,
+            0,
+            Settings.EMPTY,
+            Mapping.EMPTY,
+            new TreeMap<>(Map.of("stored-alias", defineAlias("stored-alias"))));
+    BackupRun.RestoredIndex index =
+        new BackupRun.RestoredIndex("cars", new IndexUuid(1), List.of(STORED), null);
+    return new BackupRequest.StartRestore(
+        new BackupRun.Restore(
+            RESTORE_RUN_ID,
+            "reader",
+            "sunday",
+            SNAPSHOT_RUN_ID,
+            0,
+            new TreeMap<>(Map.of(RESTORED, index))),
+        List.of(metadata),
+        Settings.EMPTY,
+        null,
+        templates,
+        master.getState().version());
+  }
+
+  private void reportRestoredShard() {
+    ShardId shardId = new ShardId(RESTORED, 0);
+    long allocationId = master.getState().getShard(shardId).copies().getFirst().allocationId();
+    executeRequest(
+        new BackupRequest.ReportOutcome(RESTORE_RUN_ID, List.of(shardId), allocationId, STORED));
+  }
+
+  private void putRepository(RepositoryDefinition definition) {
+    executeRequest(
+        new BackupRequest.PutRepository(
+            Ids.generateId(master.getRandom()), definition.name(), definition));
+  }
+
+  private void setFormatVersion(int version) {
+    master.commitBatch(builder -> builder.applyChange(new StateChange.SetFormatVersion(version)));
+  }
+
+  private void executeRequest(MasterRequest request) {
+    master.commitBatch(
+        builder -> {
+          component.executeRequest(builder, node.identity(), request);
+          component.reconcileState(builder);
+        });
+  }
+
+  private static RepositoryDefinition defineRepository(String name, String location) {
+    return new RepositoryDefinition(name, "fs", Settings.EMPTY.withSetting("location", location));
+  }
+
+  private static Alias defineAlias(String name) {
+    return new Alias(name, null, null, null, null, null);
+  }
+
+  private static Template defineTemplate(String name) {
+    return new Template(
+        Template.Kind.INDEX,
+        name,
+        List.of("boats*"),
+        null,
+        List.of(),
+        Settings.EMPTY,
+        Json.createObject(),
+        List.of(),
+        Json.createObject());
+  }
+}

@@ -1,0 +1,164 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore onto a closed index, whose document {@code second} the snapshot lacks. */
+class ClosedIndexRestoreTest {
+  private static final String RESTORE_PATH = "/_snapshot/backups/monday/_restore";
+
+  private SnapshotCluster backups;
+
+  @BeforeEach
+  void closeIndex(@TempDir Path directory) throws IOException {
+    backups = new SnapshotCluster(directory, 1);
+    backups.createIndex("cars-1", "'cars':{}");
+    backups.takeSnapshot("backups/monday", "cars-1");
+    backups.writeDocument("cars", "second");
+    backups.send(200, "POST", "/cars-1/_close", null);
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    backups.close();
+  }
+
+  @Test
+  void keepsTheClosedIndexIfOneShardCannotBeRestored() throws IOException {
+    corruptManifest();
+
+    assertThat(backups.restoreSnapshot("backups/monday", null)).isOne();
+    JsonNode health = backups.send(200, "GET", "/_cluster/health/cars-1", null);
+    backups.send(200, "POST", "/cars-1/_open", null);
+
+    assertThat(backups.listIds("cars")).containsExactly("first", "second");
+    assertThat(health.path("status").asText()).isEqualTo("red");
+    assertThat(health.toString()).contains("fails its checksum", "[cars-1] is unchanged");
+    assertThat(backups.listIndices()).containsExactly("cars-1");
+    assertThat(backups.send(200, "GET", "/_snapshot/_progress", null).path("runs")).isEmpty();
+  }
+
+  @Test
+  void restoresAnotherSnapshotAfterAFailure() throws IOException {
+    backups.registerRepository("other", "'location':'other'");
+    backups.takeSnapshot("other/tuesday", "cars-1");
+    corruptManifest();
+    assertThat(backups.restoreSnapshot("backups/monday", null)).isOne();
+
+    assertThat(backups.restoreSnapshot("other/tuesday", null)).isZero();
+
+    assertThat(backups.listIds("cars")).containsExactly("first", "second");
+    assertThat(backups.listIndices()).containsExactly("cars-1");
+  }
+
+  @Test
+  void replacesTheIndexOnlyAtTheEndAlsoAfterARestartOfTheMaster() throws IOException {
+    startHeldRestore();
+
+    backups.send(503, "POST", "/cars-1/_open", null);
+    backups.send(503, "POST", RESTORE_PATH, null);
+    backups.send(408, "GET", "/_cluster/health/cars-1?wait_for_status=yellow&timeout=10ms", null);
+    assertThat(backups.takeSnapshot("backups/during", "*").path("indices")).hasSize(1);
+    backups.restartMaster();
+    backups.enableAllocation(true);
+    backups.send(200, "GET", "/_cluster/health/cars-1?wait_for_status=green&timeout=90s", null);
+
+    assertThat(backups.listIds("cars*")).containsExactly("first");
+    assertThat(backups.listIds("cars")).containsExactly("first");
+    assertThat(
+            backups
+                .send(200, "POST", "/cars/_count", "{'query':{'term':{'_index':'cars-1'}}}")
+                .path("count")
+                .asInt())
+        .isOne();
+    assertThat(backups.writeDocument("cars", "third")).isEqualTo("cars-1");
+    assertThat(backups.listIndices()).containsExactly("cars-1");
+  }
+
+  @Test
+  void keepsTheClosedIndexIfItsRestoreIsAborted() {
+    startHeldRestore();
+    List<String> stagedNames =
+        backups.listIndices().stream().filter(name -> name.startsWith(".restore-")).toList();
+    assertThat(stagedNames).hasSize(1);
+
+    backups.send(200, "DELETE", "/" + stagedNames.getFirst(), null);
+    backups.send(200, "POST", "/cars-1/_open", null);
+
+    assertThat(backups.listIds("cars")).containsExactly("first", "second");
+  }
+
+  @Test
+  void abortsTheRestoreIfTheClosedIndexIsDeleted() {
+    startHeldRestore();
+
+    backups.send(200, "DELETE", "/cars-1", null);
+
+    assertThat(backups.listIndices()).isEmpty();
+    assertThat(backups.send(200, "GET", "/_snapshot/_progress", null).path("runs")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "{'include_aliases':false}", "{'include_aliases':true}"})
+  void keepsTheAliasesOfTheClosedIndex(String body) {
+    backups.send(200, "POST", "/cars-1/_open", null);
+    backups.send(200, "PUT", "/cars-1/_alias/vehicles", null);
+    backups.send(200, "POST", "/cars-1/_close", null);
+
+    assertThat(backups.restoreSnapshot("backups/monday", body)).isZero();
+
+    assertThat(backups.writeDocument("cars", "third")).isEqualTo("cars-1");
+    assertThat(backups.writeDocument("vehicles", "fourth")).isEqualTo("cars-1");
+  }
+
+  @Test
+  void movesAnAliasBackBetweenTwoReplacedIndices() {
+    backups.send(200, "POST", "/cars-1/_open", null);
+    backups.createIndex("cars-2", "");
+    backups.takeSnapshot("backups/both", "cars-*");
+    backups.send(
+        200,
+        "POST",
+        "/_aliases",
+        "{'actions':[{'remove':{'index':'cars-1','alias':'cars'}},{'add':{'index':'cars-2','alias':'cars'}}]}");
+    backups.send(200, "POST", "/cars-1,cars-2/_close", null);
+
+    assertThat(backups.restoreSnapshot("backups/both", null)).isZero();
+
+    assertThat(backups.writeDocument("cars", "third")).isEqualTo("cars-1");
+  }
+
+  @Test
+  void replacesNothingForAMistypedSelection() {
+    for (String indices : List.of("','", "''", "['']")) {
+      backups.send(400, "POST", RESTORE_PATH, "{'indices':" + indices + "}");
+      backups.send(400, "PUT", "/_snapshot/backups/all", "{'indices':" + indices + "}");
+    }
+    backups.send(404, "POST", RESTORE_PATH, "{'indices':'*,-cars_1'}");
+    backups.send(404, "DELETE", "/_snapshot/backups/*,-mondy", null);
+    backups.send(200, "POST", "/cars-1/_open", null);
+
+    assertThat(backups.listIds("cars")).containsExactly("first", "second");
+    assertThat(backups.listSnapshots("backups")).containsExactly("monday");
+  }
+
+  private void startHeldRestore() {
+    backups.enableAllocation(false);
+    backups.send(200, "POST", RESTORE_PATH, null);
+  }
+
+  private void corruptManifest() throws IOException {
+    Files.writeString(backups.listBlobs("backups", "-manifest-").getFirst(), "corrupt bytes");
+  }
+}

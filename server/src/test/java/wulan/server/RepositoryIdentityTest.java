@@ -1,0 +1,76 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One repository under two names, and a copy of a repository under the original's name. */
+class RepositoryIdentityTest {
+  private static final String RENAMING = "{'rename_pattern':'.+','rename_replacement':'restored'}";
+
+  private SnapshotCluster backups;
+
+  @BeforeEach
+  void takeSnapshot(@TempDir Path directory) throws IOException {
+    backups = new SnapshotCluster(directory, 1);
+    backups.createIndex("cars", "");
+    backups.takeSnapshot("backups/monday", "cars");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    backups.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresAndKeepsADeletedSnapshotInACopy(boolean inPlace) throws Exception {
+    Path original = backups.repositoryPath.resolve("backups");
+    Path copy = backups.repositoryPath.resolve("copy");
+    try (Stream<Path> paths = Files.walk(original)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.resolve(original.relativize(path)));
+      }
+    }
+    backups.send(200, "DELETE", "/_snapshot/backups/monday", null);
+    if (inPlace) {
+      backups.cluster.stopNode(0);
+      Files.move(original, original.resolveSibling("old"));
+      Files.move(copy, original);
+      backups.cluster.startNode(0);
+      backups.cluster.waitForGreen();
+    } else {
+      backups.registerRepository("backups", "'location':'copy'");
+    }
+
+    backups.takeSnapshot("backups/tuesday", "cars");
+    assertThat(backups.restoreSnapshot("backups/monday", RENAMING)).isZero();
+
+    assertThat(backups.listIds("restored")).containsExactly("first");
+    assertThat(backups.listSnapshots("backups")).containsExactly("monday", "tuesday");
+    backups.send(200, "DELETE", "/_snapshot/backups/monday", null);
+    assertThat(backups.listSnapshots("backups")).containsExactly("tuesday");
+  }
+
+  @Test
+  void deletesNoSnapshotThatIsRestoredThroughAnotherName() {
+    backups.registerRepository("reader", "'location':'backups','readonly':true");
+    backups.enableAllocation(false);
+    backups.send(200, "POST", "/_snapshot/reader/monday/_restore", RENAMING);
+
+    backups.send(503, "DELETE", "/_snapshot/backups/monday", null);
+
+    backups.enableAllocation(true);
+    backups.cluster.waitForGreen();
+    assertThat(backups.listIds("restored")).containsExactly("first");
+  }
+}
