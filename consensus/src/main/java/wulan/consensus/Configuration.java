@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
 
 /**
@@ -24,7 +25,11 @@ public record Configuration(long groupId, List<Member> voters) {
   }
 
   boolean containsNode(NodeId nodeId) {
-    return voters.stream().anyMatch(voter -> voter.id().equals(nodeId));
+    return findVoter(nodeId) != null;
+  }
+
+  @Nullable Member findVoter(NodeId nodeId) {
+    return voters.stream().filter(voter -> voter.id().equals(nodeId)).findFirst().orElse(null);
   }
 
   List<Member> listOtherVoters(NodeId nodeId) {

@@ -50,6 +50,7 @@ final class RaftLeader {
   private final RaftLog log;
   private final Member localMember;
   private final SortedSet<NodeAddress> masters;
+  private final VoterIdentities identities;
   private final RaftMessage.Header header;
   private final LongSupplier commitIndex;
   private final long firstIndex;
@@ -62,12 +63,14 @@ final class RaftLeader {
       RaftStorage storage,
       Member localMember,
       SortedSet<NodeAddress> masters,
+      VoterIdentities identities,
       RaftMessage.Header header,
       LongSupplier commitIndex) {
     this.lane = lane;
     this.storage = storage;
     this.localMember = localMember;
     this.masters = masters;
+    this.identities = identities;
     this.header = header;
     this.commitIndex = commitIndex;
     log = storage.getLog();
@@ -153,7 +156,7 @@ final class RaftLeader {
     return peers.values().stream()
         .filter(peer -> peer.durableIndex == log.getLastIndex() && peer.repliedStamp >= stamp)
         .map(peer -> requireNonNull(peer.identity))
-        .filter(identity -> getConfiguration().containsNode(identity.id()))
+        .filter(identity -> identities.isVoter(getConfiguration(), Member.createMember(identity)))
         .map(NodeIdentity::address)
         .toList();
   }
@@ -170,6 +173,9 @@ final class RaftLeader {
     boolean allListedAreVoters = true;
     for (NodeAddress address : masters) {
       Member member = findCaughtUpMember(address);
+      if (member != null && isDuplicate(member)) {
+        member = null;
+      }
       Member voterAtAddress =
           configuration.voters().stream()
               .filter(voter -> voter.address().equals(address))
@@ -191,6 +197,15 @@ final class RaftLeader {
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code member} has the ID of a voter that has not left its own address. */
+  private boolean isDuplicate(Member member) {
+    Member voter = getConfiguration().findVoter(member.id());
+    return voter != null
+        && !voter.equals(member)
+        && (!identities.isVoter(getConfiguration(), member)
+            || voter.equals(findCaughtUpMember(voter.address())));
   }
 
   /** Returns whether the lists of most voters, this one's among them, lack {@code address}. */
@@ -273,7 +288,13 @@ final class RaftLeader {
                 voterId.equals(localMember.id())
                     ? localValue
                     : peers.values().stream()
-                        .filter(peer -> peer.identity != null && peer.identity.id().equals(voterId))
+                        .filter(
+                            peer ->
+                                peer.identity != null
+                                    && peer.identity.id().equals(voterId)
+                                    && identities.isVoter(
+                                        getConfiguration(),
+                                        Member.createMember(requireNonNull(peer.identity))))
                         .mapToLong(valueFunction)
                         .max()
                         .orElse(0));

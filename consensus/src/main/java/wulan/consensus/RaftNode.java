@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,8 +48,13 @@ public final class RaftNode {
   private static final long STALLED_WRITE_NANOS = Nanos.ofSeconds(5);
   private static final long HANDOVER_TIMEOUT_NANOS = Nanos.ofSeconds(2);
 
+  /**
+   * A pre-vote is repeated in one round for this long, which bounds the round trip of its replies.
+   */
+  private static final int PRE_VOTE_ROUND_TICKS = 40;
+
   /** One round of pre-votes or votes. */
-  private record Campaign(long round, boolean preVote, Set<NodeId> votes) {}
+  private record Campaign(long round, long startTick, boolean preVote, Set<Member> votes) {}
 
   /** The voter that takes over the leadership once it has the whole log. */
   private record Offer(NodeAddress successor, long nanos) {}
@@ -59,6 +65,7 @@ public final class RaftNode {
   private final RaftListener listener;
   private final RaftStorage storage;
   private final RaftLog log;
+  private final VoterIdentities identities;
   private final VoterAdmission admission;
 
   private @Nullable RaftLeader leader;
@@ -69,6 +76,7 @@ public final class RaftNode {
   private long tickCount;
   private long leaderContactTick = -LEADER_ALIVE_TICKS;
   private long electionTick;
+  private long nextYieldTick;
   private long confirmedStamp;
   private long nextRound;
   private int failedElectionCount;
@@ -98,7 +106,8 @@ public final class RaftNode {
     nextRound = runtime.getIdentity().bootId();
     storage = new RaftStorage(runtime, this::handleDurable);
     log = storage.getLog();
-    admission = new VoterAdmission(runtime, storage, this.masters);
+    identities = new VoterIdentities(this.masters, localMember);
+    admission = new VoterAdmission(runtime, storage, this.masters, identities);
     lane.network().registerHandler(RaftMessage.class, this::handleMessage);
     lane.network().addDisconnectListener(this::handleDisconnect);
     lane.scheduler()
@@ -180,9 +189,18 @@ public final class RaftNode {
   /** Returns why this node takes no part in elections, or null if it is a voter. */
   public @Nullable String findVoterWaitReason() {
     String reason = admission.getWaitReason();
-    return reason != null || requireNonNull(log.getConfiguration()).containsNode(localMember.id())
-        ? reason
-        : "the elected master has not made it a voter";
+    if (reason != null) {
+      return reason;
+    }
+    Member voter = requireNonNull(log.getConfiguration()).findVoter(localMember.id());
+    if (voter == null) {
+      return "the elected master has not made it a voter";
+    }
+    return voter.equals(localMember) || leader != null || follower != null
+        ? null
+        : "the elected master still has its previous address "
+            + voter.address()
+            + "; restart the other masters with the new --masters";
   }
 
   public RaftStatus getStatus() {
@@ -239,7 +257,7 @@ public final class RaftNode {
     return admission.isAdmitted()
         && retirementNanos == 0
         && configuration != null
-        && configuration.containsNode(localMember.id());
+        && identities.isVoter(configuration, localMember);
   }
 
   private void scheduleElection(int delayTicks) {
@@ -260,7 +278,13 @@ public final class RaftNode {
 
   private void startCampaign(boolean preVote) {
     follower = null;
-    Campaign started = new Campaign(nextRound++, preVote, new HashSet<>());
+    Campaign started =
+        preVote
+                && campaign != null
+                && campaign.preVote()
+                && tickCount - campaign.startTick() < PRE_VOTE_ROUND_TICKS
+            ? campaign
+            : new Campaign(nextRound++, tickCount, preVote, new HashSet<>());
     campaign = started;
     if (!preVote) {
       storage.setTermAndVote(storage.getTerm() + 1, localMember.id());
@@ -279,13 +303,19 @@ public final class RaftNode {
                   createHeader(), preVote, started.round(), log.getLastPosition());
           log.listPeerAddresses(masters, localMember)
               .forEach(address -> lane.network().sendMessage(address, request));
-          countVote(started, localMember.id());
+          countVote(started, localMember);
         });
   }
 
-  private void countVote(Campaign current, NodeId voterId) {
-    current.votes().add(voterId);
-    if (!requireNonNull(log.getConfiguration()).isQuorum(current.votes())) {
+  private void countVote(Campaign current, Member voter) {
+    current.votes().add(voter);
+    Configuration configuration = requireNonNull(log.getConfiguration());
+    Set<NodeId> voterIds =
+        current.votes().stream()
+            .filter(member -> identities.isVoter(configuration, member))
+            .map(Member::id)
+            .collect(Collectors.toSet());
+    if (!configuration.isQuorum(voterIds)) {
       return;
     }
     campaign = null;
@@ -296,7 +326,9 @@ public final class RaftNode {
     LOGGER.info("elected master in term {}", storage.getTerm());
     failedElectionCount = 0;
     leaderContactTick = tickCount;
-    leader = new RaftLeader(lane, storage, localMember, masters, createHeader(), () -> commitIndex);
+    leader =
+        new RaftLeader(
+            lane, storage, localMember, masters, identities, createHeader(), () -> commitIndex);
     leader.appendEntry(new byte[0]);
   }
 
@@ -333,6 +365,7 @@ public final class RaftNode {
     if (!admission.isAdmitted() || foreign) {
       return;
     }
+    identities.recordProcess(Member.createMember(sender));
     // Admission can have installed a snapshot.
     commitTo(0);
     boolean preVote = message instanceof RaftMessage.VoteRequest request && request.preVote();
@@ -344,7 +377,7 @@ public final class RaftNode {
       handleVoteRequest(sender, request);
     } else if (message instanceof RaftMessage.VoteReply reply) {
       if (campaign != null && reply.granted() && reply.round() == campaign.round()) {
-        countVote(campaign, sender.id());
+        countVote(campaign, Member.createMember(sender));
       }
     } else if (header.term() == storage.getTerm()) {
       handleCurrentMessage(sender, message);
@@ -387,8 +420,11 @@ public final class RaftNode {
         request.preVote()
             ? leader == null && tickCount - leaderContactTick >= LEADER_ALIVE_TICKS
             : votedFor == null || votedFor.equals(sender.id());
+    Configuration configuration = log.getConfiguration();
     boolean granted =
         available
+            && (configuration == null
+                || identities.findOriginal(configuration, Member.createMember(sender)) == null)
             && request.header().term() >= storage.getTerm()
             && request.lastPosition().compareTo(log.getLastPosition()) >= 0;
     RaftMessage reply =
@@ -404,9 +440,12 @@ public final class RaftNode {
       return;
     }
     if (granted
+        && tickCount >= nextYieldTick
         && (campaign == null
             || (campaign.preVote() && sender.id().compareTo(localMember.id()) < 0))) {
-      // Yield to the other candidate for one round instead of splitting the vote.
+      // Yield to the other candidate instead of splitting the vote, but only once in each of its
+      // rounds, because it may never receive the replies.
+      nextYieldTick = tickCount + PRE_VOTE_ROUND_TICKS;
       campaign = null;
       electionTick = Math.max(electionTick, tickCount + 2 * RETRY_TICKS);
     }
@@ -424,6 +463,7 @@ public final class RaftNode {
     }
     campaign = null;
     failedElectionCount = 0;
+    nextYieldTick = 0;
     leaderContactTick = tickCount;
     scheduleElection(ELECTION_TIMEOUT_TICKS);
     finishHandover();

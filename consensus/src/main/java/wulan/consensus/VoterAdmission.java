@@ -40,6 +40,9 @@ import wulan.runtime.codec.TypeId;
  *       their newest log, adopts their highest term, and abstains in that term.
  * </ul>
  *
+ * <p>A process on a copy of another voter's data directory is not admitted, and its replies do not
+ * count as that voter's.
+ *
  * <p>A wiped voter or witness never answers. It is skipped if all the surviving ones have answered
  * and none has a mark past this disk. That is wrong only if this disk is old as well, and then both
  * copies of the affected entries are lost whatever this node does.
@@ -80,6 +83,7 @@ final class VoterAdmission {
   private final RaftStorage storage;
   private final Member localMember;
   private final SortedSet<NodeAddress> masters;
+  private final VoterIdentities identities;
   private final long startSequence;
   private final List<MarkTargets> startTargets;
   private final Map<NodeAddress, Status> statuses = new TreeMap<>();
@@ -87,13 +91,22 @@ final class VoterAdmission {
   private final Set<List<Object>> pendingCalls = new HashSet<>();
   private final Set<NodeAddress> holdersWithLostMarks = new HashSet<>();
   private @Nullable LogCopy logCopy;
+
+  /** The voter with this node's ID that has answered this process from another address. */
+  private @Nullable Member runningOriginal;
+
   private boolean marksRestored;
   private boolean admitted;
   private long startNanos;
   private int pollCount;
   private String waitReason = "starting";
 
-  VoterAdmission(NodeRuntime runtime, RaftStorage storage, SortedSet<NodeAddress> masters) {
+  VoterAdmission(
+      NodeRuntime runtime,
+      RaftStorage storage,
+      SortedSet<NodeAddress> masters,
+      VoterIdentities identities) {
+    this.identities = identities;
     this.runtime = runtime;
     this.storage = storage;
     this.masters = masters;
@@ -153,12 +166,12 @@ final class VoterAdmission {
                   address,
                   new StatusRequest(),
                   POLL_TIMEOUT_NANOS,
-                  status -> statuses.put(address, status)));
+                  status -> recordStatus(address, status)));
     }
     boolean restarted = runtime.getBootCount() > 1;
     if (restarted) {
       // A lost disk can have left marks on holders that only the repaired log names.
-      listUnreadHolders(admitted && !wasSoleVoter() ? storage.listMarkTargets() : startTargets)
+      listUnreadHolders(adoptsMarks() ? storage.listMarkTargets() : startTargets)
           .forEach(this::readMark);
     }
     if (waiting && ++pollCount % FAST_POLL_COUNT == FAST_POLL_COUNT / 2) {
@@ -171,6 +184,19 @@ final class VoterAdmission {
     }
   }
 
+  private void recordStatus(NodeAddress address, Status status) {
+    statuses.put(address, status);
+    identities.recordProcess(status.member());
+    Configuration configuration = status.configuration();
+    if (status.member().id().equals(localMember.id())
+        && !status.member().equals(localMember)
+        && configuration != null
+        && configuration.voters().contains(status.member())
+        && !admitted) {
+      runningOriginal = status.member();
+    }
+  }
+
   /** Later records must be numbered past every mark, or this disk would look old for ever. */
   private void readMark(Member holder) {
     pollPeer(
@@ -179,7 +205,7 @@ final class VoterAdmission {
         POLL_TIMEOUT_NANOS,
         mark -> {
           marks.putIfAbsent(new Member(mark.holder(), holder.address()), mark.sequence());
-          if (admitted && !wasSoleVoter() && mark.sequence() >= storage.getSequence()) {
+          if (adoptsMarks() && mark.sequence() >= storage.getSequence()) {
             storage.advanceSequence(mark.sequence());
           }
         });
@@ -222,12 +248,23 @@ final class VoterAdmission {
         && startTargets.stream().allMatch(targets -> targets.otherVoters().isEmpty());
   }
 
+  /**
+   * Returns whether a higher mark only advances this voter's sequence. For a sole voter it shows an
+   * old disk instead, unless the log named no witness at the start, as after an unsafe recovery.
+   */
+  private boolean adoptsMarks() {
+    return admitted
+        && (!wasSoleVoter()
+            || startTargets.stream().allMatch(targets -> targets.witnesses().isEmpty()));
+  }
+
   private long getHighestMark() {
     return marks.values().stream().mapToLong(Long::longValue).max().orElse(0);
   }
 
   private void evaluateReplies() {
     if (masters.size() == 1
+        && !(wasSoleVoter() && adoptsMarks())
         && (wasSoleVoter() || startSequence == 0)
         && (storage.isDamaged() || getHighestMark() > startSequence)) {
       runtime.haltNode(
@@ -288,15 +325,36 @@ final class VoterAdmission {
     voters.forEach(voter -> missingAddresses.remove(voter.address()));
     waitReason =
         "bootstrap waits for " + missingAddresses + " to start with the masters " + masters;
+    if (voters.stream().map(Member::id).distinct().count() < voters.size()) {
+      waitReason =
+          "two of the masters "
+              + voters
+              + " have one node ID; restart the one on a copied data directory with an empty --data-dir";
+      return null;
+    }
     return missingAddresses.isEmpty() ? Configuration.createInitial(voters) : null;
   }
 
   private boolean tryAdmit(Configuration configuration) {
+    Member original =
+        runningOriginal != null
+            ? runningOriginal
+            : identities.findOriginal(configuration, localMember);
+    if (original != null) {
+      waitReason =
+          "this data directory has the node ID of the voter at "
+              + original.address()
+              + "; if it is a copy, restart with an empty --data-dir, and if that voter has moved here, stop it there and restart this node without that address in --masters";
+      return false;
+    }
     if (isDiskCurrent()) {
       LOGGER.info("the witness marks show that the Raft log is current");
       return true;
     }
-    List<Status> replies = listGroupStatuses();
+    List<Status> replies =
+        listGroupStatuses().stream()
+            .filter(status -> identities.findOriginal(configuration, status.member()) == null)
+            .toList();
     // Another voter at this address is this node's predecessor, whose promises bind only its own
     // ID.
     List<Member> otherVoters =

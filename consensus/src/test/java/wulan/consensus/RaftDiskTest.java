@@ -268,4 +268,28 @@ class RaftDiskTest {
     group.runSeconds(1);
     assertThat(follower.machine.getHaltReason()).contains("cannot write the Raft log");
   }
+
+  @Test
+  void soleVoterRestartsAfterItsSecondRecoveryFromOneBackup() throws IOException {
+    RaftGroup group = new RaftGroup(12, 1, 2);
+    Voter voter = group.awaitLeader();
+    SimulatedDisk backup = voter.machine.getDisk().copyDisk();
+    int entryCount = group.committedEntries.size();
+    group.allowForcedConfiguration();
+    for (int restartCount : List.of(3, 1)) {
+      SimulatedDisk restored = backup.copyDisk();
+      UnsafeRecovery.forceSoleVoter(restored.getRoot(), voter.getId());
+      group.committedEntries.subList(entryCount, group.committedEntries.size()).clear();
+      group.leaderTerms.clear();
+      voter.restartWithDisk(restored);
+      for (int restart = 0; restart < restartCount; restart++) {
+        group.runSeconds(5);
+        voter.restartWithDisk(voter.machine.getDisk());
+      }
+      group.runSeconds(10);
+      assertThat(voter.machine.getHaltReason()).isNull();
+      assertThat(voter.isLeader()).isTrue();
+      voter.machine.killProcess();
+    }
+  }
 }

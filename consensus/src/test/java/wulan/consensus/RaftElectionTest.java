@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.consensus.RaftGroup.Voter;
 import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
 import wulan.simulation.SimulatedDisk;
 
 class RaftElectionTest {
@@ -144,5 +148,44 @@ class RaftElectionTest {
     follower.startVoter();
     group.awaitConvergence();
     assertThat(follower.snapshotCount).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {150, 250, 400})
+  void majorityElectsALeaderOverSlowLinks(int oneWayMillis) {
+    for (int seed = 0; seed < 10; seed++) {
+      RaftGroup group = new RaftGroup(seed, 3, 1);
+      List<NodeAddress> addresses = group.voters.stream().map(Voter::getAddress).toList();
+      group.network.addDelayRule(
+          (source, destination, _) ->
+              addresses.containsAll(List.of(source, destination))
+                  ? Nanos.ofMillis(oneWayMillis)
+                  : 0);
+      for (int election = 0; election < 3; election++) {
+        Voter leader = group.awaitLeader();
+        leader.machine.setPaused(true);
+        int termCount = group.leaderTerms.size();
+        group.runSeconds(15);
+        assertThat(group.leaderTerms).hasSize(termCount + 1);
+        leader.machine.setPaused(false);
+        group.runSeconds(5);
+      }
+    }
+  }
+
+  @Test
+  void voterThatOnlySendsDoesNotPreventAnElection() {
+    for (int seed = 0; seed < 10; seed++) {
+      RaftGroup group = new RaftGroup(seed, 3, 1);
+      Voter leader = group.awaitLeader();
+      List<Voter> followers = group.listFollowers();
+      followers.forEach(
+          follower -> group.network.blockOneWay(follower.getAddress(), leader.getAddress()));
+      followers.getFirst().machine.setPaused(true);
+      group.runSeconds(6);
+      followers.getFirst().machine.setPaused(false);
+      group.runSeconds(5);
+      assertThat(followers).anyMatch(Voter::isLeader);
+    }
   }
 }

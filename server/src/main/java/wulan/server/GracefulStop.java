@@ -15,7 +15,6 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.NodeServices;
-import wulan.coordinator.cluster.ClusterService;
 import wulan.master.service.MasterService;
 import wulan.rest.http.ActiveRequests;
 import wulan.runtime.Callback;
@@ -53,8 +52,14 @@ record GracefulStop(
   /** Writes to this node's replicas wait from the start of the last step until the exit. */
   private static final long SHUTDOWN_RECORD_TIMEOUT_NANOS = Nanos.ofSeconds(2);
 
+  /** The longest time from another node's grace period to its exit: four steps and its record. */
+  private static final long OTHER_STOP_TIMEOUT_NANOS =
+      4 * STEP_TIMEOUT_NANOS + SHUTDOWN_RECORD_TIMEOUT_NANOS;
+
   /** The copies stay in sync until the clients have left, which keeps their shards redundant. */
   void stopNode() {
+    // A master that stops at the same time waits only for the nodes that have announced their stop.
+    var _ = startOnDataLoop(this::announceStop);
     releaseClients();
     awaitStep("handing over primaries", startOnDataLoop(this::handOverPrimaries));
     MasterService masterService = services.getMasterService();
@@ -103,11 +108,11 @@ record GracefulStop(
    * In a stop of the whole cluster, keeps the quorum until the others have recorded their shutdown.
    */
   private void awaitOtherStops() {
-    // A node announces its stop only after its clients have been quiet.
+    // The other nodes can receive their signal a little later.
     waitWhile(() -> hasMaster() && !listOtherOnlineNodes().isEmpty(), 2 * QUIET_NANOS);
     waitWhile(
         () -> hasMaster() && listOtherOnlineNodes().stream().anyMatch(NodeInfo::shuttingDown),
-        STEP_TIMEOUT_NANOS);
+        graceNanos + OTHER_STOP_TIMEOUT_NANOS);
     // The last nodes have yet to learn that their records are committed.
     waitWhile(
         () -> services.getClusterService().getClusterView().getState().nodes().size() > 1,
@@ -140,20 +145,26 @@ record GracefulStop(
     return result;
   }
 
-  private void handOverPrimaries(Callback<ClusterState> done) {
-    ClusterService cluster = services.getClusterService();
-    cluster
+  private void announceStop(Callback<ClusterState> done) {
+    services
+        .getClusterService()
         .getMasterClient()
         .submitRequest(
             new MarkShuttingDownRequest(),
             MasterClient.Completion.APPLIED_LOCALLY,
             STEP_TIMEOUT_NANOS / 2,
-            done.onResult(
-                _ ->
-                    cluster
-                        .getClusterView()
-                        .awaitState(
-                            state -> !holdsMovablePrimary(state), STEP_TIMEOUT_NANOS, done)));
+            done);
+  }
+
+  /** Repeats the announcement, which fails while no master is elected. */
+  private void handOverPrimaries(Callback<ClusterState> done) {
+    announceStop(
+        done.onResult(
+            _ ->
+                services
+                    .getClusterService()
+                    .getClusterView()
+                    .awaitState(state -> !holdsMovablePrimary(state), STEP_TIMEOUT_NANOS, done)));
   }
 
   private boolean holdsMovablePrimary(ClusterState state) {

@@ -54,6 +54,7 @@ class AdminCommandTest {
       assertThat(runAdmin(cluster, "drain", "node-9")).isEqualTo(1);
       assertThat(runAdmin(cluster, "forget", "node-1")).isEqualTo(1);
       assertThat(runAdmin(cluster, "drain", "node-1")).isZero();
+      assertThat(cluster.getDataDirectory(1).resolve("shards")).isEmptyDirectory();
       cluster.stopNode(1);
       cluster.waitForGreen();
       assertThat(runAdmin(cluster, "forget", "node-1")).isZero();

@@ -13,17 +13,24 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GracefulStopTest {
   @TempDir Path directory;
 
   /** Only a recorded clean shutdown lets one copy start without the other. */
-  @Test
-  void masterOutlastsTheDataNodesInAStopOfTheWholeCluster() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 3)) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void masterOutlastsTheDataNodesInAStopOfTheWholeCluster(boolean loadBalanced) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, "--shutdown-grace", "6s")) {
       cluster.sendOk("PUT", "/_cluster/drain/node-0", null);
       cluster.sendOk("PUT", "/listings/_doc/1", "{}");
       cluster.waitForGreen();
+      if (loadBalanced) {
+        cluster.sendOk(1, "GET", "/_ready", null);
+        cluster.sendOk(2, "GET", "/_ready", null);
+      }
       try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
         for (int index : List.of(0, 1, 2)) {
           var _ =

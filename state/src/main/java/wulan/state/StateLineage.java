@@ -44,6 +44,22 @@ public record StateLineage(List<Position> earlierPositions, Position position) {
     return applied.generation < position.generation || containsPosition(applied);
   }
 
+  /**
+   * Returns whether {@code version} precedes the latest rollback that an operator has accepted, or
+   * the history is too long to tell. The lost versions can have built on such a version.
+   */
+  public boolean precedesRollback(long version) {
+    if (position.generation == 0) {
+      return false;
+    }
+    return earlierPositions.reversed().stream()
+        .filter(end -> end.generation < position.generation)
+        .findFirst()
+        .or(() -> earlierPositions.stream().findFirst())
+        .map(end -> version <= end.version)
+        .orElse(true);
+  }
+
   StateLineage startLeadership(long leadershipId) {
     List<Position> positions = new ArrayList<>(earlierPositions);
     positions.add(position);

@@ -10,9 +10,11 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
+import wulan.state.StateLineage;
 
 /**
  * Renews the state lease without a master, and answers other nodes' polls. Control loop only.
@@ -29,10 +31,19 @@ final class WitnessPoller {
   private static final long ROUND_NANOS = Nanos.ofMillis(700);
 
   @TypeId(702)
-  record Poll(long clusterUuid, long sentNanos) implements Message {}
+  record Poll(
+      long clusterUuid,
+      long sentNanos,
+      @Since(value = 3, droppable = true, defaultValue = "START") StateLineage.Position position)
+      implements Message {}
 
   @TypeId(703)
-  record PollReply(long receiverBootId, long sentNanos, long version) implements Message {}
+  record PollReply(
+      long receiverBootId,
+      long sentNanos,
+      long version,
+      @Since(value = 3, droppable = true, defaultValue = "START") StateLineage.Position position)
+      implements Message {}
 
   private final Lane lane;
   private final Scheduler dataLoop;
@@ -76,7 +87,7 @@ final class WitnessPoller {
       return;
     }
     roundNanos = now;
-    Poll poll = new Poll(state.clusterUuid(), now);
+    Poll poll = new Poll(state.clusterUuid(), now, state.lineage().position());
     for (NodeInfo node : state.nodes().values()) {
       if (node.dataNode() && lane.network().isWritable(node.getAddress())) {
         lane.network().sendMessage(node.getAddress(), poll);
@@ -109,15 +120,28 @@ final class WitnessPoller {
   private void handlePoll(NodeIdentity sender, Poll poll) {
     ClusterState state = applier.getState();
     // A restarted node has lost what it applied before; its own join is later than all of that.
-    if (poll.clusterUuid() == state.clusterUuid() && state.findProcess(identity) != null) {
+    if (poll.clusterUuid() == state.clusterUuid()
+        && state.findProcess(identity) != null
+        && !hasDiverged(state, poll.position())) {
       lane.network()
           .sendMessage(
-              sender.address(), new PollReply(sender.bootId(), poll.sentNanos(), state.version()));
+              sender.address(),
+              new PollReply(
+                  sender.bootId(), poll.sentNanos(), state.version(), state.lineage().position()));
     }
   }
 
+  /**
+   * Returns whether {@code state} has reached the version of {@code position} in another history,
+   * as after a restore of the masters. Of two nodes, the one with the higher version detects this.
+   */
+  private static boolean hasDiverged(ClusterState state, StateLineage.Position position) {
+    return position.version() <= state.version() && !state.lineage().containsPosition(position);
+  }
+
   private void handleReply(NodeIdentity sender, PollReply reply) {
-    if (reply.receiverBootId() != identity.bootId()) {
+    if (reply.receiverBootId() != identity.bootId()
+        || hasDiverged(applier.getState(), reply.position())) {
       return;
     }
     replies.merge(

@@ -116,6 +116,26 @@ class JoinRefusalTest {
   }
 
   @Test
+  void runningNodesIgnoreADataNodeThatFollowsRestoredMasters() {
+    Node late = cluster.addDataNode("late");
+    late.startNode();
+    cluster.awaitConvergence();
+    late.machine.killProcess();
+    cluster.runSeconds(5);
+    List<SimulatedDisk> backups = copyMasterDisks();
+    observer.addIndex("newer");
+    restartMasters(backups);
+    late.startNode();
+    for (int i = 0; i < 20; i++) {
+      late.submitRequest(
+          cluster.createAddIndex("other-" + i), MasterClient.Completion.APPLIED_LOCALLY);
+    }
+    cluster.runSeconds(20);
+
+    assertThat(cluster.dataNodes).allMatch(node -> node.hasLease() && node.hasIndex("newer"));
+  }
+
+  @Test
   void operatorAcceptsTheLossOfVersions() throws IOException {
     restoreMasterBackups();
     assertRefused(target, "which the masters have lost");

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.runtime.Nanos;
 import wulan.state.ClusterState;
 import wulan.state.MasterClient;
 
@@ -69,6 +70,24 @@ class MasterFailoverTest {
     cluster.masters.forEach(node -> node.machine.killProcess());
     cluster.runSeconds(60);
     cluster.masters.forEach(Node::startNode);
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void twoMastersElectOneWithoutTheDataNodeThatStoppedLast() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(3, 3, 5);
+    for (Node node : cluster.dataNodes) {
+      cluster.simulation.<ClusterState>awaitResult(
+          done -> node.service.recordCleanShutdown(0, Nanos.ofSeconds(2), done),
+          Nanos.ofSeconds(3));
+      node.machine.killProcess();
+      cluster.runSeconds(1);
+    }
+    cluster.masters.forEach(node -> node.machine.killProcess());
+
+    cluster.masters.subList(0, 2).forEach(Node::startNode);
+    cluster.dataNodes.subList(0, 4).forEach(Node::startNode);
+
     cluster.awaitConvergence();
   }
 }

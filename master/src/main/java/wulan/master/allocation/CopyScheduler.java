@@ -71,6 +71,14 @@ final class CopyScheduler {
     while (demand instanceof ShardDemand.RetireCopy(var copy) && tracker.retireCopy(shard, copy)) {
       demand = assessor.assessShard(shard);
     }
+    boolean replacesCopy =
+        demand instanceof ShardDemand.Deferred
+            || (demand instanceof ShardDemand.AddCopy add && add.replacedCopy() != null);
+    if (replacesCopy
+        && shard.listStayingCopies().size()
+            <= tracker.getMetadata(shard.id.index()).replicaCount()) {
+      shardsWithoutTarget.add(shard.id); // The missing copy can get a target first.
+    }
     switch (demand) {
       case ShardDemand.AddCopy _ when shard.isNew() -> allocateNewShard(shard);
       case ShardDemand.AddCopy add -> recoveryQueue.add(new QueueEntry(add.priority(), shard.id));

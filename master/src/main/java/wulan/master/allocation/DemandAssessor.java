@@ -3,6 +3,7 @@ package wulan.master.allocation;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.master.shard.ShardDescriptions;
 import wulan.runtime.Scheduler;
@@ -46,11 +47,22 @@ final class DemandAssessor {
       return new ShardDemand.RetireCopy(selectSurplusCopy(shard, copies));
     }
     int activeCount = (int) shard.copies.stream().filter(TrackedShard.Copy::active).count();
-    if (copies.size() < 1 + index.replicaCount()) {
-      return demandCopy(shard, null, activeCount);
-    }
+    ShardDemand replacement = assessReplacement(shard, index, activeCount);
+    // A missing copy that no node can take must not delay the replacement of another.
+    return copies.size() < 1 + index.replicaCount()
+            && (replacement instanceof ShardDemand.Satisfied
+                || shard.isNew()
+                || rules.getAvailableNodes().stream()
+                    .map(rules.createTargetTest(shard, null))
+                    .anyMatch(Objects::isNull))
+        ? demandCopy(shard, null, activeCount)
+        : replacement;
+  }
+
+  /** Returns what the failed and the evicted copies of {@code shard} need. */
+  private ShardDemand assessReplacement(TrackedShard shard, IndexMetadata index, int activeCount) {
     ShardDemand demand = new ShardDemand.Satisfied();
-    for (TrackedShard.Copy copy : copies) {
+    for (TrackedShard.Copy copy : shard.listStayingCopies()) {
       if (copy.node().hasFailed()) {
         long dueNanos = computeRebuildNanos(copy.node(), index);
         if (dueNanos <= scheduler.getNanos()) {

@@ -132,7 +132,9 @@ final class NodeBalancer {
             .toList()) {
       GroupSizing sizing = plan.getSizing(index);
       int count = (int) Math.min(neededCount, groupSurplus.applyAsInt(index));
+      // The parts of a group of at most mergeUpTo copies would be merged again.
       if (count > 0
+          && source.getGroupSize(index) > sizing.mergeUpTo()
           && source.getGroupSize(index) > sizing.keepWholeUpTo() * Math.min(1, source.copyWeight)
           && plan.hasCapacityForLoad(target, sizing.computeLoad(count))) {
         List<TrackedShard> shards =

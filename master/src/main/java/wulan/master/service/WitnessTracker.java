@@ -1,5 +1,6 @@
 package wulan.master.service;
 
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,6 +12,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
@@ -103,13 +105,40 @@ final class WitnessTracker {
     List<NodeInfo> dataNodes = nodes.stream().filter(NodeInfo::dataNode).toList();
     boolean onlyMastersHoldData =
         !dataNodes.isEmpty() && dataNodes.stream().allMatch(NodeInfo::masterEligible);
+    List<NodeInfo> candidates =
+        dataNodes.isEmpty()
+            ? listStoppedDataNodes()
+            : nodes.stream()
+                .filter(node -> node.dataNode() || (onlyMastersHoldData && node.masterEligible()))
+                .toList();
     raft.setWitnesses(
         state.term(),
-        nodes.stream()
-            .filter(node -> node.dataNode() || (onlyMastersHoldData && node.masterEligible()))
+        candidates.stream()
             .map(
                 node ->
                     new WitnessCandidate(new Member(node.getId(), node.getAddress()), node.zone()))
             .toList());
+  }
+
+  /**
+   * Returns the data nodes that have shut down cleanly, if the last one to leave is among them.
+   * Their stop has shrunk the set to that one node, on which the next election would otherwise
+   * depend.
+   */
+  private List<NodeInfo> listStoppedDataNodes() {
+    List<NodeInfo> dataNodes = state.nodes().values().stream().filter(NodeInfo::dataNode).toList();
+    boolean stoppedCleanly =
+        dataNodes.stream()
+            .max(Comparator.comparingLong(NodeInfo::statusVersion))
+            .filter(last -> last.cleanShutdown() != null)
+            .isPresent();
+    Set<NodeId> replacedIds = NodeMembership.findReplacedNodes(state);
+    return dataNodes.stream()
+        .filter(
+            node ->
+                stoppedCleanly
+                    && node.cleanShutdown() != null
+                    && !replacedIds.contains(node.getId()))
+        .toList();
   }
 }

@@ -1,13 +1,18 @@
 package wulan.master.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.Ids;
 import wulan.runtime.NodeId;
+import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
+import wulan.state.IndexState;
 import wulan.state.NodeInfo;
 import wulan.state.RetainedFiles;
 import wulan.state.ShardCopy;
@@ -20,7 +25,10 @@ import wulan.state.shard.AcceptDataLossRequest;
 final class DataLossOverride {
   private static final Logger LOG = LoggerFactory.getLogger(DataLossOverride.class);
 
-  /** More terms than a shard can have had in the state versions that a rollback has lost. */
+  /**
+   * More terms or mapping versions than a shard can have had in the state versions that a rollback
+   * has lost.
+   */
   private static final long ROLLBACK_TERM_INCREMENT = 1_000_000;
 
   private DataLossOverride() {}
@@ -88,8 +96,54 @@ final class DataLossOverride {
    * @param generation the time of the operator's decision in epoch milliseconds
    */
   static ShardRouting skipLostTerms(ShardRouting routing, long generation) {
-    long term = Math.max(routing.primaryTerm() + ROLLBACK_TERM_INCREMENT, generation / 1000);
-    return routing.withPrimary(term, routing.primaryAllocationId()).withNewHistory(false);
+    return routing
+        .withPrimary(
+            skipLostNumbers(routing.primaryTerm(), generation), routing.primaryAllocationId())
+        .withNewHistory(false);
+  }
+
+  /**
+   * Gives every mapping a version above the lost ones. A copy waits for the mapping version of each
+   * operation in its log, and takes equal versions for equal mappings.
+   */
+  static void skipLostMappingVersions(StateBuilder builder, long generation) {
+    for (IndexState index : builder.getState().indices().values()) {
+      IndexMetadata metadata = index.metadata();
+      builder.applyChange(
+          new StateChange.PutFields(
+              metadata.uuid(),
+              skipLostNumbers(metadata.mapping().version(), generation),
+              List.of()));
+    }
+  }
+
+  /** Returns whether lost state versions can have given a primary to a shard of term 0. */
+  static boolean mayHaveLostStart(ClusterState state, ShardId shardId) {
+    return state
+        .lineage()
+        .precedesRollback(requireNonNull(state.getIndex(shardId.index())).createdVersion());
+  }
+
+  /**
+   * Applies {@link #skipLostTerms} to a shard that gets its first primary in {@code builder}, if
+   * the lost versions can have started it too. Otherwise returns {@code routing} itself.
+   */
+  static ShardRouting skipLostFirstTerm(
+      StateBuilder builder, ShardId shardId, ShardRouting routing) {
+    ShardRouting committed = builder.getBaseState().getShard(shardId);
+    if (committed == null || committed.primaryTerm() > 0 || routing.primaryTerm() == 0) {
+      return routing;
+    }
+    ClusterState state = builder.getState();
+    long generation = state.lineage().position().generation();
+    return mayHaveLostStart(state, shardId)
+            && routing.getHistoryStartTerm() < skipLostNumbers(0, generation)
+        ? skipLostTerms(routing, generation)
+        : routing;
+  }
+
+  private static long skipLostNumbers(long number, long generation) {
+    return Math.max(number + ROLLBACK_TERM_INCREMENT, generation / 1000);
   }
 
   /**

@@ -130,6 +130,7 @@ public final class ShardSupervisor implements MasterComponent {
       locations.addShard(shardId, routing);
       ShardRouting updated = dropForgottenNodes(state, routing);
       updated = retireRelocatedCopies(state, ensurePrimary(state, shardId, updated));
+      updated = DataLossOverride.skipLostFirstTerm(builder, shardId, updated);
       updated = dropObsoleteRetentions(state, updated);
       if (updated != routing) {
         builder.applyChange(new StateChange.PutShard(shardId, updated));
@@ -168,7 +169,10 @@ public final class ShardSupervisor implements MasterComponent {
         case StateChange.PutNode(NodeInfo node) -> markNodeChanged(state, node.getId());
         case StateChange.RemoveNode(NodeId nodeId) -> markNodeChanged(state, nodeId);
         case StateChange.RemoveIndex(IndexUuid index) -> locations.removeIndex(index);
-        case StateChange.AcceptRollback(long generation) -> skipLostTerms(builder, generation);
+        case StateChange.AcceptRollback(long generation) -> {
+          skipLostTerms(builder, generation);
+          DataLossOverride.skipLostMappingVersions(builder, generation);
+        }
         default -> {}
       }
     }
@@ -225,7 +229,7 @@ public final class ShardSupervisor implements MasterComponent {
     if (routing.primaryTerm() == 0) {
       return state.backups().findAwaitedRestore(shardId, routing) != null
           ? routing
-          : startShard(state, routing);
+          : startShard(state, shardId, routing);
     }
     ShardCopy successor = findSuccessor(state, routing, 0);
     RestartElection election = elections.get(shardId);
@@ -279,8 +283,12 @@ public final class ShardSupervisor implements MasterComponent {
     return RoutingChanges.promoteCopy(routing, successor.allocationId());
   }
 
-  /** A shard that never had a primary is empty, so all its copies on online nodes are in sync. */
-  private static ShardRouting startShard(ClusterState state, ShardRouting routing) {
+  /**
+   * A shard that never had a primary is empty, so all its copies on online nodes are in sync. If
+   * lost state versions can have started it, the copies can differ, and only the primary is.
+   */
+  private static ShardRouting startShard(
+      ClusterState state, ShardId shardId, ShardRouting routing) {
     ShardRouting updated = routing;
     for (ShardCopy copy : routing.copies()) {
       NodeInfo node = state.getNode(copy.nodeId());
@@ -289,7 +297,12 @@ public final class ShardSupervisor implements MasterComponent {
       }
     }
     ShardCopy primary = findSuccessor(state, updated, 0);
-    return primary == null ? routing : RoutingChanges.promoteCopy(updated, primary.allocationId());
+    if (primary == null) {
+      return routing;
+    } else if (DataLossOverride.mayHaveLostStart(state, shardId)) {
+      updated = RoutingChanges.updateCopy(routing, primary);
+    }
+    return RoutingChanges.promoteCopy(updated, primary.allocationId());
   }
 
   /** Returns the first active copy, if possible on a node that is neither slow nor stopping. */

@@ -76,12 +76,19 @@ final class DrainCommand implements Callable<Integer> {
     if (readerCount > 0) {
       return readerCount + " scrolls or points in time still read from " + nodeName;
     }
-    return coordinatedCount == 0
+    if (coordinatedCount > 0) {
+      return coordinatedCount
+          + " scrolls or points in time were opened through "
+          + nodeName
+          + "; send its clients to other nodes";
+    }
+    int storedCount = status.path("stored_copies").asInt();
+    return storedCount == 0
         ? null
-        : coordinatedCount
-            + " scrolls or points in time were opened through "
-            + nodeName
-            + "; send its clients to other nodes";
+        : nodeName
+            + " still has the files of "
+            + storedCount
+            + " shards; if this lasts, see retained_files in _cluster/health";
   }
 
   /** Returns null once the node has no copy. */

@@ -1,0 +1,91 @@
+package wulan.master.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.master.allocation.ModelMaster;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeId;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
+import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateChange;
+import wulan.state.mapping.Mapping;
+import wulan.state.shard.AcceptDataLossRequest;
+
+/** The numbers that state versions can have used before {@code force-master} lost them. */
+class RollbackTest {
+  private static final long GENERATION = 1_800_000_000_000L;
+  private static final String ALLOCATION = ClusterSettings.ALLOCATION_ENABLE.key();
+
+  private final ModelMaster master = new ModelMaster(1);
+
+  @BeforeEach
+  void addNodes() {
+    master.addNodes(2, 1);
+  }
+
+  @Test
+  void shardThatLostVersionsCanHaveStartedGetsANewHistory() {
+    master.putClusterSetting(ALLOCATION, "none");
+    IndexUuid index = master.createIndex("cars", 1, 1);
+    acceptRollback();
+    master.putClusterSetting(ALLOCATION, "all");
+
+    ShardRouting routing = getRouting(index);
+    assertThat(routing.primaryTerm()).isEqualTo(GENERATION / 1000);
+    assertThat(routing.isInOneHistory(1, routing.primaryTerm())).isFalse();
+    assertThat(routing.copies()).hasSize(2).filteredOn(ShardCopy::isInSync).hasSize(1);
+  }
+
+  @Test
+  void emptyCopyThatAnOperatorStartsGetsANewTerm() {
+    master.putClusterSetting(ALLOCATION, "none");
+    IndexUuid index = master.createIndex("cars", 1, 1);
+    acceptRollback();
+    ClusterState state = master.getState();
+    master.executeRequest(
+        AcceptDataLossRequest.createRequest(
+            state, new ShardId(index, 0), state.nodes().firstKey()));
+
+    assertThat(getRouting(index).primaryTerm()).isEqualTo(GENERATION / 1000);
+  }
+
+  @Test
+  void indexFromAfterTheRollbackStartsInTheFirstTerm() {
+    acceptRollback();
+
+    ShardRouting routing = getRouting(master.createIndex("cars", 1, 1));
+    assertThat(routing.primaryTerm()).isEqualTo(1);
+    assertThat(routing.copies()).hasSize(2).allMatch(ShardCopy::isInSync);
+  }
+
+  @Test
+  void mappingVersionPassesTheLostOnes() {
+    IndexUuid index =
+        master.createIndex(
+            "cars", Settings.EMPTY, "{\"properties\":{\"price\":{\"type\":\"long\"}}}");
+    Mapping before = master.getState().getIndex(index).metadata().mapping();
+    acceptRollback();
+
+    Mapping after = master.getState().getIndex(index).metadata().mapping();
+    assertThat(after.version()).isEqualTo(GENERATION / 1000);
+    assertThat(after.fields()).isEqualTo(before.fields());
+  }
+
+  private void acceptRollback() {
+    master.commitBatch(
+        builder -> {
+          builder.applyChange(new StateChange.SetMaster(1, new NodeId(1), "wulan", 7));
+          builder.applyChange(new StateChange.AcceptRollback(GENERATION));
+        });
+  }
+
+  private ShardRouting getRouting(IndexUuid index) {
+    return master.getState().getShard(new ShardId(index, 0));
+  }
+}
