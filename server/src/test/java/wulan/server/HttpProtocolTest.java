@@ -66,6 +66,14 @@ class HttpProtocolTest {
         .startsWith("HTTP/1.1 400");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"GET /_recovery", "GET /_segments", "DELETE /_data_stream"})
+  void namesAnAbsentEndpoint(String requestLine) throws IOException {
+    assertThat(sendRequest(requestLine, ""))
+        .startsWith("HTTP/1.1 400")
+        .contains("no handler found for uri [" + requestLine.split(" ")[1]);
+  }
+
   @Test
   void acceptsLargeHeadersUpToTheLimit() throws IOException {
     assertThat(sendRequest("GET /", "Cookie: " + "a".repeat(16_000) + "\r\n"))

@@ -149,6 +149,28 @@ class JavaClientTest {
     }
   }
 
+  @Test
+  void readsTheFailureOfAnUnassignedShard(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1);
+        OpenSearchTransport transport =
+            ApacheHttpClient5TransportBuilder.builder(HttpHost.create(cluster.getUri(0)))
+                .setMapper(new JacksonJsonpMapper())
+                .build()) {
+      OpenSearchClient client = new OpenSearchClient(transport);
+      cluster.sendOk("PUT", "/healthy/_doc/1", "{}");
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/_cluster/settings",
+          "{'persistent':{'cluster.routing.allocation.enable':'none'}}");
+      cluster.sendOk("PUT", "/unassigned?wait_for_active_shards=0", null);
+
+      assertThat(client.count().shards().failures())
+          .singleElement()
+          .satisfies(failure -> assertThat(failure.index()).isEqualTo("unassigned"));
+    }
+  }
+
   private static void createIndex(OpenSearchClient client) throws IOException {
     assertThat(client.ping().value()).isTrue();
     assertThat(client.info().version().number()).isNotEmpty();

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SortKey;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -239,7 +240,8 @@ public sealed interface Query {
       List<JsonNode> documents,
       TermSelection selection,
       @Nullable String analyzer,
-      String minimumShouldMatch)
+      String minimumShouldMatch,
+      @Since(3) boolean skipsUnsupportedFields)
       implements Query {}
 
   /**

@@ -59,7 +59,9 @@ final class SimilarTextQuery extends Query {
             ? IndexSettings.DEFAULT_FIELD.getValue(schema.getSettings())
             : request.fields()) {
       for (SchemaField field : schema.findFields(pattern)) {
-        if (!PatternQueries.supportsPatterns(field) && !Wildcards.isPattern(pattern)) {
+        if (!PatternQueries.supportsPatterns(field)
+            && !Wildcards.isPattern(pattern)
+            && !request.skipsUnsupportedFields()) {
           throw WulanException.createIllegalArgument(
               "more_like_this only supports text/keyword fields: [" + pattern + "]");
         } else if (PatternQueries.supportsPatterns(field) && paths.add(field.getPath())) {

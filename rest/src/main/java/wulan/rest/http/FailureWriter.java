@@ -62,6 +62,10 @@ public final class FailureWriter {
     for (Map.Entry<String, String> detail : failure.details().entrySet()) {
       generator.writeStringField(detail.getKey(), detail.getValue());
     }
+    // The high-level REST client cannot print a failure that has only one of the two.
+    if (failure.details().containsKey("index") && !failure.details().containsKey("index_uuid")) {
+      generator.writeStringField("index_uuid", "_na_");
+    }
     if (failure.cause() != null) {
       generator.writeFieldName("caused_by");
       writeFailure(generator, failure.cause());

@@ -62,6 +62,10 @@ public final class RestRouter {
     List<String> segments = splitPath(rawPath);
     Set<String> allowedMethods = new TreeSet<>();
     Route route = searchRoute(root, method, segments, 0, allowedMethods);
+    if (route != null && isAbsentEndpoint(method, route, segments)) {
+      route = null;
+      allowedMethods.clear();
+    }
     if (route == null && method.equals("OPTIONS") && !allowedMethods.isEmpty()) {
       return OPTIONS_ROUTE;
     } else if (route == null) {
@@ -85,6 +89,14 @@ public final class RestRouter {
       }
     }
     return route;
+  }
+
+  /** Returns whether an endpoint such as {@code GET /_recovery} has been taken for an index. */
+  private static boolean isAbsentEndpoint(String method, Route route, List<String> segments) {
+    return !method.equals("PUT")
+        && route.path().equals("/{index}")
+        && segments.getFirst().startsWith("_")
+        && !segments.getFirst().equals("_all");
   }
 
   /** A list of unset variables, as in {@code /$A,$B/_close}, would otherwise select every index. */

@@ -18,6 +18,7 @@ public final class IndexParameters {
 
   /** Reads {@code ignore_unavailable}, {@code allow_no_indices} and {@code expand_wildcards}. */
   public static IndexOptions parseOptions(RestRequest request, IndexOptions defaults) {
+    request.getBoolean("ignore_throttled", true); // No index is throttled.
     IndexOptions options =
         new IndexOptions(
             request.getBoolean("ignore_unavailable", defaults.ignoreUnavailable()),

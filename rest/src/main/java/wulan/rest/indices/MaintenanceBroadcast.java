@@ -211,6 +211,7 @@ final class MaintenanceBroadcast {
         generator.writeStartObject();
         generator.writeNumberField("shard", failure.getKey().shardNumber());
         generator.writeStringField("index", failure.getKey().index().name());
+        generator.writeBooleanField("primary", failure.getKey().primary());
         generator.writeFieldName("reason");
         FailureWriter.writeFailure(generator, failure.getValue());
         generator.writeEndObject();

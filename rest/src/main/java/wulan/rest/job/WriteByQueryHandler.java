@@ -24,6 +24,10 @@ record WriteByQueryHandler(JobService jobs, boolean deletes) implements RestHand
     }
     JsonOptions body =
         new JsonOptions(deletes ? "delete_by_query" : "update_by_query", request.getJsonBody());
+    // The high-level REST client says that a deletion needs no sources.
+    if (deletes && body.getBoolean("_source", false)) {
+      throw WulanException.createValidationError("[_source] of a delete by query must be false");
+    }
     JsonNode bodyQuery = body.findNode("query");
     Query query = QueryParser.parseUriQuery(request);
     if (query == null) {

@@ -42,7 +42,8 @@ final class MoreLikeThisParser {
                 options.getStrings("stop_words"),
                 options.getFloat("boost_terms", 0, Float.MAX_VALUE)),
             options.findString("analyzer"),
-            options.getString("minimum_should_match", "30%"));
+            options.getString("minimum_should_match", "30%"),
+            !options.getBoolean("fail_on_unsupported_field", true));
     return options.getBoolean("include", false) || ids.isEmpty()
         ? query
         : new Query.Bool(List.of(query), List.of(), List.of(), List.of(new Query.Ids(ids)), null);

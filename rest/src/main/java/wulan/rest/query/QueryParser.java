@@ -4,8 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.rest.http.RestRequest;
@@ -311,11 +314,30 @@ public final class QueryParser {
         options.findString("rewrite"));
   }
 
+  /** {@code flags_value} has the flags as Lucene's bits. */
+  private static String parseRegexpFlags(JsonOptions options) {
+    if (options.findNode("flags_value") == null) {
+      return options.getString("flags", "ALL");
+    }
+    int bits = options.getInt("flags_value", 0, 0);
+    // Lucene 10 has moved the complement from 0x2 to 0x10000, but its ALL of 0xff still has 0x2.
+    int complementMask = (bits & 0xffff) == 0xff ? 0x10000 : 0x10002;
+    return Stream.of(
+            Map.entry("INTERSECTION", 0x1),
+            Map.entry("COMPLEMENT", complementMask),
+            Map.entry("EMPTY", 0x4),
+            Map.entry("ANYSTRING", 0x8),
+            Map.entry("INTERVAL", 0x20))
+        .filter(flag -> (bits & flag.getValue()) != 0)
+        .map(flag -> "|" + flag.getKey())
+        .collect(Collectors.joining("", "NONE", ""));
+  }
+
   private static Query parseRegexp(String field, JsonOptions options) {
     return new Query.Regexp(
         field,
         options.getString("value"),
-        options.getString("flags", "ALL"),
+        parseRegexpFlags(options),
         options.getBoolean("case_insensitive", false),
         TextQueryParser.parseMaxDeterminizedStates(options),
         options.findString("rewrite"));

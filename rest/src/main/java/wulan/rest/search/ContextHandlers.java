@@ -1,8 +1,10 @@
 package wulan.rest.search;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.ContextId;
@@ -72,6 +74,7 @@ final class ContextHandlers {
     long keepAliveNanos = Units.parseNanos("keep_alive", request.getRequiredString("keep_alive"));
     request.getBoolean(
         "allow_partial_pit_creation", true); // Allows, but does not require, a missing shard.
+    checkBodyRepeatsUrl(request);
     return callback ->
         coordinator.openPointInTime(
             scope,
@@ -150,6 +153,22 @@ final class ContextHandlers {
       return null;
     }
     return texts.stream().map(text -> parseAuthorizedId(request, text)).toList();
+  }
+
+  /** The high-level REST client sends the parameters of a point in time as its body too. */
+  private static void checkBodyRepeatsUrl(RestRequest request) {
+    request
+        .getJsonBody()
+        .forEachEntry(
+            (key, value) -> {
+              List<String> texts = JsonOptions.toList(value, JsonNode::asText);
+              List<String> urlTexts = request.getList(key.equals("indices") ? "index" : key);
+              if (!Set.copyOf(texts).equals(Set.copyOf(urlTexts))) {
+                throw WulanException.createIllegalArgument(
+                    "the body of this request can only repeat its URL, but [%s] was %s in the body and %s in the URL"
+                        .formatted(key, texts, urlTexts));
+              }
+            });
   }
 
   private static ContextId parseAuthorizedId(RestRequest request, String text) {

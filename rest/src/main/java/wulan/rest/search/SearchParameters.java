@@ -83,7 +83,6 @@ public final class SearchParameters {
   }
 
   public static SearchScope parseScope(RestRequest request) {
-    request.getBoolean("ignore_throttled", true); // No index is throttled.
     return new SearchScope(
         request.getList("index"),
         IndexParameters.parseOptions(request, IndexOptions.DEFAULT),

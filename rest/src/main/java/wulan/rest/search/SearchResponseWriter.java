@@ -93,6 +93,8 @@ record SearchResponseWriter(boolean typedKeys, boolean totalAsInteger, boolean h
         generator.writeNumberField("shard", failure.shard());
         generator.writeStringField("index", failure.index());
         generator.writeStringField("node", Objects.toString(failure.nodeId(), null));
+        // The failure is that of all copies, but opensearch-java 3.5 requires this field.
+        generator.writeBooleanField("primary", false);
         generator.writeFieldName("reason");
         FailureWriter.writeFailure(generator, failure.reason());
         generator.writeEndObject();
