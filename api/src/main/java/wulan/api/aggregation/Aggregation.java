@@ -27,4 +27,13 @@ public record Aggregation(
             + Limit.BUCKET_COUNT
             + " setting.");
   }
+
+  /** Returns the nested path of the children's documents, given this one's; null is the top. */
+  public @Nullable String findChildLevel(@Nullable String nestedPath) {
+    return switch (type) {
+      case AggregationType.Nested(var path) -> path;
+      case AggregationType.ReverseNested(var path) -> path;
+      default -> nestedPath;
+    };
+  }
 }

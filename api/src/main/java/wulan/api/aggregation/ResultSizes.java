@@ -16,7 +16,7 @@ public final class ResultSizes {
       byteCount +=
           BYTES_PER_OBJECT
               + switch (result) {
-                case AggregationResult.TopHits(Hits hits) -> hits.estimateContentBytes();
+                case AggregationResult.TopHits(Hits hits) -> hits.estimateBytes();
                 case AggregationResult.DistinctValues(long[] hashes, byte[] registers) ->
                     (long) hashes.length * Long.BYTES + registers.length;
                 case AggregationResult.Centroids centroids ->

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param maxScore NaN if there is no hit or the request does not report it
  */
 public record Hits(long totalCount, float maxScore, List<Hit> hits) {
+  /** A hit without its content and its keywords. */
+  public static final long BYTES_PER_RANKED_HIT = 100;
+
   public static final Hits EMPTY = new Hits(0, Float.NaN, List.of());
 
   /** Merges the results of disjoint sets of shards and keeps the best {@code limit} hits. */
@@ -61,5 +64,10 @@ public record Hits(long totalCount, float maxScore, List<Hit> hits) {
       byteCount += hits.get(i).estimateContentBytes();
     }
     return byteCount;
+  }
+
+  /** Estimates the heap that the hits take with their content. */
+  public long estimateBytes() {
+    return BYTES_PER_RANKED_HIT * hits.size() + estimateContentBytes();
   }
 }

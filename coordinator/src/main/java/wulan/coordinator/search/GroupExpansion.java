@@ -1,6 +1,5 @@
 package wulan.coordinator.search;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,84 +20,93 @@ import wulan.runtime.WulanException;
 final class GroupExpansion {
   private static final int MAX_CONCURRENT_SEARCHES = 16;
 
-  private record Group(Hit hit, String name, HitsRequest innerHits, Map<String, Hits> results) {}
+  /** A map entry with a result that has no hits. */
+  private static final long BYTES_PER_GROUP = 100;
+
+  /**
+   * @param innerHits the inner hits of each hit by name, or empty if none are requested
+   * @param timedOut whether groups are missing because a search of one has timed out
+   */
+  record Result(List<Map<String, Hits>> innerHits, boolean timedOut) {}
 
   private final SearchBody body;
   private final Collapse collapse;
   private final BiConsumer<SearchBody, Callback<SearchResponse>> searcher;
-  private final Callback<List<Map<String, Hits>>> callback;
+  private final Callback<Result> callback;
   private final List<Map<String, Hits>> results = new ArrayList<>();
-  private final ArrayDeque<Group> waitingGroups = new ArrayDeque<>();
+  private final List<Hit> hits;
+  private final List<Map.Entry<String, HitsRequest>> requests;
   private final ResponseBudget budget = new ResponseBudget();
-  private int unfinishedCount;
+  private long startedCount;
+  private long finishedCount;
+  private boolean completed;
 
   private GroupExpansion(
       SearchBody body,
       Collapse collapse,
+      List<Hit> hits,
       BiConsumer<SearchBody, Callback<SearchResponse>> searcher,
-      Callback<List<Map<String, Hits>>> callback) {
+      Callback<Result> callback) {
     this.body = body;
     this.collapse = collapse;
+    this.hits = hits;
+    this.requests = List.copyOf(collapse.innerHits().entrySet());
     this.searcher = searcher;
     this.callback = budget.closeBefore(callback);
   }
 
-  /**
-   * Calls back with the inner hits of each of {@code hits} by name, or with none if none are
-   * requested.
-   */
+  /** Searches the groups of {@code hits}, until {@code searcher} fails with a timeout. */
   static void expandHits(
       SearchBody body,
       List<Hit> hits,
       BiConsumer<SearchBody, Callback<SearchResponse>> searcher,
-      Callback<List<Map<String, Hits>>> callback) {
+      Callback<Result> callback) {
     Collapse collapse = body.collapse();
     if (collapse == null || collapse.innerHits().isEmpty() || hits.isEmpty()) {
-      callback.onSuccess(List.of());
+      callback.onSuccess(new Result(List.of(), false));
     } else {
-      new GroupExpansion(body, collapse, searcher, callback).startExpansion(hits);
+      new GroupExpansion(body, collapse, hits, searcher, callback).startExpansion();
     }
   }
 
-  private void startExpansion(List<Hit> hits) {
-    for (Hit hit : hits) {
-      results.add(new TreeMap<>());
-      collapse
-          .innerHits()
-          .forEach(
-              (name, innerHits) ->
-                  waitingGroups.add(new Group(hit, name, innerHits, results.getLast())));
-    }
-    unfinishedCount = waitingGroups.size();
+  private void startExpansion() {
+    hits.forEach(_ -> results.add(new TreeMap<>()));
     for (int i = 0; i < Math.min(collapse.maxConcurrentSearches(), MAX_CONCURRENT_SEARCHES); i++) {
       searchNextGroup();
     }
   }
 
   private void searchNextGroup() {
-    Group group = waitingGroups.poll();
-    if (group == null) {
+    long groupCount = (long) hits.size() * requests.size();
+    if (completed || startedCount == groupCount) {
       return;
     }
-    Object key = group.hit().collapseKey();
+    int hitIndex = (int) (startedCount / requests.size());
+    Map.Entry<String, HitsRequest> request = requests.get((int) (startedCount++ % requests.size()));
+    Object key = hits.get(hitIndex).collapseKey();
     Query filter =
         key != null
             ? new Query.Term(collapse.field(), key, false)
             : new Query.Bool(
                 List.of(), List.of(), List.of(), List.of(new Query.Exists(collapse.field())), null);
     searcher.accept(
-        body.toGroupSearch(filter, group.innerHits(), collapse.innerCollapses().get(group.name())),
+        body.toGroupSearch(
+            filter, request.getValue(), collapse.innerCollapses().get(request.getKey())),
         Callback.createCallback(
             response -> {
+              if (completed) {
+                return;
+              }
               try {
-                budget.reserveBytes(response.hits().estimateContentBytes());
+                budget.reserveBytes(BYTES_PER_GROUP + response.hits().estimateContentBytes());
               } catch (WulanException failure) {
                 failExpansion(failure);
                 return;
               }
-              group.results().put(group.name(), response.hits());
-              if (--unfinishedCount == 0) {
-                callback.onSuccess(results);
+              results.get(hitIndex).put(request.getKey(), response.hits());
+              if (++finishedCount == groupCount) {
+                completed = true;
+                callback.onSuccess(new Result(results, false));
               } else {
                 searchNextGroup();
               }
@@ -107,9 +115,13 @@ final class GroupExpansion {
   }
 
   private void failExpansion(WulanException failure) {
-    if (unfinishedCount > 0) {
-      unfinishedCount = -1;
-      waitingGroups.clear();
+    if (completed) {
+      return;
+    }
+    completed = true;
+    if (SearchFailures.isTimeout(failure.getFailure())) {
+      callback.onSuccess(new Result(results, true));
+    } else {
       callback.onFailure(failure);
     }
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchBody;
 import wulan.coordinator.search.NodeSearcher.Shard;
@@ -27,7 +28,8 @@ final class NodeQuery {
       long resultBytes,
       List<Hit> rankedHits,
       boolean fullyFetched,
-      boolean truncated) {}
+      boolean truncated,
+      boolean hasDeferredHits) {}
 
   private final NodeSearcher searcher;
   private final RunQuery query;
@@ -144,6 +146,7 @@ final class NodeQuery {
         resultBytes,
         result.hits().hits(),
         fetchedHits.size() == hits.size(),
-        quota.limit() < fullJob.body().hits().getLimit() && hits.size() == quota.limit());
+        quota.limit() < fullJob.body().hits().getLimit() && hits.size() == quota.limit(),
+        job.defersTopHits() && !DeferredHit.listHits(result.aggregations()).isEmpty());
   }
 }

@@ -3,6 +3,7 @@ package wulan.coordinator.search;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.DeferredHit;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.runtime.ShardId;
@@ -72,6 +73,16 @@ public interface NodeSearcher {
    */
   List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
       throws IOException;
+
+  /**
+   * As {@link #fetchHits}, for the hits that {@link #searchShards} left without content because of
+   * {@link SearchJob#defersTopHits}. A searcher that leaves none is never asked.
+   */
+  default List<Hit> fetchTopHits(
+      SearchJob job, List<Shard> shards, List<DeferredHit> hits, Runnable checkDeadline)
+      throws IOException {
+    throw new UnsupportedOperationException("this searcher defers no hits");
+  }
 
   /**
    * Returns the statistics of the fields and terms that the job's query scores with. Calls {@code

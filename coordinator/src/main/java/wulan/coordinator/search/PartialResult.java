@@ -17,9 +17,6 @@ import wulan.runtime.codec.TypeId;
 @TypeId(763)
 public record PartialResult(
     Hits hits, List<AggregationResult> aggregations, boolean terminatedEarly) implements Message {
-  /** A hit without its content and its keywords. */
-  static final long BYTES_PER_RANKED_HIT = 100;
-
   private static final int ENCODED_BYTES_PER_HIT = 64;
   private static final int ENCODED_BYTES_PER_AGGREGATION = 256;
 
@@ -74,8 +71,6 @@ public record PartialResult(
 
   /** Estimates the heap that the hits and aggregations take. */
   public long estimateBytes() {
-    return BYTES_PER_RANKED_HIT * hits.hits().size()
-        + hits.estimateContentBytes()
-        + ResultSizes.estimateBytes(aggregations);
+    return hits.estimateBytes() + ResultSizes.estimateBytes(aggregations);
   }
 }

@@ -3,7 +3,6 @@ package wulan.coordinator.search;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.coordinator.search.NodeSearcher.Shard;
@@ -20,6 +19,9 @@ final class PendingFetches {
   /** Short, because retained entries survive young collections and keep old snapshots alive. */
   private static final long MIN_RETENTION_NANOS = Nanos.ofMillis(200);
 
+  /** Deferred hits are fetched only after the coordinator has reduced the aggregations. */
+  private static final long DEFERRED_RETENTION_NANOS = Nanos.ofSeconds(5);
+
   /** The other nodes of a search may be this many times slower than this one. */
   private static final int LATENCY_MULTIPLE = 4;
 
@@ -31,6 +33,7 @@ final class PendingFetches {
       SearchJob job,
       List<Shard> shards,
       List<Hit> hits,
+      boolean hasDeferredHits,
       MemoryPool.Reservation memory,
       long expiryNanos) {
     void releaseEntry() {
@@ -54,17 +57,20 @@ final class PendingFetches {
    * Takes over the references of {@code shards}, whose search took {@code latencyNanos}; returns
    * the fetch ID.
    */
-  long addFetch(SearchJob job, List<Shard> shards, List<Hit> hits, long latencyNanos) {
+  long addFetch(NodeQuery.Outcome outcome, List<Shard> shards, long latencyNanos) {
+    long retentionNanos =
+        (outcome.hasDeferredHits() ? DEFERRED_RETENTION_NANOS : MIN_RETENTION_NANOS)
+            + LATENCY_MULTIPLE * latencyNanos;
     Entry entry =
         new Entry(
-            job,
+            outcome.job(),
             shards,
-            hits,
+            outcome.rankedHits(),
+            outcome.hasDeferredHits(),
             MemoryPool.SEARCH_STATE.createReservation(),
-            scheduler.getNanos() + MIN_RETENTION_NANOS + LATENCY_MULTIPLE * latencyNanos);
+            scheduler.getNanos() + retentionNanos);
     nextFetchId++;
-    PartialResult result = new PartialResult(Hits.EMPTY.withHits(hits), List.of(), false);
-    if (entry.memory().tryReserveBytes(result.estimateBytes())) {
+    if (entry.memory().tryReserveBytes(Hits.EMPTY.withHits(entry.hits()).estimateBytes())) {
       entries.put(nextFetchId, entry);
     } else {
       entry.releaseEntry();
@@ -76,9 +82,26 @@ final class PendingFetches {
     return nextFetchId;
   }
 
-  /** Removes and returns the entry, which the caller releases, or null if it has ended. */
-  @Nullable Entry takeFetch(long fetchId) {
-    return entries.remove(fetchId);
+  /**
+   * Returns an entry that the caller releases, or throws a 404 if it has ended. Deferred hits are
+   * fetched after the page, so their entry stays until then.
+   */
+  Entry takeEntry(long fetchId, boolean forDeferredHits) {
+    Entry entry = entries.get(fetchId);
+    if (entry == null) {
+      throw SearchFailures.createContextMissing(Long.toString(fetchId)).toException();
+    } else if (forDeferredHits || !entry.hasDeferredHits()) {
+      entries.remove(fetchId);
+      return entry;
+    }
+    entry.shards().forEach(shard -> shard.reader().retainReference());
+    return new Entry(
+        entry.job(),
+        entry.shards(),
+        entry.hits(),
+        false,
+        MemoryPool.SEARCH_STATE.createReservation(),
+        entry.expiryNanos());
   }
 
   private void scheduleSweep() {

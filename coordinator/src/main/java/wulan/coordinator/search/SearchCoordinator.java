@@ -83,7 +83,8 @@ public final class SearchCoordinator {
             runtime.getExecutor(NodeRuntime.Pool.REQUEST, lane.scheduler()),
             new HedgeDelay(),
             latencyListener,
-            masterKnown);
+            masterKnown,
+            runtime.getFormat());
     this.contexts = new SearchContexts(runtime.getIdentity().id(), services, this.clusterView);
     this.deliveries = new PageDeliveries(lane);
     this.slowQueryLog = new SlowQueryLog(lane.scheduler());

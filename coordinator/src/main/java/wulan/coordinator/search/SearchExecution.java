@@ -1,7 +1,5 @@
 package wulan.coordinator.search;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
 import wulan.api.search.HitComparator;
 import wulan.api.search.Hits;
@@ -27,16 +27,16 @@ import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SearchMessages.CollectStatistics;
 import wulan.coordinator.search.SearchMessages.FetchRequest;
-import wulan.coordinator.search.SearchMessages.QueryResult;
+import wulan.coordinator.search.SearchMessages.FetchResponse;
+import wulan.coordinator.search.SearchMessages.FetchTopHits;
 import wulan.coordinator.search.SearchMessages.RunQuery;
 import wulan.coordinator.search.SearchMessages.StatisticsResult;
 import wulan.runtime.Callback;
-import wulan.runtime.Cancellable;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
+import wulan.runtime.Request;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.EncodedMessage;
 
 /**
  * One search from scatter to response: statistics if requested, the query, what its {@link
@@ -50,49 +50,25 @@ final class SearchExecution {
   /** Results of this size are reduced in about a millisecond, and larger ones off the loop. */
   private static final long MAX_INLINE_REDUCTION_BYTES = 256 << 10;
 
-  /** One node's result, whose hits gain their content as they are fetched. */
-  private static final class NodeResult {
-    final SearchPeer peer;
-    final List<SearchTargets.Shard> shards;
-    final HitQuota quota;
-    final long fetchId;
-    final boolean truncated;
-    long reservedBytes;
+  /** The first format version with {@link FetchTopHits}. */
+  private static final int DEFERRAL_FORMAT_VERSION = 3;
 
-    /** Null once it is decoded, so that the result takes its heap only once. */
-    private @Nullable EncodedMessage encodedResult;
+  /** After this many failed fetches, nodes return the content of all their top hits. */
+  private static final int MAX_DEFERRING_FETCH_FAILURES = 4;
 
-    private @Nullable PartialResult result;
+  /** A node may take this long for many top hits before it counts as silent. */
+  private static final long TOP_HITS_SILENCE_NANOS = Nanos.ofSeconds(1);
 
-    NodeResult(ScatterRound.Part part) {
-      QueryResult answer = (QueryResult) part.result();
-      this.peer = part.peer();
-      this.shards = part.shards();
-      this.quota = ((RunQuery) part.operation()).quota();
-      this.fetchId = answer.fetchId();
-      this.truncated = answer.truncated();
-      this.reservedBytes = answer.resultBytes();
-      this.encodedResult = answer.result();
-    }
-
-    PartialResult getResult() {
-      if (result == null) {
-        result = PartialResult.decodeResult(requireNonNull(encodedResult));
-        encodedResult = null;
-      }
-      return result;
-    }
-
-    Hits getHits() {
-      return getResult().hits();
-    }
-  }
-
-  /** Merged aggregations: either {@code finished}, or to be {@code refined} in a further round. */
+  /**
+   * Merged aggregations: either {@code finished}, or to be {@code refined} in a further round.
+   *
+   * @param refinementSkipped whether the timeout has left {@code finished} with an error bound
+   */
   private record Reduction(
-      PartialResult result,
+      boolean terminatedEarly,
       @Nullable List<Aggregation> refined,
-      List<AggregationResult> finished) {}
+      List<AggregationResult> finished,
+      boolean refinementSkipped) {}
 
   private final Lane lane;
   private final SearchServices services;
@@ -104,11 +80,16 @@ final class SearchExecution {
   private final List<NodeResult> nodeResults = new ArrayList<>();
   private final List<ShardFailure> failures = new ArrayList<>();
   private final ResponseBudget budget = new ResponseBudget();
+  private final Consumer<WulanException> endListener = this::failSearch;
   private SearchJob job;
 
   /** The fetches and repeated searches that the next merge waits for. */
   private int pendingRequestCount;
 
+  /** That of {@link #nodeResults}, while its deferred hits are fetched. */
+  private @Nullable Reduction reduction;
+
+  private int failedFetchCount;
   private boolean completed;
 
   SearchExecution(
@@ -124,13 +105,20 @@ final class SearchExecution {
     this.targets = targets;
     this.request = request;
     // An aborted call to a stalled node keeps this object reachable after the response.
-    this.callback = budget.closeBefore(callback.runBefore(nodeResults::clear));
+    this.callback =
+        budget.closeBefore(
+            callback.runBefore(
+                () -> {
+                  task.removeEndListener(endListener);
+                  nodeResults.clear();
+                  reduction = null;
+                }));
     this.startNanos = lane.scheduler().getNanos();
     this.job = new SearchJob(request.body(), nowMillis, null);
   }
 
   void startSearch() {
-    task.addCancelListener(this::failSearch);
+    task.addEndListener(endListener);
     runStep(this::runFirstRound);
   }
 
@@ -156,7 +144,7 @@ final class SearchExecution {
   }
 
   private void runQuery(List<SearchTargets.Shard> shards) {
-    SharedJob sharedJob = SharedJob.wrapJob(job);
+    SharedJob sharedJob = wrapJob();
     pendingRequestCount = 1;
     scatterQuery(
         shards,
@@ -171,7 +159,16 @@ final class SearchExecution {
         this::addParts);
   }
 
+  private SharedJob wrapJob() {
+    return SharedJob.wrapJob(
+        job.withDeferral(
+            services.format().getVersion() >= DEFERRAL_FORMAT_VERSION
+                && failedFetchCount < MAX_DEFERRING_FETCH_FAILURES
+                && DeferredHit.hasTopHits(job.body().aggregations())));
+  }
+
   private void addParts(List<ScatterRound.Part> parts) {
+    reduction = null;
     for (ScatterRound.Part part : parts) {
       nodeResults.add(new NodeResult(part));
     }
@@ -198,15 +195,15 @@ final class SearchExecution {
         this::completePage);
   }
 
-  /** Runs {@code reduction}, off the loop if it is {@code large}, and then {@code nextStep}. */
-  private <T> void reduceResults(boolean large, Supplier<T> reduction, Consumer<T> nextStep) {
+  /** Runs {@code reducer}, off the loop if it is {@code large}, and then {@code nextStep}. */
+  private <T> void reduceResults(boolean large, Supplier<T> reducer, Consumer<T> nextStep) {
     if (!large) {
-      nextStep.accept(reduction.get());
+      nextStep.accept(reducer.get());
     } else {
       services
           .reductionExecutor()
           .submitTask(
-              reduction::get,
+              reducer::get,
               Callback.createCallback(
                   result -> runStep(() -> nextStep.accept(result)), this::failSearch));
     }
@@ -215,8 +212,7 @@ final class SearchExecution {
   private boolean areLarge(List<NodeResult> results) {
     long byteCount = 0;
     for (NodeResult result : results) {
-      byteCount +=
-          result.reservedBytes + PartialResult.BYTES_PER_RANKED_HIT * job.body().hits().getLimit();
+      byteCount += result.reservedBytes + Hits.BYTES_PER_RANKED_HIT * job.body().hits().getLimit();
     }
     return byteCount > MAX_INLINE_REDUCTION_BYTES;
   }
@@ -242,7 +238,9 @@ final class SearchExecution {
       addFetches(page.hits(), requests);
     }
     pendingRequestCount = requests.size();
-    if (requests.isEmpty()) {
+    if (requests.isEmpty() && reduction != null) {
+      completeAggregations(page, reduction);
+    } else if (requests.isEmpty()) {
       reduceAggregations(body, page, List.copyOf(nodeResults));
     }
     requests.forEach(Runnable::run);
@@ -292,7 +290,15 @@ final class SearchExecution {
         }
       }
       if (rankCount > 0) {
-        requests.add(new Fetch(nodeResult, Arrays.copyOf(ranks, rankCount))::sendFetch);
+        int[] fetchedRanks = Arrays.copyOf(ranks, rankCount);
+        requests.add(
+            () ->
+                sendFetch(
+                    nodeResult,
+                    timeoutNanos ->
+                        new FetchRequest(nodeResult.fetchId, fetchedRanks, timeoutNanos),
+                    0,
+                    fetchedHits -> nodeResult.addPageHits(fetchedRanks, fetchedHits)));
       }
     }
   }
@@ -305,7 +311,7 @@ final class SearchExecution {
   private void searchAgain(NodeResult nodeResult, boolean prefersSameNode, HitQuota quota) {
     nodeResults.remove(nodeResult);
     budget.releaseBytes(nodeResult.reservedBytes);
-    RunQuery query = new RunQuery(SharedJob.wrapJob(job), quota);
+    RunQuery query = new RunQuery(wrapJob(), quota);
     scatterQuery(
         nodeResult.shards,
         new ScatterRound.PeerHint(nodeResult.peer, prefersSameNode),
@@ -314,79 +320,52 @@ final class SearchExecution {
   }
 
   /**
-   * One fetch request. If it fails or its node falls silent, the node's shards are searched again.
+   * Sends a fetch. If it fails or its node falls silent, the node's shards are searched again.
+   *
+   * @param addContents stores the fetched hits in {@code nodeResult}
    */
-  private final class Fetch {
-    private final NodeResult nodeResult;
-    private final int[] ranks;
-    private Cancellable silenceTimer = () -> {};
-    private boolean settled;
+  private void sendFetch(
+      NodeResult nodeResult,
+      LongFunction<Request<FetchResponse>> requestFactory,
+      long minSilenceNanos,
+      Consumer<List<Hit>> addContents) {
+    long timeoutNanos = getExtraNanos();
+    new FetchCall(
+            services,
+            nodeResult.peer,
+            minSilenceNanos,
+            Callback.createCallback(
+                hits ->
+                    runStep(
+                        () -> {
+                          for (Hit hit : hits) {
+                            budget.reserveBytes(hit.estimateContentBytes());
+                            nodeResult.reservedBytes += hit.estimateContentBytes();
+                          }
+                          addContents.accept(hits);
+                          completeRequest();
+                        }),
+                failure -> runStep(() -> replaceFetch(nodeResult, failure))))
+        .sendRequest(task, requestFactory.apply(timeoutNanos), timeoutNanos);
+  }
 
-    Fetch(NodeResult nodeResult, int[] ranks) {
-      this.nodeResult = nodeResult;
-      this.ranks = ranks;
+  /** Fetches every hit with the query, so that no shard is searched again and again. */
+  private void replaceFetch(NodeResult nodeResult, WulanException failure) {
+    if (ResponseBudget.isSizeFailure(failure.getFailure())) {
+      throw failure;
     }
-
-    void sendFetch() {
-      long timeoutNanos = Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos());
-      watchSilence();
-      nodeResult.peer.callPeer(
-          lane,
-          task,
-          new FetchRequest(nodeResult.fetchId, ranks, timeoutNanos),
-          timeoutNanos,
-          Callback.createCallback(
-              response -> completeFetch(() -> addContents(response.hits())),
-              failure ->
-                  completeFetch(
-                      () ->
-                          searchAndFetch(SearchFailures.isContextMissing(failure.getFailure())))));
-    }
-
-    private void addContents(List<Hit> fetchedHits) {
-      List<Hit> hits = new ArrayList<>(nodeResult.getHits().hits());
-      for (int i = 0; i < ranks.length; i++) {
-        long byteCount = fetchedHits.get(i).estimateContentBytes();
-        budget.reserveBytes(byteCount);
-        nodeResult.reservedBytes += byteCount;
-        hits.set(ranks[i], fetchedHits.get(i));
-      }
-      nodeResult.result = nodeResult.getResult().withHits(hits);
-      completeRequest();
-    }
-
-    private void watchSilence() {
-      silenceTimer =
-          lane.scheduler()
-              .scheduleTask(
-                  HedgeDelay.MIN_NANOS,
-                  () -> {
-                    if (nodeResult.peer.isSilent(
-                        lane.scheduler().getNanos(), services.hedgeDelay().getNanos())) {
-                      completeFetch(() -> searchAndFetch(false));
-                    } else {
-                      watchSilence();
-                    }
-                  });
-    }
-
-    private void completeFetch(Runnable nextStep) {
-      if (!settled) {
-        settled = true;
-        silenceTimer.cancelTask();
-        runStep(nextStep);
-      }
-    }
-
-    /** Fetches every hit at once, so that no shard is searched again and again. */
-    private void searchAndFetch(boolean prefersSameNode) {
-      HitsRequest hits = job.body().hits();
-      searchAgain(nodeResult, prefersSameNode, HitQuota.createFullQuota(hits, hits.getLimit()));
-    }
+    failedFetchCount++;
+    HitsRequest hits = job.body().hits();
+    searchAgain(
+        nodeResult,
+        SearchFailures.isContextMissing(failure.getFailure()),
+        HitQuota.createFullQuota(hits, hits.getLimit()));
   }
 
   /** Merges the aggregations of {@code body} in {@code results}, and completes or refines them. */
   private void reduceAggregations(SearchBody body, Hits page, List<NodeResult> results) {
+    boolean mayRefine =
+        lane.scheduler().getNanos() < startNanos + request.timeoutNanos() + getExtraNanos();
     reduceResults(
         !body.aggregations().isEmpty()
             && (areLarge(results) || fillsEmptyChildren(body.aggregations())),
@@ -395,30 +374,52 @@ final class SearchExecution {
           results.forEach(result -> parts.add(result.getResult()));
           PartialResult merged = PartialResult.combineResults(body, page, parts);
           if (merged.aggregations().isEmpty()) {
-            return new Reduction(merged, null, List.of());
+            return new Reduction(merged.terminatedEarly(), null, List.of(), false);
           }
           List<Aggregation> refined =
               AggregationReducer.planRefinement(body.aggregations(), merged.aggregations());
-          return new Reduction(
-              merged,
-              refined,
-              refined != null
-                  ? List.of()
-                  : AggregationReducer.finishResults(body.aggregations(), merged.aggregations()));
+          return refined != null && mayRefine
+              ? new Reduction(merged.terminatedEarly(), refined, List.of(), false)
+              : new Reduction(
+                  merged.terminatedEarly(),
+                  null,
+                  AggregationReducer.finishResults(body.aggregations(), merged.aggregations()),
+                  refined != null);
         },
-        reduction -> {
-          if (reduction.refined() != null) {
-            refineAggregations(reduction.refined());
+        result -> {
+          if (result.refined() != null) {
+            refineAggregations(result.refined());
           } else {
-            GroupExpansion.expandHits(
-                job.body(),
-                page.hits(),
-                this::searchGroup,
-                Callback.createCallback(
-                    innerHits -> sendResponse(reduction.result(), innerHits, reduction.finished()),
-                    this::failSearch));
+            reduction = result;
+            completeAggregations(page, result);
           }
         });
+  }
+
+  /** Fetches the deferred hits that {@code result} lacks, or else continues with inner hits. */
+  private void completeAggregations(Hits page, Reduction result) {
+    DeferredHits deferredHits = new DeferredHits(nodeResults, result.finished());
+    Map<NodeResult, List<DeferredHit>> missingHits = deferredHits.listMissingHits();
+    pendingRequestCount = missingHits.size();
+    missingHits.forEach(
+        (nodeResult, hits) ->
+            sendFetch(
+                nodeResult,
+                timeoutNanos -> new FetchTopHits(nodeResult.fetchId, hits, timeoutNanos),
+                TOP_HITS_SILENCE_NANOS,
+                fetchedHits -> nodeResult.addTopHits(hits, fetchedHits)));
+    if (!missingHits.isEmpty()) {
+      return;
+    }
+    List<AggregationResult> aggregations = deferredHits.insertContents();
+    long deadlineNanos = computeDeadlineNanos();
+    GroupExpansion.expandHits(
+        job.body(),
+        page.hits(),
+        (body, groupCallback) -> searchGroup(body, deadlineNanos, groupCallback),
+        Callback.createCallback(
+            groups -> runStep(() -> sendResponse(page, result, groups, aggregations)),
+            this::failSearch));
   }
 
   /**
@@ -433,15 +434,16 @@ final class SearchExecution {
     runQuery(shards);
   }
 
-  private void searchGroup(SearchBody body, Callback<SearchResponse> groupCallback) {
-    // A partial group would not show in _shards, so it fails the search.
+  private void searchGroup(
+      SearchBody body, long deadlineNanos, Callback<SearchResponse> groupCallback) {
+    long timeoutNanos = deadlineNanos - lane.scheduler().getNanos();
+    if (timeoutNanos <= 0) {
+      groupCallback.onFailure(SearchFailures.createTimeout().toException());
+      return;
+    }
+    // A partial group would not show in _shards, so only a timeout does not fail the search.
     SearchRequest groupRequest =
-        new SearchRequest(
-            request.scope(),
-            body,
-            computeDeadlineNanos() - lane.scheduler().getNanos(),
-            false,
-            false);
+        new SearchRequest(request.scope(), body, timeoutNanos, false, false);
     SearchExecution execution =
         new SearchExecution(
             services,
@@ -455,17 +457,18 @@ final class SearchExecution {
   }
 
   private void sendResponse(
-      PartialResult result,
-      List<Map<String, Hits>> innerHits,
+      Hits page,
+      Reduction result,
+      GroupExpansion.Result groups,
       List<AggregationResult> aggregations) {
-    if (completed) {
-      return;
+    boolean timedOut = result.refinementSkipped() || groups.timedOut();
+    if (timedOut && !request.allowPartialResults()) {
+      throw SearchFailures.createTimeout().toException();
     }
-    boolean timedOut = false;
     if (!failures.isEmpty()) {
       failures.sort(
           Comparator.comparing(ShardFailure::index).thenComparingInt(ShardFailure::shard));
-      timedOut = failures.stream().anyMatch(failure -> SearchFailures.isTimeout(failure.reason()));
+      timedOut |= failures.stream().anyMatch(failure -> SearchFailures.isTimeout(failure.reason()));
     }
     completed = true;
     callback.onSuccess(
@@ -476,8 +479,8 @@ final class SearchExecution {
             result.terminatedEarly(),
             targets.shards().size(),
             failures,
-            result.hits(),
-            innerHits,
+            page,
+            groups.innerHits(),
             aggregations,
             null));
   }
@@ -532,8 +535,11 @@ final class SearchExecution {
    */
   private long computeDeadlineNanos() {
     return Math.max(
-        startNanos + request.timeoutNanos(),
-        lane.scheduler().getNanos() + Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos()));
+        startNanos + request.timeoutNanos(), lane.scheduler().getNanos() + getExtraNanos());
+  }
+
+  private long getExtraNanos() {
+    return Math.min(FETCH_TIMEOUT_NANOS, request.timeoutNanos());
   }
 
   private static List<SearchTargets.Shard> listShardsOfResults(List<NodeResult> results) {

@@ -3,6 +3,7 @@ package wulan.coordinator.search;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchBody;
 import wulan.runtime.Message;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -10,11 +11,24 @@ import wulan.runtime.codec.TypeId;
  *
  * @param nowMillis the value of {@code now} in date math
  * @param statistics the statistics to score with, or null for each shard's own
+ * @param defersTopHits whether a node can return hits of {@code top_hits} without their content
  */
 @TypeId(790)
-public record SearchJob(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics)
+public record SearchJob(
+    SearchBody body,
+    long nowMillis,
+    @Nullable ScoreStatistics statistics,
+    @Since(value = 3, droppable = true) boolean defersTopHits)
     implements Message {
+  public SearchJob(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics) {
+    this(body, nowMillis, statistics, false);
+  }
+
+  SearchJob withDeferral(boolean newDefersTopHits) {
+    return new SearchJob(body, nowMillis, statistics, newDefersTopHits);
+  }
+
   SearchJob withBody(SearchBody newBody) {
-    return new SearchJob(newBody, nowMillis, statistics);
+    return new SearchJob(newBody, nowMillis, statistics, defersTopHits);
   }
 }

@@ -3,6 +3,7 @@ package wulan.coordinator.search;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.DeferredHit;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.runtime.Failure;
@@ -85,10 +86,15 @@ public final class SearchMessages {
    * @param resultBytes the heap that its content and aggregations take when decoded
    * @param fetchId names the retained readers, or is 0 if no hit is left to fetch
    * @param truncated whether the quota may have cut off hits that the page could need
+   * @param hasDeferredHits whether the aggregations have a {@link DeferredHit}
    */
   @TypeId(1)
   public record QueryResult(
-      EncodedMessage result, long resultBytes, long fetchId, boolean truncated)
+      EncodedMessage result,
+      long resultBytes,
+      long fetchId,
+      boolean truncated,
+      @Since(3) boolean hasDeferredHits)
       implements ShardsResult {}
 
   @TypeId(2)
@@ -102,7 +108,13 @@ public final class SearchMessages {
   public record FetchRequest(long fetchId, int[] ranks, long timeoutNanos)
       implements Request<FetchResponse> {}
 
-  /** The hits with their content, parallel to the request's ranks. */
+  /** Fetches {@code hits} from the readers of the {@link QueryResult} with {@code fetchId}. */
+  @TypeId(793)
+  @Since(3)
+  public record FetchTopHits(long fetchId, List<DeferredHit> hits, long timeoutNanos)
+      implements Request<FetchResponse> {}
+
+  /** The hits with their content, parallel to those of the request. */
   @TypeId(709)
   public record FetchResponse(List<Hit> hits) implements Message {}
 

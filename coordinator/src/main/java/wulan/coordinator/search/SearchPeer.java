@@ -1,5 +1,6 @@
 package wulan.coordinator.search;
 
+import java.util.concurrent.atomic.AtomicReference;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
@@ -110,21 +111,26 @@ final class SearchPeer {
       lastAvoidedNanos = 0;
       silenceStartNanos = lastSendNanos;
     }
-    task.addCall(
+    AtomicReference<Rpc.CallHandle> call = new AtomicReference<>();
+    Callback<R> recorder =
+        Callback.createCallback(
+            response -> {
+              recordCompletion(scheduler.getNanos(), false);
+              callback.onSuccess(response);
+            },
+            failure -> {
+              recordCompletion(scheduler.getNanos(), Rpc.isTransportFailure(failure));
+              callback.onFailure(failure);
+            });
+    Rpc.CallHandle handle =
         lane.rpc()
             .callNode(
                 node.getAddress(),
                 request,
                 timeoutNanos,
-                Callback.createCallback(
-                    response -> {
-                      recordCompletion(scheduler.getNanos(), false);
-                      callback.onSuccess(response);
-                    },
-                    failure -> {
-                      recordCompletion(scheduler.getNanos(), Rpc.isTransportFailure(failure));
-                      callback.onFailure(failure);
-                    })));
+                recorder.runBefore(() -> task.removeCall(call.get())));
+    call.set(handle);
+    task.addCall(handle);
   }
 
   /** {@code delayNanos} is the time that the request spent in queues and on the network. */

@@ -4,6 +4,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Lane;
+import wulan.runtime.NodeFormat;
 
 /** What the searches of one coordinator share. Search loop only. */
 record SearchServices(
@@ -14,4 +15,5 @@ record SearchServices(
     BlockingExecutor reductionExecutor,
     HedgeDelay hedgeDelay,
     LongConsumer latencyListener,
-    BooleanSupplier masterKnown) {}
+    BooleanSupplier masterKnown,
+    NodeFormat format) {}

@@ -1,7 +1,8 @@
 package wulan.coordinator.search;
 
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Rpc;
@@ -9,8 +10,8 @@ import wulan.runtime.WulanException;
 
 /** The lifetime of one search, and the calls that it has sent. Search loop only. */
 final class SearchTask {
-  private final List<Rpc.CallHandle> calls = new ArrayList<>();
-  private final List<Consumer<WulanException>> cancelListeners = new ArrayList<>(1);
+  private final Set<Rpc.CallHandle> calls = new LinkedHashSet<>();
+  private final Set<Consumer<WulanException>> endListeners = new LinkedHashSet<>();
   private @Nullable WulanException cancellation;
   private boolean ended;
 
@@ -29,27 +30,42 @@ final class SearchTask {
     calls.add(call);
   }
 
-  /** Passes the failure of a cancellation to {@code listener}; inline if there has been one. */
-  void addCancelListener(Consumer<WulanException> listener) {
-    if (cancellation != null) {
-      listener.accept(cancellation);
+  void removeCall(Rpc.@Nullable CallHandle call) {
+    calls.remove(call);
+  }
+
+  /**
+   * Passes a failure to {@code listener} when the search is cancelled or answered; inline if it has
+   * been. The search of a group can outlast the search that it belongs to.
+   */
+  void addEndListener(Consumer<WulanException> listener) {
+    if (ended) {
+      notifyListener(listener);
     } else {
-      cancelListeners.add(listener);
+      endListeners.add(listener);
     }
+  }
+
+  void removeEndListener(Consumer<WulanException> listener) {
+    endListeners.remove(listener);
   }
 
   void cancelSearch(WulanException failure) {
     if (!ended) {
       cancellation = failure;
       endSearch();
-      cancelListeners.forEach(listener -> listener.accept(failure));
     }
   }
 
   void endSearch() {
     if (!ended) {
       ended = true;
-      calls.forEach(Rpc.CallHandle::abortCall);
+      List.copyOf(calls).forEach(Rpc.CallHandle::abortCall);
+      List.copyOf(endListeners).forEach(this::notifyListener);
     }
+  }
+
+  private void notifyListener(Consumer<WulanException> listener) {
+    listener.accept(cancellation != null ? cancellation : SearchFailures.createAbandonment());
   }
 }

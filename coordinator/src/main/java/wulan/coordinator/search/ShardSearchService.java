@@ -17,6 +17,7 @@ import wulan.coordinator.search.SearchMessages.CollectStatistics;
 import wulan.coordinator.search.SearchMessages.ContextOpened;
 import wulan.coordinator.search.SearchMessages.FetchRequest;
 import wulan.coordinator.search.SearchMessages.FetchResponse;
+import wulan.coordinator.search.SearchMessages.FetchTopHits;
 import wulan.coordinator.search.SearchMessages.IndexShards;
 import wulan.coordinator.search.SearchMessages.OpenContext;
 import wulan.coordinator.search.SearchMessages.QueryResult;
@@ -52,6 +53,11 @@ import wulan.state.admin.SearchLoadReport;
 public final class ShardSearchService {
   /** Longer than the interval at which the count of copied bytes is updated. */
   private static final long COPY_ACTIVITY_NANOS = Nanos.ofSeconds(2);
+
+  @FunctionalInterface
+  private interface Fetcher {
+    List<Hit> fetchHits(Runnable checkDeadline) throws IOException;
+  }
 
   private final Lane lane;
   private final Scheduler scheduler;
@@ -105,6 +111,7 @@ public final class ShardSearchService {
             (sender, request, isAborted, reply) ->
                 new Execution(sender, request, isAborted, reply).startExecution());
     lane.rpc().registerAbortableHandler(FetchRequest.class, this::fetchHits);
+    lane.rpc().registerAbortableHandler(FetchTopHits.class, this::fetchTopHits);
     lane.network()
         .registerHandler(
             RenewContext.class,
@@ -159,26 +166,54 @@ public final class ShardSearchService {
       FetchRequest request,
       BooleanSupplier isAborted,
       Callback<FetchResponse> reply) {
-    PendingFetches.Entry entry = pendingFetches.takeFetch(request.fetchId());
-    if (entry == null) {
-      throw SearchFailures.createContextMissing(Long.toString(request.fetchId())).toException();
-    }
+    PendingFetches.Entry entry = pendingFetches.takeEntry(request.fetchId(), false);
+    List<Hit> hits = Arrays.stream(request.ranks()).mapToObj(entry.hits()::get).toList();
+    runFetch(
+        sender,
+        entry,
+        request.timeoutNanos(),
+        isAborted,
+        reply,
+        checkDeadline -> searcher.fetchHits(entry.job(), entry.shards(), hits, checkDeadline));
+  }
 
+  private void fetchTopHits(
+      NodeIdentity sender,
+      FetchTopHits request,
+      BooleanSupplier isAborted,
+      Callback<FetchResponse> reply) {
+    PendingFetches.Entry entry = pendingFetches.takeEntry(request.fetchId(), true);
+    runFetch(
+        sender,
+        entry,
+        request.timeoutNanos(),
+        isAborted,
+        reply,
+        checkDeadline ->
+            searcher.fetchTopHits(entry.job(), entry.shards(), request.hits(), checkDeadline));
+  }
+
+  /** Runs {@code fetcher} in the pool, and releases {@code entry}. */
+  private void runFetch(
+      NodeIdentity sender,
+      PendingFetches.Entry entry,
+      long timeoutNanos,
+      BooleanSupplier isAborted,
+      Callback<FetchResponse> reply,
+      Fetcher fetcher) {
     ShardsWork work =
         new ShardsWork(
             scheduler,
             queue,
             entry.shards().getFirst().id().index(),
             isAborted,
-            scheduler.getNanos() + request.timeoutNanos());
+            scheduler.getNanos() + timeoutNanos);
     work.setLatestShards(entry.shards());
     ResponseBudget budget = work.getBudget();
     work.submitTask(
         () -> {
           try {
-            List<Hit> hits = Arrays.stream(request.ranks()).mapToObj(entry.hits()::get).toList();
-            List<Hit> fetchedHits =
-                searcher.fetchHits(entry.job(), entry.shards(), hits, work::checkDeadline);
+            List<Hit> fetchedHits = fetcher.fetchHits(work::checkDeadline);
             budget.reserveBytes(fetchedHits.stream().mapToLong(Hit::estimateContentBytes).sum());
             return new FetchResponse(fetchedHits);
           } finally {
@@ -355,15 +390,19 @@ public final class ShardSearchService {
       queue.recordRunTime(firstIndex, query.job().shapeHash(), work.getRunNanos());
       long latencyNanos = scheduler.getNanos() - startNanos;
       long fetchId = 0;
-      if (outcome.fullyFetched()) {
+      if (outcome.fullyFetched() && !outcome.hasDeferredHits()) {
         releaseReaders(shards);
       } else {
-        fetchId =
-            pendingFetches.addFetch(outcome.job(), shards, outcome.rankedHits(), latencyNanos);
+        fetchId = pendingFetches.addFetch(outcome, shards, latencyNanos);
       }
       latencyListener.accept(latencyNanos);
       sendResult(
-          new QueryResult(outcome.result(), outcome.resultBytes(), fetchId, outcome.truncated()));
+          new QueryResult(
+              outcome.result(),
+              outcome.resultBytes(),
+              fetchId,
+              outcome.truncated(),
+              outcome.hasDeferredHits()));
     }
 
     private void sendResult(@Nullable ShardsResult result) {

@@ -9,9 +9,14 @@ import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import wulan.api.query.Query;
+import wulan.api.search.Rescore;
+import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
+import wulan.runtime.Json;
 import wulan.runtime.Nanos;
+import wulan.state.IndexOptions;
 
 /** One response describes one set of documents, under a mapping that has all their fields. */
 class SearchConsistencyTest {
@@ -83,6 +88,44 @@ class SearchConsistencyTest {
     // Each shard is searched with the other ones of its node, and then by itself.
     assertThat(cluster.nodes.stream().mapToInt(node -> node.mappingVersions.size()).sum())
         .isEqualTo(2 * SHARD_COUNT);
+  }
+
+  @Test
+  void sendsEveryPageOfARescoredMatchAllToTheSameCopies() {
+    SearchBody body =
+        new SearchBody(
+            Query.MATCH_ALL,
+            null,
+            null,
+            createPageRequest(5).body().hits(),
+            null,
+            null,
+            SearchBody.COUNT_ALL,
+            0,
+            List.of(),
+            new Rescore(List.of(), 10));
+    assertThat(Preference.NONE.adaptToSearch(body, Json.createObject()).rule())
+        .isEqualTo(Preference.Rule.BY_QUERY);
+  }
+
+  @Test
+  void repeatsTheSearchOfANodeOnTheSameCopies() {
+    // Only the first shard has matches, so its node counts more than its share and is asked again.
+    cluster.matchCounts = shard -> shard == 0 ? 9_000 : 0;
+    SearchRequest page = createPageRequest(0);
+    for (int i = 0; i < 20; i++) {
+      cluster.nodes.forEach(node -> node.searchCount = 0);
+      SearchScope scope =
+          new SearchScope(
+              List.of(), IndexOptions.DEFAULT, List.of(), Preference.parsePreference("user" + i));
+      cluster
+          .getClientNode()
+          .searchShards(
+              new SearchRequest(
+                  scope, page.body().withLimits(0, 10_000), page.timeoutNanos(), false, false));
+      assertThat(cluster.listHolders(0)).anyMatch(node -> node.searchCount == 2);
+      assertThat(cluster.nodes.stream().mapToInt(node -> node.searchCount).sum()).isEqualTo(4);
+    }
   }
 
   @Test

@@ -30,6 +30,7 @@ final class CollectorGroup {
     this.context = context;
     isEmpty = aggregations.isEmpty();
     for (Aggregation aggregation : aggregations) {
+      context.cancellation.checkNow(); // An [include] pattern can take milliseconds to compile.
       context.reserveBytes(16 << 10);
       collectors.add(createCollector(aggregation, nestedPath));
     }
@@ -119,12 +120,7 @@ final class CollectorGroup {
   }
 
   private BucketCollector createCollector(Aggregation aggregation, @Nullable String nestedPath) {
-    String childPath =
-        switch (aggregation.type()) {
-          case AggregationType.Nested(var path) -> path;
-          case AggregationType.ReverseNested(var path) -> path;
-          default -> nestedPath;
-        };
+    String childPath = aggregation.findChildLevel(nestedPath);
     CollectorGroup children = new CollectorGroup(context, aggregation.children(), childPath);
     return switch (aggregation.type()) {
       case AggregationType.Terms _ -> new TermsCollector(context, aggregation, children);

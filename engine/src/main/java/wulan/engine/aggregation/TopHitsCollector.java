@@ -93,7 +93,7 @@ final class TopHitsCollector implements BucketCollector {
     List<Hit> hits = new ArrayList<>();
     for (Hit hit : buckets[parent].ranked.hits()) {
       Hit fetched = loader.loadHit(hit);
-      context.reserveBytes(fetched.estimateContentBytes());
+      context.reserveBytes(Hits.BYTES_PER_RANKED_HIT + fetched.estimateContentBytes());
       hits.add(fetched);
     }
     return new AggregationResult.TopHits(buckets[parent].ranked.withHits(hits));

@@ -20,6 +20,7 @@ import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.AnalyzeRequest;
 import wulan.runtime.Json;
+import wulan.runtime.TaskMemory;
 import wulan.runtime.WulanException;
 import wulan.state.IndexSettings;
 
@@ -27,6 +28,12 @@ import wulan.state.IndexSettings;
 public final class AnalysisReport {
   private static final Set<String> STANDARD_ATTRIBUTES =
       Set.of("term", "startOffset", "endOffset", "positionIncrement", "type");
+
+  private static final long BYTES_PER_TOKEN = 512;
+  private static final long BYTES_PER_EXPLAINED_TOKEN = 1024;
+
+  /** An explained token also shows its bytes in hexadecimal. */
+  private static final long EXPLAINED_BYTES_PER_CHARACTER = 4;
 
   private final IndexAnalyzers analyzers;
   private final AnalyzeRequest request;
@@ -68,6 +75,10 @@ public final class AnalysisReport {
    * Analyzes with {@code analyzer}; {@code positionGap} separates the tokens of successive texts.
    */
   public JsonNode analyzeWith(NamedAnalyzer analyzer, int positionGap) {
+    return TaskMemory.runStep(() -> buildReport(analyzer, positionGap));
+  }
+
+  private JsonNode buildReport(NamedAnalyzer analyzer, int positionGap) {
     ObjectNode response = Json.createObject();
     try {
       if (!request.explain()) {
@@ -105,6 +116,7 @@ public final class AnalysisReport {
       for (int i = 0; i < texts.size(); i++) {
         try (Reader filtered = stage.wrapper().apply(new StringReader(texts.get(i)))) {
           texts.set(i, filtered.readAllAsString());
+          TaskMemory.reserveBytes(texts.get(i).length());
         }
       }
       texts.forEach(
@@ -148,6 +160,10 @@ public final class AnalysisReport {
                     + IndexSettings.MAX_ANALYZED_TOKEN_COUNT.key()
                     + "] index level setting.");
           }
+          TaskMemory.reserveBytes(
+              request.explain()
+                  ? BYTES_PER_EXPLAINED_TOKEN + EXPLAINED_BYTES_PER_CHARACTER * term.length()
+                  : BYTES_PER_TOKEN + term.length());
           position += increment.getPositionIncrement();
           ObjectNode token =
               tokens

@@ -9,6 +9,9 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.CharFilter;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeMemory;
 import wulan.runtime.WulanException;
@@ -62,7 +65,23 @@ public final class ExpansionLimits {
     };
   }
 
-  private static void checkReplacements(String text, Pattern pattern, String replacement) {
+  /** Checks each token before the token filter {@code pattern_replace} rewrites it. */
+  static TokenStream limitReplacements(TokenStream tokens, Pattern pattern, String replacement) {
+    return new TokenFilter(tokens) {
+      private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+
+      @Override
+      public boolean incrementToken() throws IOException {
+        if (!input.incrementToken()) {
+          return false;
+        }
+        checkReplacements(term, pattern, replacement);
+        return true;
+      }
+    };
+  }
+
+  private static void checkReplacements(CharSequence text, Pattern pattern, String replacement) {
     if ((text.length() + 1L) * replacement.length() < REPORT_STEP_LENGTH) {
       return;
     }
@@ -89,7 +108,7 @@ public final class ExpansionLimits {
       reportedCount = addedCount;
       if (addedCount > MAX_ADDED_CHARACTER_COUNT) {
         throw WulanException.createIllegalArgument(
-            "a character filter adds more than "
+            "a token filter or a character filter adds more than "
                 + MAX_ADDED_CHARACTER_COUNT
                 + " characters to one text, which this node's heap cannot hold");
       }

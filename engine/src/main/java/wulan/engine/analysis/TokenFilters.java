@@ -234,7 +234,12 @@ final class TokenFilters {
         Pattern pattern = options.getPattern(null);
         String replacement = options.getString("replacement", "");
         boolean replaceAll = options.getBoolean("all", true);
-        yield input -> new PatternReplaceFilter(input, pattern, replacement, replaceAll);
+        yield input ->
+            new PatternReplaceFilter(
+                replaceAll ? ExpansionLimits.limitReplacements(input, pattern, replacement) : input,
+                pattern,
+                replacement,
+                replaceAll);
       }
       default -> {
         String luceneName = LUCENE_NAMES.get(type);

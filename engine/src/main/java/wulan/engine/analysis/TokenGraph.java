@@ -18,6 +18,7 @@ import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.TaskMemory;
 
 /**
  * The tokens of a query's text. A token leads from one position to a later one, so that the
@@ -178,6 +179,7 @@ public final class TokenGraph {
       hasUnequalAlternatives |= length.getPositionLength() > 1;
       BytesRef term = null;
       if (!type.type().equals(RemovedTokenMarker.TYPE)) {
+        TaskMemory.reserveBytes(bytes.getBytesRef().length);
         term = BytesRef.deepCopyOf(bytes.getBytesRef());
         termsByPosition.computeIfAbsent(position, _ -> new ArrayList<>(1)).add(term);
         lastEndOffset = offset.endOffset();

@@ -18,9 +18,11 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.analysis.NamedAnalyzer;
+import wulan.runtime.TaskMemory;
 import wulan.runtime.WulanException;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
@@ -243,6 +245,8 @@ public final class SchemaField {
    * Returns the term of a text (unanalyzed), keyword (normalized), boolean or ip value; else a 400.
    */
   public BytesRef toTerm(String text) {
+    // A query repeats its text for each field, and BytesRef allocates for the longest encoding.
+    TaskMemory.reserveBytes((long) UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR * text.length());
     return switch (getType().getFamily()) {
       case BOOLEAN -> new BytesRef(toSortableLong(text) == 1 ? "T" : "F");
       case IP -> encodeAddress(text);

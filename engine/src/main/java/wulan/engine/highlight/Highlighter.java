@@ -14,6 +14,7 @@ import wulan.api.query.Highlight;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.query.QueryCompiler;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.IndexSettings;
@@ -64,13 +65,16 @@ public final class Highlighter {
   /** Returns the fragments of each field that has any. */
   public Map<String, List<String>> highlightFields(JsonNode source) {
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
-    highlightersByField.forEach(
-        (name, highlighter) -> {
-          List<String> fragments = highlighter.apply(source);
-          if (!fragments.isEmpty()) {
-            fragmentsByField.put(name, fragments);
-          }
-        });
+    try (ResponseBudget budget = new ResponseBudget()) {
+      highlightersByField.forEach(
+          (name, highlighter) -> {
+            List<String> fragments = highlighter.apply(source);
+            if (!fragments.isEmpty()) {
+              budget.reserveBytes(fragments.stream().mapToLong(String::length).sum());
+              fragmentsByField.put(name, fragments);
+            }
+          });
+    }
     return fragmentsByField;
   }
 

@@ -50,6 +50,7 @@ import wulan.api.query.Query.Terms;
 import wulan.api.query.Query.Wildcard;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.Cancellation;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -58,9 +59,13 @@ import wulan.state.mapping.FieldType;
 
 /** The compilation of one query tree, with its limits. Used by one thread. */
 final class Compilation {
+  /** A pattern can take milliseconds to compile. */
+  private static final int STEPS_PER_CLAUSE = 256;
+
   static final Query MATCH_ALL = MatchAllDocsQuery.INSTANCE;
   static final Query MATCH_NONE = MatchNoDocsQuery.INSTANCE;
 
+  private final Cancellation cancellation = Cancellation.getCurrent();
   final QueryCompiler compiler;
   final IndexSchema schema;
   final ValueQueries values;
@@ -102,6 +107,7 @@ final class Compilation {
   }
 
   Query compileQuery(wulan.api.query.Query query) {
+    cancellation.countSteps(STEPS_PER_CLAUSE);
     return switch (query) {
       case MatchAll _ -> MATCH_ALL;
       case MatchNone _ -> MATCH_NONE;

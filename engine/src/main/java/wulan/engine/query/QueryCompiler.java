@@ -9,6 +9,7 @@ import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
 import wulan.runtime.Limit;
+import wulan.runtime.TaskMemory;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
@@ -47,8 +48,12 @@ public final class QueryCompiler {
   /** Compiles a query on the documents of {@code nestedPath}; null is the top level. */
   public Query compileQuery(wulan.api.query.Query query, @Nullable String nestedPath) {
     try {
-      return new Compilation(this, nestedPath).compileQuery(query);
+      return TaskMemory.runStep(() -> new Compilation(this, nestedPath).compileQuery(query));
     } catch (WulanException | IllegalArgumentException exception) {
+      // A rejection, a cancellation or a timeout is no fault of the query.
+      if (exception instanceof WulanException failure && failure.getFailure().status() >= 429) {
+        throw failure;
+      }
       String reason =
           exception instanceof WulanException expected
               ? expected.getFailure().reason()

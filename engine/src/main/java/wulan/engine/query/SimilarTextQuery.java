@@ -25,6 +25,7 @@ import org.apache.lucene.search.similarities.ClassicSimilarity;
 import wulan.api.document.SourcePaths;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
+import wulan.runtime.TaskMemory;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.IndexSettings;
@@ -36,6 +37,9 @@ import wulan.state.IndexSettings;
 final class SimilarTextQuery extends Query {
   /** The most tokens of one text that count. */
   private static final int MAX_TOKEN_COUNT = 5000;
+
+  /** A map entry with its term, without the bytes of the term. */
+  private static final int BYTES_PER_TERM = 96;
 
   private record ScoredTerm(Term term, float score) {}
 
@@ -132,7 +136,9 @@ final class SimilarTextQuery extends Query {
           if (word.length() >= selection.minWordLength()
               && (selection.maxWordLength() == 0 || word.length() <= selection.maxWordLength())
               && !stopWords.contains(word)) {
-            frequencies.merge(new Term(field.getPath(), word), 1, Integer::sum);
+            if (frequencies.merge(new Term(field.getPath(), word), 1, Integer::sum) == 1) {
+              TaskMemory.reserveBytes(BYTES_PER_TERM + 3L * word.length());
+            }
           }
         }
         stream.end();

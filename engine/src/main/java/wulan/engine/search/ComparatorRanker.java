@@ -3,7 +3,6 @@ package wulan.engine.search;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -18,6 +17,7 @@ import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
+import wulan.runtime.TaskMemory;
 
 /** Ranks by any sort keys: Lucene's comparators see the matches, shard by shard. */
 final class ComparatorRanker implements MatchRanker {
@@ -34,7 +34,10 @@ final class ComparatorRanker implements MatchRanker {
   private final int limit;
   private final @Nullable SearchAfter after;
   private final CurrentScore score = new CurrentScore();
-  private final List<Hits> shardHits = new ArrayList<>();
+
+  /** The best hits of the finished shards, which {@link TaskMemory} counts. */
+  private Hits bestHits = Hits.EMPTY;
+
   private int currentOrdinal;
   private @Nullable ShardHitsCollector shardCollector;
   private @Nullable LeafReaderContext leaf;
@@ -110,13 +113,17 @@ final class ComparatorRanker implements MatchRanker {
   @Override
   public Hits toHits(long totalCount) throws IOException {
     finishShard();
-    Hits merged = Hits.mergeHits(shardHits, ranker.getRequest().sort(), limit);
-    return new Hits(totalCount, merged.maxScore(), merged.hits());
+    TaskMemory.reserveBytes(-bestHits.estimateBytes());
+    return new Hits(totalCount, bestHits.maxScore(), bestHits.hits());
   }
 
   private void finishShard() throws IOException {
     if (shardCollector != null) {
-      shardHits.add(shardCollector.toHits());
+      Hits merged =
+          Hits.mergeHits(
+              List.of(bestHits, shardCollector.toHits()), ranker.getRequest().sort(), limit);
+      TaskMemory.reserveBytes(merged.estimateBytes() - bestHits.estimateBytes());
+      bestHits = merged;
     }
   }
 }

@@ -2,7 +2,9 @@ package wulan.engine.search;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause;
@@ -13,7 +15,12 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.DeferredHit;
+import wulan.api.search.Hit;
 import wulan.api.search.Hits;
+import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.coordinator.search.PartialResult;
@@ -28,6 +35,9 @@ import wulan.engine.store.MetaFields;
 
 /** One search, compiled once for all of a node's shards of one index. Not thread-safe. */
 final class IndexSearch {
+  /** Hits of {@code top_hits} up to this size are not worth a further request. */
+  private static final long MAX_UNDEFERRED_BYTES = 256 << 10;
+
   private final SearchJob job;
   private final SearchBody body;
 
@@ -41,6 +51,8 @@ final class IndexSearch {
   private final @Nullable Query postFilter;
   private final @Nullable Query aliasFilter;
   private final @Nullable HitRescorer rescorer;
+  private final Map<List<Integer>, IndexFetch> topHitFetchesByPath = new HashMap<>();
+  private long topHitBytes;
 
   /** {@code shard} is any of the index's shards. An invalid query or sort is a 400. */
   IndexSearch(SearchJob job, Shard shard, IndexSchemas schemas) {
@@ -141,6 +153,23 @@ final class IndexSearch {
     return Hits.mergeHits(shardHits, body.hits().sort(), limit);
   }
 
+  Hit fetchTopHit(Shard shard, DeferredHit deferred) throws IOException {
+    return topHitFetchesByPath
+        .computeIfAbsent(deferred.path(), this::createTopHitFetch)
+        .fetchHit(shard, deferred.hit());
+  }
+
+  private IndexFetch createTopHitFetch(List<Integer> path) {
+    Aggregation aggregation = body.aggregations().get(path.getFirst());
+    String nestedPath = null;
+    for (int index : path.subList(1, path.size())) {
+      nestedPath = aggregation.findChildLevel(nestedPath);
+      aggregation = aggregation.children().get(index);
+    }
+    HitsRequest request = ((AggregationType.TopHits) aggregation.type()).request();
+    return new IndexFetch(job, compiler, new HitRanker(request, compiler), nestedPath, query);
+  }
+
   StatisticsSearcher createSearcher(Shard shard) {
     return new StatisticsSearcher(
         LuceneNodeSearcher.getSnapshot(shard).getReader(), job.statistics());
@@ -170,7 +199,14 @@ final class IndexSearch {
             compiler,
             (topHitsRanker, nestedPath) -> {
               IndexFetch fetch = new IndexFetch(job, compiler, topHitsRanker, nestedPath, query);
-              return hit -> fetch.fetchHit(LuceneNodeSearcher.findShard(shards, hit), hit);
+              return hit -> {
+                if (job.defersTopHits() && topHitBytes > MAX_UNDEFERRED_BYTES) {
+                  return hit;
+                }
+                Hit fetchedHit = fetch.fetchHit(LuceneNodeSearcher.findShard(shards, hit), hit);
+                topHitBytes += fetchedHit.estimateContentBytes();
+                return fetchedHit;
+              };
             },
             () -> restrictToSearchable(MatchAllDocsQuery.INSTANCE));
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
 import wulan.coordinator.search.NodeSearcher;
 import wulan.coordinator.search.PartialResult;
@@ -25,6 +26,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.MemoryPool;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
+import wulan.runtime.TaskMemory;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
 
@@ -128,10 +130,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           List<List<Shard>> groups = groupByIndex(shards);
           try (MemoryPool.Reservation memory = MemoryPool.AGGREGATIONS.createReservation()) {
             for (List<Shard> indexShards : groups) {
-              IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
-              warmer.recordSearch(indexShards.getFirst().id().index(), job);
-              recordFilters(search, indexShards);
-              results.add(search.searchShards(indexShards, executorFactory));
+              results.add(TaskMemory.runTask(() -> searchIndex(job, indexShards)));
               if (groups.size() > 1) {
                 memory.reserveBytes(results.getLast().estimateBytes());
               }
@@ -139,6 +138,13 @@ public final class LuceneNodeSearcher implements NodeSearcher {
             return PartialResult.mergeResults(job.body(), results);
           }
         });
+  }
+
+  private PartialResult searchIndex(SearchJob job, List<Shard> shards) throws IOException {
+    IndexSearch search = new IndexSearch(job, shards.getFirst(), schemas);
+    warmer.recordSearch(shards.getFirst().id().index(), job);
+    recordFilters(search, shards);
+    return search.searchShards(shards, executorFactory);
   }
 
   /** The group's first copy decides whether the search is in the sample of all of them. */
@@ -175,6 +181,29 @@ public final class LuceneNodeSearcher implements NodeSearcher {
                       .fetchHit(shard, hit));
               budget.reserveBytes(fetchedHits.getLast().estimateContentBytes());
             }
+          }
+          return fetchedHits;
+        });
+  }
+
+  @Override
+  public List<Hit> fetchTopHits(
+      SearchJob job, List<Shard> shards, List<DeferredHit> hits, Runnable checkDeadline)
+      throws IOException {
+    return runTask(
+        shards,
+        checkDeadline,
+        () -> {
+          Map<IndexUuid, IndexSearch> searches = new HashMap<>();
+          List<Hit> fetchedHits = new ArrayList<>(hits.size());
+          for (DeferredHit deferred : hits) {
+            checkDeadline.run();
+            Shard shard = findShard(shards, deferred.hit());
+            fetchedHits.add(
+                searches
+                    .computeIfAbsent(shard.id().index(), _ -> new IndexSearch(job, shard, schemas))
+                    .fetchTopHit(shard, deferred));
+            TaskMemory.reserveBytes(fetchedHits.getLast().estimateContentBytes());
           }
           return fetchedHits;
         });
@@ -221,7 +250,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   private <T> T runTask(List<Shard> shards, Runnable checkDeadline, BlockingExecutor.Task<T> task)
       throws IOException {
     try {
-      return Cancellation.runCancellable(checkDeadline, task::runTask);
+      return Cancellation.runCancellable(checkDeadline, () -> TaskMemory.runTask(task::runTask));
     } catch (WulanException | CorruptRecordException exception) {
       throw exception;
     } catch (IOException | RuntimeException exception) {

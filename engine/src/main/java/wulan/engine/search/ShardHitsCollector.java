@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Collector;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.FieldDoc;
 import org.apache.lucene.search.FilterLeafCollector;
 import org.apache.lucene.search.LeafCollector;
@@ -28,11 +29,16 @@ import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
+import wulan.runtime.TaskMemory;
 
 /** Collects the best hits of one shard with Lucene's comparators, and counts the matches. */
 public final class ShardHitsCollector implements Collector {
   /** No document has a field with an empty name. */
   private static final String ABSENT_FIELD = "";
+
+  private static final int MAX_UNCOUNTED_HIT_COUNT = 100;
+  private static final int SAMPLE_INTERVAL = 16;
+  private static final int BYTES_PER_SORT_VALUE = 64;
 
   private final HitRanker ranker;
   private final ShardSnapshot snapshot;
@@ -43,6 +49,8 @@ public final class ShardHitsCollector implements Collector {
   private final boolean tracksMaxScore;
 
   private float maxScore = Float.NaN;
+  private int uncountedSlotCount;
+  private long reservedBytes;
 
   /** The index of a sort field that was inserted among the request's keys, or -1. */
   private int constantKeyIndex = -1;
@@ -63,6 +71,7 @@ public final class ShardHitsCollector implements Collector {
     HitsRequest request = ranker.getRequest();
     this.tracksMaxScore = limit > 0 && request.trackScores() && !request.isRankedByScore();
     int hitCount = Math.min(limit, Math.max(1, snapshot.getReader().maxDoc()));
+    uncountedSlotCount = hitCount > MAX_UNCOUNTED_HIT_COUNT ? hitCount : 0;
     delegate =
         limit == 0
             ? new TotalHitCountCollector()
@@ -118,7 +127,7 @@ public final class ShardHitsCollector implements Collector {
 
   @Override
   public LeafCollector getLeafCollector(LeafReaderContext leaf) throws IOException {
-    LeafCollector leafCollector = delegate.getLeafCollector(leaf);
+    LeafCollector leafCollector = countCandidates(delegate.getLeafCollector(leaf), leaf);
     if (!tracksMaxScore) {
       return leafCollector;
     }
@@ -140,6 +149,41 @@ public final class ShardHitsCollector implements Collector {
     };
   }
 
+  /**
+   * Reserves the heap of the candidates while they fill the queue. Lucene's comparators copy their
+   * keywords without a hook, so the lengths are those of a sample.
+   */
+  private LeafCollector countCandidates(LeafCollector collector, LeafReaderContext leaf) {
+    if (uncountedSlotCount <= 0) {
+      return collector;
+    }
+    return new FilterLeafCollector(collector) {
+      @Override
+      public void collect(int doc) throws IOException {
+        if (uncountedSlotCount > 0 && uncountedSlotCount-- % SAMPLE_INTERVAL == 0) {
+          long byteCount = 0;
+          for (SortColumn column : ranker.getColumns()) {
+            byteCount +=
+                BYTES_PER_SORT_VALUE
+                    + (column instanceof KeywordSortColumn keyword
+                            && keyword.readValue(leaf.reader(), doc) instanceof String value
+                        ? value.length()
+                        : 0);
+          }
+          // A value exists in the comparator and in the hit.
+          TaskMemory.reserveBytes(2 * SAMPLE_INTERVAL * byteCount);
+          reservedBytes += 2 * SAMPLE_INTERVAL * byteCount;
+        }
+        super.collect(doc);
+      }
+
+      @Override
+      public @Nullable DocIdSetIterator competitiveIterator() throws IOException {
+        return in.competitiveIterator();
+      }
+    };
+  }
+
   /** Returns the best {@code from + size} hits, without content. Call it once. */
   public Hits toHits() throws IOException {
     if (delegate instanceof TotalHitCountCollector counter) {
@@ -150,6 +194,7 @@ public final class ShardHitsCollector implements Collector {
     for (ScoreDoc scoreDoc : topDocs.scoreDocs) {
       hits.add(toHit((FieldDoc) scoreDoc));
     }
+    TaskMemory.reserveBytes(-reservedBytes);
 
     return new Hits(
         topDocs.totalHits.value(),

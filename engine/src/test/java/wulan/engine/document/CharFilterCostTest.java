@@ -17,19 +17,23 @@ class CharFilterCostTest {
           {'properties': {
             'status': {'type': 'keyword'}, 'normalized': {'type': 'keyword', 'normalizer': 'mapped'},
             'mapped': {'type': 'text', 'analyzer': 'mapped'}, 'replaced': {'type': 'text', 'analyzer': 'replaced'},
+            'token': {'type': 'text', 'analyzer': 'token'},
             'words': {'type': 'text', 'analyzer': 'words'}}}""",
           """
           {'analysis.char_filter.mapped.type': 'mapping', 'analysis.char_filter.mapped.mappings': ['a=>%1$s'],
            'analysis.char_filter.replaced.type': 'pattern_replace', 'analysis.char_filter.replaced.pattern': 'a',
            'analysis.char_filter.replaced.replacement': '%1$s',
            'analysis.normalizer.mapped.char_filter': ['mapped'],
+           'analysis.filter.token.type': 'pattern_replace', 'analysis.filter.token.pattern': 'a',
+           'analysis.filter.token.replacement': '%1$s', 'analysis.analyzer.token.tokenizer': 'keyword',
+           'analysis.analyzer.token.filter': ['token'],
            'analysis.analyzer.mapped.tokenizer': 'keyword', 'analysis.analyzer.mapped.char_filter': ['mapped'],
            'analysis.analyzer.replaced.tokenizer': 'keyword', 'analysis.analyzer.replaced.char_filter': ['replaced'],
            'analysis.analyzer.words.tokenizer': 'standard', 'analysis.analyzer.words.char_filter': ['mapped']}"""
               .formatted("b".repeat(100)));
 
   @ParameterizedTest
-  @ValueSource(strings = {"normalized", "mapped", "replaced"})
+  @ValueSource(strings = {"normalized", "mapped", "replaced", "token"})
   void refusesAValueThatACharFilterMultiplies(String field) {
     assertRefusal(
         () -> validateWrite(INDEX, null, "{'" + field + "':'" + "a".repeat(200_000) + "'}"),

@@ -73,10 +73,11 @@ final class BulkHandler implements RestHandler {
                   long tookMillis = Nanos.toMillis(System.nanoTime() - startNanos);
                   callback.onSuccess(
                       RestResponse.ofJson(
-                          200,
-                          generator ->
-                              writeResponse(
-                                  generator, items, outcomes, options.refresh(), tookMillis)));
+                              200,
+                              generator ->
+                                  writeResponse(
+                                      generator, items, outcomes, options.refresh(), tookMillis))
+                          .withFailurePaths(listFailurePaths(items, outcomes)));
                 }));
   }
 
@@ -91,6 +92,21 @@ final class BulkHandler implements RestHandler {
     coordinator.checkImportCapacity(index, lineCount / 2, body.length);
   }
 
+  private static boolean hasFailure(List<BulkItem> items, List<WriteOutcome> outcomes) {
+    return outcomes.size() < items.size()
+        || outcomes.stream().anyMatch(outcome -> outcome.result() instanceof WriteResult.Failed);
+  }
+
+  /** A path below {@code items} shows every failure only if it names the operation of all items. */
+  private static List<String> listFailurePaths(List<BulkItem> items, List<WriteOutcome> outcomes) {
+    if (!hasFailure(items, outcomes)) {
+      return List.of();
+    }
+    List<String> operations = items.stream().map(item -> item.spec().operation).distinct().toList();
+    String prefix = "items." + (operations.size() == 1 ? operations.getFirst() : "*");
+    return List.of("errors", prefix + ".status", prefix + ".error.type", prefix + ".error.reason");
+  }
+
   /** {@code outcomes} has one element for each valid item. */
   private static void writeResponse(
       JsonGenerator generator,
@@ -101,11 +117,7 @@ final class BulkHandler implements RestHandler {
       throws IOException {
     generator.writeStartObject();
     generator.writeNumberField("took", tookMillis);
-    generator.writeBooleanField(
-        "errors",
-        outcomes.size() < items.size()
-            || outcomes.stream()
-                .anyMatch(outcome -> outcome.result() instanceof WriteResult.Failed));
+    generator.writeBooleanField("errors", hasFailure(items, outcomes));
     generator.writeArrayFieldStart("items");
     Iterator<WriteOutcome> remainingOutcomes = outcomes.iterator();
     for (BulkItem item : items) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
@@ -17,6 +18,8 @@ import wulan.runtime.WulanException;
 
 /** Serves {@code _mget}. */
 record MultiGetHandler(DocumentReader reader) implements RestHandler {
+
+  private static final List<String> FAILURE_PATHS = List.of("docs.error.type", "docs.error.reason");
 
   /** The URL's parameters, which an element of {@code docs} can override. */
   private record Defaults(
@@ -65,16 +68,21 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
         gets,
         outcomes ->
             RestResponse.ofJson(
-                200,
-                generator -> {
-                  generator.writeStartObject();
-                  generator.writeArrayFieldStart("docs");
-                  for (int i = 0; i < gets.size(); i++) {
-                    gets.get(i).writeOutcome(generator, outcomes.get(i));
-                  }
-                  generator.writeEndArray();
-                  generator.writeEndObject();
-                }));
+                    200,
+                    generator -> {
+                      generator.writeStartObject();
+                      generator.writeArrayFieldStart("docs");
+                      for (int i = 0; i < gets.size(); i++) {
+                        gets.get(i).writeOutcome(generator, outcomes.get(i));
+                      }
+                      generator.writeEndArray();
+                      generator.writeEndObject();
+                    })
+                .withFailurePaths(
+                    IntStream.range(0, gets.size())
+                            .anyMatch(i -> gets.get(i).findFailure(outcomes.get(i)) != null)
+                        ? FAILURE_PATHS
+                        : List.of()));
   }
 
   private static GetSpec parseGet(JsonNode element, Defaults defaults, int elementIndex) {

@@ -107,7 +107,11 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
             allocator.ioBuffer(Math.clamp(body.admittedBytes() + MIN_BUFFER_BYTES, 0, 1 << 30)),
             body.writer());
     // An error is never filtered away.
-    if (filterPath != null && body.status() < 400) {
+    if (filterPath != null
+        && body.status() < 400
+        && (body.failurePaths().isEmpty()
+            || body.failurePaths().stream()
+                .anyMatch(path -> filterPath.includesPath(path.split("\\."))))) {
       try (InputStream input = new ByteBufInputStream(json, true)) {
         json =
             writeJson(

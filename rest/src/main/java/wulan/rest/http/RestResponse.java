@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.ResponseBudget;
@@ -31,9 +32,19 @@ public sealed interface RestResponse {
    * A JSON body, to which the server applies {@code pretty} and {@code filter_path}.
    *
    * @param location the URL of a document that the request has created, or null
+   * @param failurePaths see {@link #withFailurePaths}
    */
-  record JsonBody(int status, JsonWriter writer, long admittedBytes, @Nullable String location)
-      implements RestResponse {}
+  record JsonBody(
+      int status,
+      JsonWriter writer,
+      long admittedBytes,
+      @Nullable String location,
+      List<String> failurePaths)
+      implements RestResponse {
+    public JsonBody(int status, JsonWriter writer, long admittedBytes, @Nullable String location) {
+      this(status, writer, admittedBytes, location, List.of());
+    }
+  }
 
   /** A body that is sent as it is. */
   record RawBody(int status, String contentType, byte[] body) implements RestResponse {}
@@ -44,7 +55,17 @@ public sealed interface RestResponse {
 
   default RestResponse withAdmittedBytes(long byteCount) {
     return this instanceof JsonBody body
-        ? new JsonBody(status(), body.writer(), byteCount, body.location())
+        ? new JsonBody(status(), body.writer(), byteCount, body.location(), body.failurePaths())
+        : this;
+  }
+
+  /**
+   * Marks a response in which an item has failed. It is not filtered unless {@code filter_path}
+   * keeps one of the dotted {@code paths}, each of which shows the failure. Empty if none has.
+   */
+  default RestResponse withFailurePaths(List<String> paths) {
+    return this instanceof JsonBody body
+        ? new JsonBody(status(), body.writer(), body.admittedBytes(), body.location(), paths)
         : this;
   }
 

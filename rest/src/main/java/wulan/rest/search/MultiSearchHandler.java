@@ -25,6 +25,9 @@ final class MultiSearchHandler implements RestHandler {
   private static final int MAX_SEARCH_COUNT = 10_000;
   private static final int MAX_CONCURRENT_SEARCHES = 32;
 
+  private static final List<String> FAILURE_PATHS =
+      List.of("responses.status", "responses.error.type", "responses.error.reason");
+
   /** The URL parameters that a header line can also set. */
   private static final List<String> HEADER_KEYS =
       List.of(
@@ -159,6 +162,7 @@ final class MultiSearchHandler implements RestHandler {
     private int completedCount;
     private int freeSlotCount;
     private boolean starting;
+    private boolean hasFailure;
 
     Execution(
         RestRequest request,
@@ -219,6 +223,7 @@ final class MultiSearchHandler implements RestHandler {
     }
 
     private void failSearch(int index, WulanException failure) {
+      hasFailure = true;
       completeSearch(
           index, generator -> FailureWriter.writeErrorResponse(generator, failure.getFailure()));
     }
@@ -243,7 +248,8 @@ final class MultiSearchHandler implements RestHandler {
                     generator.writeEndArray();
                     generator.writeEndObject();
                   })
-              .withAdmittedBytes(admittedBytes));
+              .withAdmittedBytes(admittedBytes)
+              .withFailurePaths(hasFailure ? FAILURE_PATHS : List.of()));
     }
   }
 }

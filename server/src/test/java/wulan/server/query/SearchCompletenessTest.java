@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +125,27 @@ class SearchCompletenessTest {
                 .formatted(options));
     assertThat(response.at("/hits/total/value").asInt()).isEqualTo(3 * SELLER_COUNT);
     assertThat(response.at("/aggregations/count/value").asInt()).isEqualTo(3 * SELLER_COUNT);
+  }
+
+  @Test
+  void showsAFailedItemThatTheFilterPathWouldHide() {
+    String searches = "{'index': 'absent'}\n{}\n{'index': 'sellers'}\n{}\n";
+    JsonNode responses =
+        sendPost("/_msearch?filter_path=responses.hits", searches).get("responses");
+    assertThat(responses).map(response -> response.has("error")).containsExactly(true, false);
+
+    String gets =
+        "{'docs': [{'_index': 'absent', '_id': 'd1'}, {'_index': 'sellers', '_id': 'd1'}]}";
+    assertThat(sendPost("/_mget?filter_path=docs._source", gets).get("docs"))
+        .map(document -> document.has("error"))
+        .containsExactly(true, false);
+
+    String write = "{'create': {'_id': 'd1'}}\n{}\n";
+    assertThat(sendPost("/sellers/_bulk?filter_path=items.*._id", write).path("errors").asBoolean())
+        .isTrue();
+    assertThat(sendPost("/sellers/_bulk?filter_path=items.*.error", write).fieldNames())
+        .toIterable()
+        .containsExactly("items");
   }
 
   private static void loadIndex(String name, String properties, List<ObjectNode> documents) {

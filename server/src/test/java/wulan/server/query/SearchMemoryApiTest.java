@@ -1,0 +1,180 @@
+package wulan.server.query;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import wulan.runtime.Json;
+import wulan.server.TestCluster;
+
+/** Small requests that need much heap are counted, under limits of a few megabytes. */
+class SearchMemoryApiTest {
+  private static final int CITY_COUNT = 50;
+  private static final int FIELD_COUNT = 300;
+  private static final String LIMITS =
+      "{'transient': {'http.max_response_size': %s, 'http.max_response_memory': %s}}";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void loadIndices(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 2);
+    SearchServer server = new SearchServer(cluster.getUri(0));
+    List<ObjectNode> listings = new ArrayList<>();
+    for (int i = 0; i < 2 * CITY_COUNT * CITY_COUNT; i++) {
+      ObjectNode listing =
+          Json.createObject()
+              .put("id", "d" + i)
+              .put("number", i)
+              .put("city", "c" + i % CITY_COUNT)
+              .put("category", "c" + i / CITY_COUNT % CITY_COUNT);
+      listing.putObject("photo").put("number", i).put("data", "x".repeat(2_000));
+      listings.add(listing);
+    }
+    server.loadIndex(
+        "listings",
+        """
+        {"settings": {"number_of_shards": 2, "number_of_replicas": 0},
+         "mappings": {"dynamic": false, "properties": {
+           "number": {"type": "long"}, "city": {"type": "keyword"}, "category": {"type": "keyword"},
+           "seller": {"type": "keyword"},
+           "photo": {"type": "nested", "properties": {"number": {"type": "long"}}}}}}
+        """,
+        listings);
+    ObjectNode wideDocument = Json.createObject().put("id", "1");
+    IntStream.range(0, FIELD_COUNT).forEach(i -> wideDocument.put("f" + i, "zz ".repeat(100)));
+    server.loadIndex(
+        "wide",
+        """
+        {"settings": {"number_of_shards": 1, "number_of_replicas": 0, "analysis": {
+          "tokenizer": {"paths": {"type": "path_hierarchy", "reverse": true}},
+          "analyzer": {"paths": {"tokenizer": "paths"}}}}}
+        """,
+        List.of(wideDocument));
+    cluster.sendExpecting(200, "PUT", "/_cluster/settings", LIMITS.formatted("'4mb'", "'12mb'"));
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.sendExpecting(200, "PUT", "/_cluster/settings", LIMITS.formatted(null, null));
+    cluster.close();
+  }
+
+  /** The nodes' buckets have 10 MB of sources, of which the response has a twenty-fifth. */
+  @Test
+  void fetchesOnlyTheTopHitsOfTheBucketsInTheResponse() {
+    JsonNode response =
+        cluster.sendExpecting(
+            200,
+            "POST",
+            "/listings/_search",
+            """
+            {'size': 3, 'highlight': {'fields': {'city': {}}},
+             'aggs': {'cities': {'terms': {'field': 'city', 'order': {'last': 'desc'}}, 'aggs': {
+               'last': {'max': {'field': 'number'}},
+               'categories': {'terms': {'field': 'category'}, 'aggs': {
+                 'listings': {'top_hits': {'size': 2, 'sort': ['number']}},
+                 'photos': {'nested': {'path': 'photo'}, 'aggs': {
+                   'first': {'top_hits': {'size': 1, 'sort': ['photo.number'], '_source': 'photo.number'}}}}}}}}}}
+            """);
+    assertThat(response.at("/_shards/failed").asInt()).isZero();
+    assertThat(response.at("/hits/hits")).hasSize(3);
+    assertThat(response.at("/aggregations/cities/buckets")).hasSize(10);
+    for (JsonNode city : response.at("/aggregations/cities/buckets")) {
+      assertThat(city.at("/categories/buckets")).hasSize(10);
+      for (JsonNode category : city.at("/categories/buckets")) {
+        int number = parseKey(city) + CITY_COUNT * parseKey(category);
+        assertThat(category.at("/listings/hits/hits"))
+            .map(hit -> hit.at("/_source/number").asInt())
+            .containsExactly(number, number + CITY_COUNT * CITY_COUNT);
+        assertThat(category.at("/photos/first/hits/hits/0/_source/number").asInt(-1))
+            .isEqualTo(number);
+      }
+    }
+  }
+
+  @Test
+  void failsAPageThatExceedsTheResponseSizeInsteadOfDroppingShards() {
+    assertThat(cluster.sendExpecting(400, "POST", "/listings/_search", "{'size': 2500}").toString())
+        .contains("http.max_response_size");
+  }
+
+  static Stream<Arguments> listExpandingRequests() {
+    String words = IntStream.range(0, 2_000).mapToObj(i -> "w" + i).collect(joining(" "));
+    String filters = String.join(",", Collections.nCopies(20, "'lowercase'"));
+    return Stream.of(
+        Arguments.of(
+            "sort values",
+            "/listings/_search",
+            "{'from': 4990, 'sort': [{'seller': {'missing': '%s'}}]}".formatted("x".repeat(5_000))),
+        Arguments.of(
+            "a term for each field",
+            "/wide/_search",
+            "{'query': {'multi_match': {'query': '%s', 'fields': ['*.keyword']}}}"
+                .formatted("x".repeat(60_000))),
+        Arguments.of(
+            "similar text",
+            "/wide/_search",
+            "{'query': {'more_like_this': {'like': '%s'}}}".formatted(words)),
+        Arguments.of(
+            "tokens of a query",
+            "/wide/_search",
+            "{'query': {'match': {'f1': {'analyzer': 'paths', 'query': '%s'}}}}"
+                .formatted("a/".repeat(500) + "b".repeat(30_000))),
+        Arguments.of(
+            "analyzed tokens",
+            "/_analyze",
+            "{'tokenizer': 'path_hierarchy', 'text': '%s'}".formatted("/abcdefghi".repeat(2_000))),
+        Arguments.of(
+            "explained stages",
+            "/_analyze",
+            "{'tokenizer': 'standard', 'explain': true, 'filter': [%s], 'text': '%s'}"
+                .formatted(filters, words)));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listExpandingRequests")
+  void rejectsARequestThatExpandsBeyondTheMemoryLimit(String name, String path, String body) {
+    assertThat(cluster.sendExpecting(429, "POST", path, body).toString())
+        .as(name)
+        .contains("http.max_response_memory");
+  }
+
+  @Test
+  void addsUpTheHighlightsOfAllFields() {
+    String body =
+        """
+        {'query': {'match': {'f1': 'zz'}}, 'highlight': {'require_field_match': false,
+         'number_of_fragments': 0, 'pre_tags': ['%s'], 'post_tags': ['y'], 'fields': {'f*': {}}}}
+        """
+            .formatted("x".repeat(200));
+    assertThat(cluster.sendExpecting(400, "POST", "/wide/_search", body).toString())
+        .contains("http.max_response_size");
+  }
+
+  @Test
+  void cutsOffTheReasonThatEachShardRepeats() {
+    String body = "{'query': {'term': {'number': '%s'}}}".formatted("x".repeat(100_000));
+    assertThat(cluster.sendExpecting(400, "POST", "/listings/_search", body).toString())
+        .hasSizeLessThan(20_000);
+  }
+
+  private static int parseKey(JsonNode bucket) {
+    return Integer.parseInt(bucket.get("key").asText().substring(1));
+  }
+}
