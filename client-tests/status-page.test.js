@@ -137,6 +137,56 @@ test("renders index and node names as text", async () => {
   assert.equal(await page.locator("img[onerror]").count(), 0);
 });
 
+test("stops showing green and a started primary when the node does not respond", async () => {
+  const cluster = createLargeCluster();
+  await openSyntheticCluster({ ...cluster, status: { ...cluster.status, health: "green" } });
+  await waitForText("#health", "green");
+  await page.locator("#shard-map").hover({ position: { x: 142, y: 4 } });
+  await waitForText("#shard-detail", "primary started");
+
+  await page.route("**/{_ui/status,_metrics}", (route) => route.abort());
+
+  await waitForText("#health", "unknown");
+  await waitForText("#error", "does not respond");
+  await waitForText("#search-figures", "no data");
+  assert.equal(await page.title(), "Wulan Search: unknown");
+  assert.equal(await page.locator("#shard-detail").textContent(), "");
+});
+
+test("updates the described shard, and marks a closed index and a replaced disk", async () => {
+  const cluster = createLargeCluster();
+  await openSyntheticCluster(cluster);
+  await page.locator("#shard-map").hover({ position: { x: 142, y: 4 } });
+  await waitForText("#shard-detail", "primary started");
+
+  Object.assign(cluster.shardMap.indices[0], { closed: true }).states[0] = "US";
+  cluster.status.nodes.push({ ...cluster.status.nodes[0], online: false, version: null });
+  cluster.status.version = ++cluster.shardMap.version;
+
+  await waitForText("#shard-detail", "(closed): primary unassigned");
+  await waitForText("#masters .node", "former disk");
+});
+
+test("counts refusals as failures, and bounds the p99 of a scroll by its duration", async () => {
+  let scrapeCount = 0;
+  await page.route("**/_metrics", (route) => {
+    scrapeCount++;
+    const body = [200, 403].flatMap((status) => {
+      const labels = `method="POST",route="/_search/scroll",status="${status}"`;
+      return [
+        `bucket{${labels},le="2.5"} 0`,
+        `bucket{${labels},le="10.0"} ${scrapeCount}`,
+        `bucket{${labels},le="+Inf"} ${scrapeCount}`,
+        `sum{${labels}} ${5 * scrapeCount}`,
+      ].map((series) => `wulan_http_request_duration_seconds_${series}\n`);
+    });
+    return route.fulfill({ body: body.join("") });
+  });
+  await page.goto(`${CLUSTER_URL}/_ui`);
+
+  await waitForText("#search-figures", /p99 5000 ms.*1 failures\/s/);
+});
+
 test("marks the data as stale while the node does not respond", async () => {
   await page.route("**/_ui/status", (route) => route.abort());
   await page.goto(`${CLUSTER_URL}/_ui`);

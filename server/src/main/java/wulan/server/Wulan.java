@@ -14,6 +14,7 @@ import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 import wulan.bench.BenchCommand;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.Release;
 import wulan.runtime.WulanException;
 import wulan.server.admin.AdminCommand;
 import wulan.server.launcher.ClusterCommand;
@@ -22,7 +23,7 @@ import wulan.server.launcher.ClusterCommand;
 @Command(
     name = "wulan",
     description = "A sharded search cluster that speaks the OpenSearch REST API.",
-    version = "Wulan Search 0.2.0",
+    version = "Wulan Search " + Release.VERSION,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,

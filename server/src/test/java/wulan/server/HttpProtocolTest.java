@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.runtime.Release;
 
 /** Sends requests as raw bytes, and reads until the node closes the connection. */
 class HttpProtocolTest {
@@ -72,6 +73,13 @@ class HttpProtocolTest {
     assertThat(sendRequest(requestLine, ""))
         .startsWith("HTTP/1.1 400")
         .contains("no handler found for uri [" + requestLine.split(" ")[1]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET /", "GET /_nodes"})
+  void namesTheRelease(String requestLine) throws IOException {
+    assertThat(sendRequest(requestLine, ""))
+        .contains("\"build_hash\":\"wulan-search-" + Release.VERSION);
   }
 
   @Test

@@ -7,6 +7,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
+import wulan.runtime.Release;
 
 /** {@code GET} and {@code HEAD /}. Needs no state lease, so a node answers it while it runs. */
 public record InfoHandler(AdminContext context, String nodeName, String luceneVersion)
@@ -27,7 +28,7 @@ public record InfoHandler(AdminContext context, String nodeName, String luceneVe
         .put("distribution", "opensearch")
         .put("number", API_VERSION)
         .put("build_type", "wulan")
-        .put("build_hash", "unknown")
+        .put("build_hash", Release.BUILD_NAME)
         .put("build_date", "unknown")
         .put("build_snapshot", false)
         .put("lucene_version", luceneVersion)

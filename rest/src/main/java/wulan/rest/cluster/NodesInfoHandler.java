@@ -11,6 +11,7 @@ import wulan.rest.http.RestRequest;
 import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Json;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.Release;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -101,7 +102,7 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
         .put("ip", node.getAddress().host())
         .put("version", InfoHandler.API_VERSION)
         .put("build_type", "wulan")
-        .put("build_hash", "unknown");
+        .put("build_hash", Release.BUILD_NAME);
     Nodes.listRoles(node).forEach(json.putArray("roles")::add);
     if (IndexParameters.matchName(metrics, "http")) {
       Quantity.putBytes(

@@ -13,6 +13,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
+import wulan.state.IndexBlock;
 import wulan.state.IndexState;
 import wulan.state.NodeInfo;
 
@@ -41,7 +42,11 @@ record ShardMap(ClusterState state, Health health, byte[] json, List<Recovery> r
     ArrayNode indices = json.putArray("indices");
     for (IndexUuid uuid : state.indexNames().values()) {
       IndexState index = Objects.requireNonNull(state.getIndex(uuid));
-      ObjectNode indexJson = indices.addObject().put("name", index.metadata().name());
+      ObjectNode indexJson =
+          indices
+              .addObject()
+              .put("name", index.metadata().name())
+              .put("closed", IndexBlock.CLOSED.isSet(index.metadata()));
       ArrayNode statesByShard = indexJson.putArray("states");
       ArrayNode nodesByShard = indexJson.putArray("nodes");
       for (int number = 0; number < index.shards().size(); number++) {

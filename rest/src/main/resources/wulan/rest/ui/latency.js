@@ -3,46 +3,70 @@ import { createElement, formatCount, getColor, getElement, prepareCanvas } from 
 const WINDOW_MILLIS = 120_000;
 const PLOT_HEIGHT = 120;
 const AXIS_WIDTH = 58;
-const BUCKET_PATTERN =
-  /^wulan_http_request_duration_seconds_bucket\{method="(\w*)",route="(.*?)",.*le="(.*?)"\} (\S+)$/gm;
+const SERIES_PATTERN =
+  /^wulan_http_request_duration_seconds_(bucket|sum)\{method="(\w*)",route="(.*?)",status="(\d+)"(?:,le="(.*?)")?\} (\S+)$/gm;
+/** A missing document and a version conflict are answers. */
+const FAILURE_PATTERN = /^(?!404|409)[45]/;
 
-/** @typedef {Map<number, number>} Histogram Cumulative counts by upper bound in milliseconds. */
-/** @typedef {{timeMillis: number, rate: number, p50: number | null, p99: number | null}} Sample */
+/**
+ * @typedef {object} Histogram
+ * @property {Map<number, number>} counts Cumulative counts of answers by upper bound in milliseconds.
+ * @property {number} sumMillis The total duration of the answers.
+ * @property {number} failureCount
+ */
+
+/**
+ * @typedef {object} Sample
+ * @property {number} timeMillis
+ * @property {number | null} rate Answers a second; null if the node gave no metrics.
+ * @property {number} failureRate
+ * @property {number | null} p50
+ * @property {number | null} p99
+ */
 
 /**
  * Sums the request histograms whose "METHOD route" matches `requestPattern`.
  * @param {string} metricsText
  * @param {RegExp} requestPattern
- * @returns {Histogram}
  */
 function parseHistogram(metricsText, requestPattern) {
-  const histogram = new Map();
-  for (const [, method, route, bound, count] of metricsText.matchAll(BUCKET_PATTERN)) {
-    if (requestPattern.test(`${method} ${route}`)) {
+  /** @type {Histogram} */
+  const histogram = { counts: new Map(), sumMillis: 0, failureCount: 0 };
+  for (const [, kind, method, route, status, bound, value] of metricsText.matchAll(
+    SERIES_PATTERN,
+  )) {
+    if (!requestPattern.test(`${method} ${route}`)) continue;
+    if (FAILURE_PATTERN.test(status)) {
+      histogram.failureCount += bound === "+Inf" ? Number(value) : 0;
+    } else if (kind === "sum") {
+      histogram.sumMillis += Number(value) * 1000;
+    } else {
       const boundMillis = bound === "+Inf" ? Infinity : Number(bound) * 1000;
-      histogram.set(boundMillis, (histogram.get(boundMillis) ?? 0) + Number(count));
+      histogram.counts.set(boundMillis, (histogram.counts.get(boundMillis) ?? 0) + Number(value));
     }
   }
   return histogram;
 }
 
 /**
- * Interpolates within the bucket, as Prometheus does. Returns null for an empty histogram.
+ * Interpolates within the bucket, as Prometheus does, but not beyond what the total duration leaves
+ * for one request. Returns null for an empty histogram.
  * @param {Histogram} histogram
  * @param {number} quantile
  */
-function estimateQuantile(histogram, quantile) {
-  const rank = quantile * (histogram.get(Infinity) ?? 0);
-  let [lowerBound, lowerCount] = [0, 0];
-  for (const [bound, count] of histogram) {
-    if (rank > 0 && count >= rank) {
-      return bound === Infinity
-        ? lowerBound
-        : lowerBound + ((bound - lowerBound) * (rank - lowerCount)) / (count - lowerCount);
+function estimateQuantile({ counts, sumMillis }, quantile) {
+  const rank = quantile * (counts.get(Infinity) ?? 0);
+  let [lowerBound, lowerCount, excessMillis] = [0, 0, sumMillis];
+  let bucket = null;
+  for (const [bound, count] of counts) {
+    if (!bucket && rank > 0 && count >= rank) {
+      const width = bound === Infinity ? 0 : bound - lowerBound;
+      bucket = { lowerBound, offset: (width * (rank - lowerCount)) / (count - lowerCount) };
     }
+    excessMillis -= lowerBound * (count - lowerCount);
     [lowerBound, lowerCount] = [bound, count];
   }
-  return null;
+  return bucket && bucket.lowerBound + Math.min(bucket.offset, Math.max(0, excessMillis));
 }
 
 /** @param {number | null} millis */
@@ -74,25 +98,49 @@ export class LatencyPlot {
     const histogram = parseHistogram(metricsText, this.#requestPattern);
     const previous = this.#previousScrape;
     this.#previousScrape = { timeMillis, histogram };
-    if (previous) {
-      const increase = new Map(
-        [...histogram].map(([bound, count]) => [
+    if (!previous) return;
+    const before = previous.histogram;
+    const increase = {
+      counts: new Map(
+        [...histogram.counts].map(([bound, count]) => [
           bound,
-          count - (previous.histogram.get(bound) ?? 0),
+          count - (before.counts.get(bound) ?? 0),
         ]),
-      );
-      // Counters that decreased belong to a restarted node, and give no sample.
-      if ([...increase.values()].every((count) => count >= 0)) {
-        this.#samples.push({
-          timeMillis,
-          rate: ((increase.get(Infinity) ?? 0) * 1000) / (timeMillis - previous.timeMillis),
-          p50: estimateQuantile(increase, 0.5),
-          p99: estimateQuantile(increase, 0.99),
-        });
-      }
+      ),
+      sumMillis: histogram.sumMillis - before.sumMillis,
+      failureCount: histogram.failureCount - before.failureCount,
+    };
+    const seconds = (timeMillis - previous.timeMillis) / 1000;
+    // Counters that decreased belong to a restarted node.
+    if ([increase.failureCount, ...increase.counts.values()].some((count) => count < 0)) {
+      this.addGap();
+    } else {
+      this.#addSample({
+        timeMillis,
+        rate: (increase.counts.get(Infinity) ?? 0) / seconds,
+        failureRate: increase.failureCount / seconds,
+        p50: estimateQuantile(increase, 0.5),
+        p99: estimateQuantile(increase, 0.99),
+      });
     }
-    this.#samples = this.#samples.filter(
-      (sample) => sample.timeMillis > timeMillis - WINDOW_MILLIS,
+  }
+
+  /** Interrupts the lines, and starts the next interval at the next scrape. */
+  addGap() {
+    this.#previousScrape = null;
+    this.#addSample({
+      timeMillis: performance.now(),
+      rate: null,
+      failureRate: 0,
+      p50: null,
+      p99: null,
+    });
+  }
+
+  /** @param {Sample} newSample */
+  #addSample(newSample) {
+    this.#samples = [...this.#samples, newSample].filter(
+      (sample) => sample.timeMillis > newSample.timeMillis - WINDOW_MILLIS,
     );
     this.render();
   }
@@ -102,7 +150,20 @@ export class LatencyPlot {
     getElement(`${this.#name}-figures`).replaceChildren(
       createElement("span", "key p50", `p50 ${formatMillis(latest?.p50 ?? null)}`),
       createElement("span", "key p99", `p99 ${formatMillis(latest?.p99 ?? null)}`),
-      createElement("span", "", `${formatCount(latest?.rate ?? 0)} requests/s`),
+      createElement(
+        "span",
+        "",
+        latest && latest.rate !== null ? `${formatCount(latest.rate)} requests/s` : "no data",
+      ),
+      ...(latest?.failureRate
+        ? [
+            createElement(
+              "span",
+              "key unassigned",
+              `${formatCount(Math.ceil(latest.failureRate))} failures/s`,
+            ),
+          ]
+        : []),
     );
     const context = prepareCanvas(`${this.#name}-plot`, PLOT_HEIGHT);
     const width = context.canvas.clientWidth;

@@ -23,7 +23,7 @@ const errorsByTask = new Map();
 
 const filterInput = /** @type {HTMLInputElement} */ (getElement("index-filter"));
 const plots = [
-  new LatencyPlot("search", /\/(_search|_msearch|_count)$/),
+  new LatencyPlot("search", /\/(_search|_msearch|_count)$|^(GET|POST) \/_search\/scroll/),
   new LatencyPlot("write", /^(PUT|POST|DELETE) .*\/(_doc|_create|_update|_bulk)(\/|$)/),
 ];
 const shardMapView = new ShardMapView((shard) => {
@@ -31,12 +31,18 @@ const shardMapView = new ShardMapView((shard) => {
   void updateExplanations();
 });
 
+/** @param {string} health */
+function renderHealth(health) {
+  const badge = getElement("health");
+  badge.textContent = health;
+  badge.className = `badge ${health}`;
+  document.title = `Wulan Search: ${health}`;
+  document.body.classList.toggle("stale", health === "unknown");
+}
+
 /** @param {Status} status */
 function renderSummary(status) {
-  const health = getElement("health");
-  health.textContent = status.health;
-  health.className = `badge ${status.health}`;
-  document.title = `Wulan Search: ${status.health}`;
+  renderHealth(status.health);
   const figures = {
     Master: status.master ?? "none reachable",
     Term: formatCount(status.term),
@@ -65,7 +71,13 @@ function toggleNodeSelection(name) {
 }
 
 async function updateStatus() {
-  status = /** @type {Status} */ (await (await sendRequest("/_ui/status")).json());
+  try {
+    status = /** @type {Status} */ (await (await sendRequest("/_ui/status")).json());
+  } catch (error) {
+    renderHealth("unknown");
+    shardMapView.clearDetail();
+    throw error;
+  }
   renderSummary(status);
   renderNodes(status, selectedNode, toggleNodeSelection);
   renderRecoveries(status);
@@ -77,8 +89,13 @@ async function updateStatus() {
 }
 
 async function updatePlots() {
-  const metricsText = await (await sendRequest("/_metrics")).text();
-  plots.forEach((plot) => plot.addScrape(metricsText));
+  try {
+    const metricsText = await (await sendRequest("/_metrics")).text();
+    plots.forEach((plot) => plot.addScrape(metricsText));
+  } catch (error) {
+    plots.forEach((plot) => plot.addGap());
+    throw error;
+  }
 }
 
 function updateExplanations() {
@@ -86,18 +103,19 @@ function updateExplanations() {
 }
 
 /**
- * Repeats `task` while the page is visible, and shows its error until it succeeds again.
+ * Repeats `task`, and shows its error until it succeeds again. A hidden page only updates its
+ * status, which its title shows.
  * @param {() => Promise<void>} task
  * @param {number} intervalMillis
  */
 async function repeatTask(task, intervalMillis) {
   try {
-    if (!document.hidden) {
+    if (!document.hidden || task === updateStatus) {
       await task();
       errorsByTask.delete(task);
     }
   } catch (error) {
-    errorsByTask.set(task, String(error));
+    errorsByTask.set(task, error instanceof Error ? error.message : String(error));
   }
   const banner = getElement("error");
   banner.hidden = errorsByTask.size === 0;

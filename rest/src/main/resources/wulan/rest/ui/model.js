@@ -38,6 +38,7 @@
 /**
  * @typedef {object} IndexShards
  * @property {string} name
+ * @property {boolean} [closed]
  * @property {string[]} states By shard, one letter for each copy (S, R, I or U), primary first.
  * @property {number[][]} nodes By shard and copy, an index into `ShardMap.nodes`, or -1.
  */
@@ -62,6 +63,8 @@ export async function sendRequest(path, body) {
       headers: { "content-type": "application/json" },
       body: JSON.stringify(body),
     }),
+  }).catch(() => {
+    throw new Error(`The node at ${location.host} does not respond.`);
   });
   if (!response.ok) {
     const failure = await response.json().catch(() => null);

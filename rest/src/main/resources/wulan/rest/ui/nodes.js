@@ -6,10 +6,13 @@ const MAX_LABELLED_NODE_COUNT = 24;
 
 /**
  * @param {NodeStatus} node
- * @param {number} clusterVersion
+ * @param {Status} status
  */
-function describeNode(node, clusterVersion) {
-  if (!node.online) return { state: "offline", text: "offline" };
+function describeNode(node, { version: clusterVersion, nodes }) {
+  if (!node.online) {
+    const replaced = nodes.some((other) => other.online && other.name === node.name);
+    return { state: "offline", text: replaced ? "former disk, not yet forgotten" : "offline" };
+  }
   if (node.version === null) return { state: "unresponsive", text: "no response" };
   return node.version < clusterVersion
     ? { state: "lagging", text: `v${node.version}, ${clusterVersion - node.version} behind` }
@@ -25,7 +28,7 @@ function describeNode(node, clusterVersion) {
 export function renderNodes(status, selectedName, toggleSelection) {
   const collator = new Intl.Collator("en", { numeric: true });
   const nodes = status.nodes
-    .map((node) => ({ ...node, ...describeNode(node, status.version) }))
+    .map((node) => ({ ...node, ...describeNode(node, status) }))
     .sort((first, second) => collator.compare(first.name, second.name));
   const focusedName = document.activeElement?.getAttribute("data-node");
 
@@ -35,7 +38,11 @@ export function renderNodes(status, selectedName, toggleSelection) {
    */
   function createButton(node, labelled) {
     const role =
-      node.name === status.master ? "elected master, " : node.masterEligible ? "voter, " : "";
+      node.online && node.name === status.master
+        ? "elected master, "
+        : node.masterEligible
+          ? "voter, "
+          : "";
     const button = labelled
       ? createElement(
           "button",

@@ -69,18 +69,25 @@ function truncateLabel(context, text) {
   return label;
 }
 
+/** @param {IndexShards} index */
+function formatName({ name, closed }) {
+  return closed ? `${name} (closed)` : name;
+}
+
 /** Draws every shard copy on one canvas. */
 export class ShardMapView {
   #layout = computeLayout([], 0);
   /** @type {string[]} */
   #nodeNames = [];
+  /** @type {ShardReference | null} */
+  #describedShard = null;
 
   /** @param {(shard: ShardReference) => void} selectShard */
   constructor(selectShard) {
     const canvas = getElement("shard-map");
     canvas.addEventListener("mousemove", (event) => {
       const shard = this.#findShard(event);
-      if (shard) getElement("shard-detail").textContent = this.#describeShard(shard);
+      if (shard) this.#renderDetail(shard);
     });
     canvas.addEventListener("click", (event) => {
       const shard = this.#findShard(event);
@@ -96,6 +103,11 @@ export class ShardMapView {
   render(map, filter, selectedNode) {
     const indices = map.indices.filter((index) => index.name.includes(filter));
     this.#nodeNames = map.nodes;
+    if (this.#describedShard) {
+      const { index: described, shard } = this.#describedShard;
+      const index = map.indices.find(({ name }) => name === described.name);
+      this.#renderDetail(index && shard < index.states.length ? { index, shard } : null);
+    }
     this.#layout = computeLayout(indices, getElement("shard-map").clientWidth);
     const { rows, rowHeight, cellWidth, cellsPerRow, height, truncated } = this.#layout;
     const context = prepareCanvas("shard-map", height);
@@ -108,7 +120,7 @@ export class ShardMapView {
       context.fillStyle = index.states.some((states) => states[0] === "U") ? colors.U : labelColor;
       if (firstShard === 0)
         context.fillText(
-          truncateLabel(context, index.name),
+          truncateLabel(context, formatName(index)),
           x - LABEL_WIDTH,
           y + rowHeight / 2 - 1,
         );
@@ -119,7 +131,7 @@ export class ShardMapView {
           const normalAlpha = copy > 0 && state === "S" ? 0.65 : 1;
           context.globalAlpha =
             selectedNode === null ? normalAlpha : nodeName === selectedNode ? 1 : 0.18;
-          context.fillStyle = colors[state];
+          context.fillStyle = index.closed && state === "S" ? labelColor : colors[state];
           context.fillRect(
             x + offset * cellWidth,
             y + copy * copyHeight,
@@ -135,6 +147,16 @@ export class ShardMapView {
     getElement("shard-summary").textContent =
       `indices: ${formatCount(indices.length)}, copies: ${formatCount(copyCount)}` +
       (truncated ? `; only the first ${rows.length} rows are drawn, so filter the indices` : "");
+  }
+
+  clearDetail() {
+    this.#renderDetail(null);
+  }
+
+  /** @param {ShardReference | null} reference */
+  #renderDetail(reference) {
+    this.#describedShard = reference;
+    getElement("shard-detail").textContent = reference ? this.#describeShard(reference) : "";
   }
 
   /**
@@ -163,6 +185,6 @@ export class ShardMapView {
         nodeName === undefined ? "" : `${state === "U" ? ", last" : ""} on ${nodeName}`;
       return `${copy === 0 ? "primary" : "replica"} ${STATE_NAMES[state]}${location}`;
     });
-    return `${index.name}[${shard}]: ${copies.join("; ")}`;
+    return `${index.name}[${shard}]${index.closed ? " (closed)" : ""}: ${copies.join("; ")}`;
   }
 }
