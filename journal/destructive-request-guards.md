@@ -10,6 +10,7 @@
 | `PUT /fee*/_mapping?write_index_only=true` | Changed every index of the alias | Only a full name was replaced by its write index |
 | `DELETE /a*?expand_wildcards=` | Deleted the matches | An empty list meant the default |
 | `_delete_by_query?routing=` | Deleted from all shards | An empty list meant no routing |
+| `"query": null` in an update by query or a reindex | Selected every document | A null counted as absent |
 | `GET /,/_search`, `?index=,` | Selected every index | Only the paths of changes were checked for a list of commas |
 
 **Fix.** `remove_index` passes the same check as a deletion, and alias actions skip closed indices. The other requests are a 400, except

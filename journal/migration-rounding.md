@@ -11,6 +11,9 @@ exist. Integers of 23 digits, `1.0`, `-0.0`, `1e400`, routing and a version abov
 Whitespace and escapes are still normalized, a key named `__proto__` is dropped, and an object with the key `isLosslessNumber` is rejected. So the last step now
 compares every source, version and routing, with a parser that elasticdump does not share.
 
+A second independent test showed that the procedure also lacked a refresh of the source, so that a listing sold just before the dual writes stayed active if
+the source had a `refresh_interval`. Step 3 now starts with one.
+
 **Cost.** The comparison reads both indices twice.
 
 **Tests.** `client-tests/test_migration.py` runs the commands as the page has them.

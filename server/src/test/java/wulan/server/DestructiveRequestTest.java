@@ -70,6 +70,8 @@ class DestructiveRequestTest {
           400|POST|/cars-*,-cars/_delete_by_query|{'query':{'match_all':{}}}
           400|POST|/cars-all,x*,-cars-2/_delete_by_query|{'query':{'match_all':{}}}
           400|POST|/cars/_delete_by_query?routing=|{'query':{'match_all':{}}}
+          400|POST|/cars/_update_by_query|{'query':null}
+          400|POST|/_reindex|{'source':{'index':'cars-1','query':null},'dest':{'index':'cars'}}
           400|POST|/_aliases|{'actions':[{'remove_index':{'indices':['cars-*','-cars']}}]}
           400|POST|/_aliases|{'actions':[{'remove_index':{'index':'cars-1,cars-2'}}]}
           200|DELETE|/cars-1/_alias/cars*|

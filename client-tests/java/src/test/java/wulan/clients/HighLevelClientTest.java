@@ -49,6 +49,7 @@ import org.opensearch.index.VersionType;
 import org.opensearch.index.query.QueryBuilder;
 import org.opensearch.index.query.QueryBuilders;
 import org.opensearch.index.query.RegexpFlag;
+import org.opensearch.index.query.SimpleQueryStringFlag;
 import org.opensearch.index.query.functionscore.ScoreFunctionBuilders;
 import org.opensearch.index.reindex.DeleteByQueryRequest;
 import org.opensearch.index.reindex.ReindexRequest;
@@ -187,6 +188,7 @@ class HighLevelClientTest {
             QueryBuilders.multiMatchQuery("sepeda", "title"),
             QueryBuilders.queryStringQuery("title:sepeda"),
             QueryBuilders.simpleQueryStringQuery("sepeda"),
+            QueryBuilders.simpleQueryStringQuery("sep*").flags(SimpleQueryStringFlag.PREFIX),
             QueryBuilders.fuzzyQuery("title", "sepedo"),
             QueryBuilders.prefixQuery("title", "sep"),
             QueryBuilders.wildcardQuery("title", "s*da"),
@@ -268,12 +270,18 @@ class HighLevelClientTest {
 
     assertThat(
             client
-                .updateByQuery(new UpdateByQueryRequest(INDEX).setQuery(query), DEFAULT)
+                .updateByQuery(
+                    new UpdateByQueryRequest(INDEX)
+                        .setQuery(query)
+                        .setBatchSize(3)
+                        .setRequestsPerSecond(1e7f),
+                    DEFAULT)
                 .getUpdated())
         .isEqualTo(10);
     assertThat(
             client
-                .deleteByQuery(new DeleteByQueryRequest(INDEX).setQuery(query), DEFAULT)
+                .deleteByQuery(
+                    new DeleteByQueryRequest(INDEX).setQuery(query).setBatchSize(3), DEFAULT)
                 .getDeleted())
         .isEqualTo(10);
   }

@@ -89,12 +89,15 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
   }
 
   private static int parseFlags(String names) {
+    if (names.matches("-?\\d{1,9}")) {
+      return Integer.parseInt(names); // The high-level REST client sends Lucene's bits.
+    }
     int flags = 0;
     for (String name : names.toUpperCase(Locale.ROOT).split("\\|")) {
       flags |=
           switch (name) {
-            case "ALL", "-1", "" -> -1;
-            case "NONE", "0" -> 0;
+            case "ALL", "" -> -1;
+            case "NONE" -> 0;
             case "AND" -> AND_OPERATOR;
             case "OR" -> OR_OPERATOR;
             case "NOT" -> NOT_OPERATOR;

@@ -44,7 +44,7 @@ record JobRequestParser(RestRequest request, JsonOptions body) {
             request.getString("conflicts", body.getString("conflicts", "abort")),
             "abort",
             "proceed");
-    long maxDocumentCount = parseMaxDocumentCount(sliceCount);
+    long maxDocumentCount = parseMaxDocumentCount(action, sliceCount);
     body.checkFullyRead();
     WriteOptions options = WriteParameters.parseOptions(request);
     return new JobParameters(
@@ -86,9 +86,18 @@ record JobRequestParser(RestRequest request, JsonOptions body) {
                                 200, Json.createObject().put("task", job.formatTaskId())))));
   }
 
+  /** A null query is usually an unset variable, and would select every document. */
+  static @Nullable JsonNode findQuery(JsonOptions options) {
+    if (options.hasNull("query")) {
+      throw WulanException.createParsingError("[query] must be an object, but was null");
+    }
+    return options.findNode("query");
+  }
+
   /** Returns documents a second, or infinity. */
   static double parseRate(String text) {
-    double rate = text.matches("\\d{1,15}(\\.\\d{1,15})?") ? Double.parseDouble(text) : 0;
+    double rate =
+        text.matches("\\d{1,15}(\\.\\d{1,15})?([eE][-+]?\\d{1,2})?") ? Double.parseDouble(text) : 0;
     if (rate == 0 && !text.matches("-1(\\.0+)?")) {
       throw WulanException.createIllegalArgument(
           "[requests_per_second] must be a number greater than 0, or -1 to disable throttling, but was ["
@@ -109,10 +118,15 @@ record JobRequestParser(RestRequest request, JsonOptions body) {
     return sliceCount;
   }
 
-  private long parseMaxDocumentCount(int sliceCount) {
+  /** {@code size} is an old name of {@code max_docs} in a reindex, and otherwise the batch size. */
+  private long parseMaxDocumentCount(JobAction action, int sliceCount) {
+    boolean writesByQuery =
+        action instanceof JobAction.Delete || action instanceof JobAction.Update;
     List<String> values =
         Stream.of(
-                body.findString("max_docs"), body.findString("size"), request.getString("max_docs"))
+                body.findString("max_docs"),
+                writesByQuery ? null : body.findString("size"),
+                request.getString("max_docs"))
             .filter(Objects::nonNull)
             .distinct()
             .toList();

@@ -33,7 +33,7 @@ record ReindexHandler(JobService jobs) implements RestHandler {
             parseSourceFilter(source),
             request.getBoolean("require_alias", false));
     String alias = body.findString("swap_alias");
-    JsonNode query = source.findNode("query");
+    JsonNode query = JobRequestParser.findQuery(source);
     JobRequestParser parser = new JobRequestParser(request, body);
     JobParameters parameters =
         parser.parseParameters(

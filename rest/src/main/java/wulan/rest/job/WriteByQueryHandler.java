@@ -28,7 +28,7 @@ record WriteByQueryHandler(JobService jobs, boolean deletes) implements RestHand
     if (deletes && body.getBoolean("_source", false)) {
       throw WulanException.createValidationError("[_source] of a delete by query must be false");
     }
-    JsonNode bodyQuery = body.findNode("query");
+    JsonNode bodyQuery = JobRequestParser.findQuery(body);
     Query query = QueryParser.parseUriQuery(request);
     if (query == null) {
       if (bodyQuery == null && deletes) {
@@ -45,6 +45,7 @@ record WriteByQueryHandler(JobService jobs, boolean deletes) implements RestHand
             SearchParameters.parseScope(request),
             SearchBodyParser.applySlice(query, body.findNode("slice")),
             body.findNode("sort"),
-            request.getInt("scroll_size", JobRequestParser.DEFAULT_BATCH_SIZE)));
+            request.getInt(
+                "scroll_size", body.getInt("size", JobRequestParser.DEFAULT_BATCH_SIZE, 1))));
   }
 }

@@ -76,6 +76,10 @@ public final class JsonOptions {
     return value == null || value.isNull() ? null : value;
   }
 
+  public boolean hasNull(String key) {
+    return object.path(key).isNull();
+  }
+
   public JsonNode getNode(String key) {
     JsonNode value = findNode(key);
     if (value == null) {
