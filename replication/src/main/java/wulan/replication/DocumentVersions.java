@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
@@ -12,13 +14,21 @@ import wulan.api.write.WriteItem;
 final class DocumentVersions {
   private DocumentVersions() {}
 
-  /** Returns why the write of {@code item} is a version conflict, or null if it is none. */
-  static @Nullable String findConflict(WriteItem item, @Nullable StoredDocument latest) {
+  /**
+   * Returns why the write of {@code item} is a version conflict, or null if it is none. An item
+   * {@code fromJob} is an operator's copy, which may restore an event over later writes.
+   */
+  static @Nullable String findConflict(
+      WriteItem item, @Nullable StoredDocument latest, boolean fromJob) {
     WriteItem.Condition condition = item.condition();
     String conflict =
         switch (condition) {
           case WriteItem.Unconditional _, WriteItem.AdvanceCursor _ -> null;
           case WriteItem.IfSeqNo required -> findSeqNoConflict(required, latest);
+          case WriteItem.ExternalVersion external
+              when !fromJob && undoesLaterWrite(external, latest) ->
+              "current version [%d] is higher than the one provided [%d]"
+                  .formatted(requireNonNull(latest).version(), external.version());
           case WriteItem.ExternalVersion external -> findExternalConflict(external, latest);
           case WriteItem.Copied copied -> findCopyConflict(item, copied, latest);
         };
@@ -42,7 +52,9 @@ final class DocumentVersions {
         return version;
       }
       boolean repeatsLastWrite =
-          version == latest.version() && externalVersion == latest.externalVersion();
+          externalVersion == latest.externalVersion()
+              && (version == latest.version()
+                  || (latest.isExternalWrite() && isExternalWrite(condition)));
       if (repeatsLastWrite || latest.version() == Long.MAX_VALUE) {
         return latest.version();
       }
@@ -60,6 +72,25 @@ final class DocumentVersions {
       return version;
     }
     return latest == null ? Operation.NO_EXTERNAL_VERSION : latest.externalVersion();
+  }
+
+  /** Returns whether the write is an event of a feed, or the copy of one that nothing followed. */
+  static boolean isExternalWrite(WriteItem.Condition condition) {
+    return switch (condition) {
+      case WriteItem.ExternalVersion external -> external.version() == external.documentVersion();
+      case WriteItem.Copied copied ->
+          copied.externalWrite() || copied.version() == copied.externalVersion();
+      default -> false;
+    };
+  }
+
+  /** Returns whether {@code provided} repeats an event that an unversioned write has followed. */
+  private static boolean undoesLaterWrite(
+      WriteItem.ExternalVersion provided, @Nullable StoredDocument latest) {
+    return latest != null
+        && provided.allowEqual()
+        && provided.version() == latest.externalVersion()
+        && !latest.isExternalWrite();
   }
 
   private static WriteItem.@Nullable ExternalVersion findExternalVersion(

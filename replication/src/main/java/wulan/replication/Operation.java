@@ -19,6 +19,8 @@ import wulan.runtime.codec.Since;
  * @param elapsedMillis the time of the {@link ShardClock}, which is 0 in format 1
  * @param omittedValues the large values that the ID's previous version has too. An operation that
  *     omits any is a <em>patch</em>
+ * @param externalWrite whether this write carried {@code externalVersion}, although earlier writes
+ *     had raised {@code version} above it. See {@link StoredDocument#isExternalWrite}
  */
 public record Operation(
     long primaryTerm,
@@ -31,7 +33,8 @@ public record Operation(
     long wallMillis,
     @Since(value = 2, defaultValue = "-2") long externalVersion,
     @Since(2) long elapsedMillis,
-    @Since(2) List<OmittedValue> omittedValues) {
+    @Since(2) List<OmittedValue> omittedValues,
+    @Since(value = 3, droppable = true) boolean externalWrite) {
   /** The external version of an ID that has only had unversioned writes. */
   public static final long NO_EXTERNAL_VERSION = -1;
 
@@ -60,7 +63,8 @@ public record Operation(
         0,
         externalVersion,
         elapsedMillis,
-        List.of());
+        List.of(),
+        false);
   }
 
   @Override
@@ -99,7 +103,25 @@ public record Operation(
         wallMillis,
         externalVersion,
         elapsedMillis,
-        newSource.omittedValues());
+        newSource.omittedValues(),
+        externalWrite);
+  }
+
+  /** Returns this operation with {@link #externalWrite} set, which needs format version 3. */
+  public Operation markExternalWrite() {
+    return new Operation(
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        source,
+        mappingVersion,
+        wallMillis,
+        externalVersion,
+        elapsedMillis,
+        omittedValues,
+        true);
   }
 
   /** Returns whether a primary that wrote format 1 validated this operation. */

@@ -29,9 +29,10 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
         callback.onResult(
             _ -> {
               IndexMetadata index = store.getIndex();
+              long lastSeqNo = group.log.getLastSeqNo();
               store.runTask(
                   context.writeExecutor,
-                  shardStore -> readBatch(shardStore, index, request),
+                  shardStore -> readBatch(shardStore, index, lastSeqNo, request),
                   callback);
             }));
   }
@@ -79,7 +80,8 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
         callback);
   }
 
-  private ScanResponse readBatch(ShardStore shardStore, IndexMetadata index, ScanRequest request)
+  private ScanResponse readBatch(
+      ShardStore shardStore, IndexMetadata index, long lastSeqNo, ScanRequest request)
       throws IOException {
     return switch (request.selection()) {
       case ScanRequest.Tombstones(long afterSeqNo) -> {
@@ -93,7 +95,8 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
       case ScanRequest.Changes(long afterSeqNo, SourceFilter sourceFilter) ->
           readChanges(
               shardStore.openScan(afterSeqNo, false), request.maxCount(), _ -> true, sourceFilter);
-      case ScanRequest.Documents documents -> readDocuments(shardStore, index, documents);
+      case ScanRequest.Documents documents ->
+          readDocuments(shardStore, index, lastSeqNo, documents);
     };
   }
 
@@ -127,8 +130,12 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
     }
   }
 
+  /**
+   * The filter's {@code now} must follow the write that it evaluates, so it is read again for a
+   * write after {@code lastSeqNo}, which was the end of the log before this call.
+   */
   private ScanResponse readDocuments(
-      ShardStore shardStore, IndexMetadata index, ScanRequest.Documents selection)
+      ShardStore shardStore, IndexMetadata index, long lastSeqNo, ScanRequest.Documents selection)
       throws IOException {
     WriteFilter filter = selection.filter();
     FilterCompiler.Matcher matcher = null;
@@ -143,7 +150,11 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
       }
       byteCount += operation.estimateBytes();
       if (filter != null && operation.seqNo() != match.seqNo()) {
-        matcher = matcher != null ? matcher : context.filters.compileFilter(index, filter);
+        if (matcher == null || operation.seqNo() > lastSeqNo) {
+          matcher =
+              context.filters.compileFilter(
+                  index, new WriteFilter(filter.query(), context.scheduler.getWallMillis()));
+        }
         if (!matcher.matchesDocument(operation)) {
           continue;
         }

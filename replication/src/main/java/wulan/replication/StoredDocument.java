@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.Since;
 
 /**
  * The latest applied write of one document ID. {@link Operation} describes the components.
@@ -22,7 +23,8 @@ public record StoredDocument(
     long mappingVersion,
     long externalVersion,
     long elapsedMillis,
-    boolean format1) {
+    boolean format1,
+    @Since(value = 3, droppable = true) boolean externalWrite) {
   /** Creates a document of the current format. */
   public StoredDocument(
       long primaryTerm,
@@ -44,6 +46,7 @@ public record StoredDocument(
         mappingVersion,
         externalVersion,
         elapsedMillis,
+        false,
         false);
   }
 
@@ -58,7 +61,8 @@ public record StoredDocument(
         operation.mappingVersion(),
         operation.externalVersion(),
         operation.elapsedMillis(),
-        operation.isFormat1());
+        operation.isFormat1(),
+        operation.externalWrite());
   }
 
   /** Returns the operation that wrote this live document, whose source must have been read. */
@@ -74,7 +78,13 @@ public record StoredDocument(
         format1 ? 1 : 0,
         externalVersion,
         elapsedMillis,
-        List.of());
+        List.of(),
+        externalWrite);
+  }
+
+  /** Returns whether no write without an external version has followed the last one with it. */
+  public boolean isExternalWrite() {
+    return externalWrite || version == externalVersion;
   }
 
   /** Returns the length of {@code document}'s source, or 0 if either is null. */

@@ -230,6 +230,7 @@ final class WritePipeline {
     TermHistory terms = log.getTerms();
     long nextSeqNo = log.getLastSeqNo() + 1;
     long nowNanos = context.scheduler.getNanos();
+    long wallMillis = context.scheduler.getWallMillis();
     MemoryPool.Reservation rewrittenBytes = MemoryPool.UPDATES.createReservation();
     long maxBytes =
         Math.min(
@@ -252,6 +253,7 @@ final class WritePipeline {
                         index,
                         group.primaryTerm,
                         clock.readMillis(shardStore, nowNanos),
+                        wallMillis,
                         shardStore,
                         latestOperations,
                         state,

@@ -42,6 +42,8 @@ final class WriteResolver {
    * What a batch is resolved against.
    *
    * @param elapsedMillis the time of the {@link ShardClock}
+   * @param wallMillis the value of {@code now} in a filter, read after every write of the batch and
+   *     of the log had arrived
    * @param unappliedOperations the latest operation of each ID that the store may not have yet
    */
   record ShardView(
@@ -49,6 +51,7 @@ final class WriteResolver {
       IndexMetadata index,
       long primaryTerm,
       long elapsedMillis,
+      long wallMillis,
       ShardStore store,
       Map<String, Operation> unappliedOperations,
       ClusterState state,
@@ -271,7 +274,10 @@ final class WriteResolver {
       }
     }
 
-    /** A document that a search has matched is matched again only if it has changed since. */
+    /**
+     * A document that a search has matched is matched again only if it has changed since. It keeps
+     * its current routing, which can differ from the one that the search saw.
+     */
     private @Nullable WriteResult resolveFilteredItem(
         WriteItem item, int itemIndex, WriteFilter filter) throws IOException {
       StoredDocument latest = findLatest(item.id(), false);
@@ -286,7 +292,7 @@ final class WriteResolver {
         return createSuccess(item, Kind.NOOP, latest);
       }
       return resolveItem(
-          new WriteItem(item.id(), item.routing(), item.action(), WriteItem.Condition.NONE),
+          new WriteItem(item.id(), latest.routing(), item.action(), WriteItem.Condition.NONE),
           itemIndex);
     }
 
@@ -344,7 +350,7 @@ final class WriteResolver {
 
     private boolean matchesFilter(WriteFilter filter, String id, StoredDocument live) {
       if (matcher == null) {
-        matcher = filters.compileFilter(index, filter);
+        matcher = filters.compileFilter(index, new WriteFilter(filter.query(), shard.wallMillis()));
       }
       processedBytes +=
           MATCH_COST_BYTES + (long) MATCH_COST_FACTOR * StoredDocument.countSourceBytes(live);
@@ -473,6 +479,11 @@ final class WriteResolver {
               index.mapping().version(),
               DocumentVersions.computeExternalVersion(item.condition(), latest),
               shard.elapsedMillis());
+      if (operation.version() > operation.externalVersion()
+          && DocumentVersions.isExternalWrite(item.condition())
+          && shard.state().formatVersion() >= 3) {
+        operation = operation.markExternalWrite();
+      }
       boolean existed = latest != null && !latest.deleted();
       WriteResult result =
           reserveResponse(
@@ -494,6 +505,13 @@ final class WriteResolver {
       entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
       operations.put(item.id(), operation);
       return result;
+    }
+
+    private void checkCondition(WriteItem item, @Nullable StoredDocument latest) {
+      String conflict = DocumentVersions.findConflict(item, latest, write.jobId != 0);
+      if (conflict != null) {
+        throw createConflict(item, conflict);
+      }
     }
 
     private byte @Nullable [] findLiveSource(String id) {
@@ -540,13 +558,6 @@ final class WriteResolver {
       byte[] source = operation == null ? null : operation.source();
       processedBytes += source == null ? 0 : source.length;
       return operation;
-    }
-  }
-
-  private void checkCondition(WriteItem item, @Nullable StoredDocument latest) {
-    String conflict = DocumentVersions.findConflict(item, latest);
-    if (conflict != null) {
-      throw createConflict(item, conflict);
     }
   }
 

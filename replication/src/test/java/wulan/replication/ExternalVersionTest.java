@@ -8,6 +8,7 @@ import static wulan.replication.ShardFixture.toSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
+import wulan.state.StateChange;
 
 /** A feed's external versions beside unversioned writes. */
 final class ExternalVersionTest extends WriteTestBase {
@@ -77,13 +78,33 @@ final class ExternalVersionTest extends WriteTestBase {
   }
 
   @Test
-  void equalVersionIsKeptOnlyWithoutUnversionedWriteBetween() {
-    WriteItem event =
-        new WriteItem(
-            "a", null, new WriteItem.Index(toSource("1")), new WriteItem.ExternalVersion(5, true));
+  void repeatedEventUndoesNoLaterWrite() {
+    WriteItem event = createRepeatableEvent(5, "1");
 
-    assertThat(writeItems(event, event, createUpdate("a", "2"), event))
-        .containsExactly("CREATED 5", "UPDATED 5", "UPDATED 6", "UPDATED 7");
+    assertThat(writeItems(event, event, createUpdate("a", "2"), event, createDelete("a"), event))
+        .containsExactly("CREATED 5", "UPDATED 5", "UPDATED 6", "409", "DELETED 7", "409");
+  }
+
+  @Test
+  void eventAboveUnversionedWritesCanBeRepeatedAfterFailover() {
+    fixture.master.commitBatch(builder -> builder.applyChange(new StateChange.SetFormatVersion(3)));
+    fixture.nodes.forEach(node -> node.runtime.getFormat().raiseVersion(1, 3));
+    WriteItem event = createRepeatableEvent(11, "sold");
+    assertThat(writeItems(createRepeatableEvent(10, "1"), createUpdate("a", "2"), event, event))
+        .containsExactly("CREATED 10", "UPDATED 11", "UPDATED 12", "UPDATED 12");
+    fixture.rollOverWal();
+    primary.crashNode();
+
+    assertThat(writeItems(createRepeatableEvent(11, "corrected"), createUpdate("a", "3"), event))
+        .containsExactly("UPDATED 12", "UPDATED 13", "409");
+  }
+
+  private static WriteItem createRepeatableEvent(long version, String value) {
+    return new WriteItem(
+        "a",
+        null,
+        new WriteItem.Index(toSource(value)),
+        new WriteItem.ExternalVersion(version, true));
   }
 
   @Test

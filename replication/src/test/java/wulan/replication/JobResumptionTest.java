@@ -78,7 +78,15 @@ class JobResumptionTest {
             new WriteItem.AdvanceCursor(JOB_ID, 0, JobPosition.START, new long[0]));
     WriteResolver.ShardView shard =
         new WriteResolver.ShardView(
-            SHARD_ID, INDEX, 2, 0, null, log, createState(), TermHistory.EMPTY.extendHistory(1, 0));
+            SHARD_ID,
+            INDEX,
+            2,
+            0,
+            0,
+            null,
+            log,
+            createState(),
+            TermHistory.EMPTY.extendHistory(1, 0));
 
     WriteResolver.BatchResult result;
     try (MemoryPool.Reservation memory = MemoryPool.UPDATES.createReservation()) {

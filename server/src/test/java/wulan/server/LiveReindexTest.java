@@ -141,6 +141,23 @@ class LiveReindexTest {
   }
 
   @Test
+  void movesAWriteBlockWithTheAliasAndRefusesALateCancellation() throws Exception {
+    createIndices("blocked", 1, "{}");
+    new ListingFeed(10).loadListings(cluster, "blocked");
+    String task = startPausedSwap("blocked");
+    cluster.sendOk("PUT", "/blocked/_block/write", null);
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+    assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
+
+    cluster.sendExpecting(403, "PUT", "/blocked/_doc/new", "{}");
+    cluster.sendExpecting(404, "POST", "/_tasks/" + task + "/_cancel", null);
+
+    cluster.sendExpecting(200, "PUT", "/blocked/_settings", "{'index.blocks.write':false}");
+    assertThat(cluster.sendExpecting(201, "PUT", "/blocked/_doc/new", "{}").path("_index").asText())
+        .isEqualTo("blocked-2");
+  }
+
+  @Test
   void leavesTheAliasAfterACancellation() throws Exception {
     createIndices("cancelled", 1, "{}");
     new ListingFeed(10).loadListings(cluster, "cancelled");

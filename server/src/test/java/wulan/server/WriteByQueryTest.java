@@ -116,6 +116,68 @@ class WriteByQueryTest {
   }
 
   @Test
+  void evaluatesNowWhenItReachesAnEditedDocument() throws Exception {
+    createListings("renewed", "{}");
+    cluster.sendExpecting(
+        200, "PUT", "/renewed/_mapping", "{'properties':{'start':{'type':'date'}}}");
+    String inactive = "{'query':{'bool':{'must_not':{'range':{'start':{'lte':'now'}}}}}}";
+
+    JsonNode response =
+        runPausedJob(
+            "renewed", "renewed/_delete_by_query", inactive, () -> renewListing("renewed"));
+
+    assertThat(readCounts(response, "deleted")).containsExactly(3, 1, 0);
+    assertThat(listIds("renewed")).containsExactly("4");
+  }
+
+  @Test
+  void reindexCopiesADocumentThatMatchesNowAfterItsEdit() throws Exception {
+    createListings("active", "{}");
+    cluster.sendExpecting(
+        200, "PUT", "/active/_mapping", "{'properties':{'start':{'type':'date'}}}");
+    String body =
+        """
+        {'source':{'index':'active','size':1,'query':{'bool':{'must_not':{'range':{'start':{'gt':'now'}}}}}},
+         'dest':{'index':'active-copy'}}""";
+    String task =
+        cluster
+            .sendExpecting(
+                200, "POST", "/_reindex?wait_for_completion=false&requests_per_second=0.001", body)
+            .path("task")
+            .asText();
+    TestCluster.waitUntil(
+        () ->
+            cluster.sendOk("GET", "/_tasks/" + task, null).at("/task/status/created").asInt() > 0);
+    renewListing("active");
+
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+    cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion=true", null);
+
+    assertThat(listIds("active-copy")).containsExactly("1", "2", "3", "4");
+  }
+
+  private static void renewListing(String index) {
+    String update = "{'doc':{'start':%d}}".formatted(System.currentTimeMillis());
+    cluster.sendExpecting(200, "POST", "/" + index + "/_update/4", update);
+  }
+
+  @Test
+  void keepsARoutingThatChangedAfterItsSearch() throws Exception {
+    createListings("rerouted", "{}");
+    cluster.sendExpecting(200, "PUT", "/rerouted/_doc/1?routing=old", "{'seller':'s1'}");
+
+    runPausedJob(
+        "rerouted",
+        "rerouted/_update_by_query",
+        SELLER_QUERY,
+        () -> cluster.sendExpecting(200, "PUT", "/rerouted/_doc/1?routing=new", "{'seller':'s1'}"));
+
+    JsonNode document = cluster.sendExpecting(200, "GET", "/rerouted/_doc/1?routing=new", null);
+    assertThat(document.path("_version").asInt()).isEqualTo(4);
+    assertThat(document.path("_routing").asText()).isEqualTo("new");
+  }
+
+  @Test
   void updateThroughFilteredAliasKeepsEditsAfterItsSearch() throws Exception {
     JsonNode response = editDuringJob("updating", "updating-s1/_update_by_query", "{}");
 

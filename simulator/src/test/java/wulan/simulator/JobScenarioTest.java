@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
@@ -17,6 +18,7 @@ import wulan.api.document.WriteOptions;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobPosition;
 import wulan.api.query.Query;
+import wulan.api.search.SortKey;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.coordinator.document.JobWrite;
@@ -26,12 +28,15 @@ import wulan.coordinator.job.JobParameters;
 import wulan.coordinator.job.JobService;
 import wulan.coordinator.job.JobSummary;
 import wulan.coordinator.search.SearchScope;
+import wulan.replication.StoredDocument;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Json;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.runtime.ShardId;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
@@ -42,6 +47,7 @@ import wulan.state.ClusterState;
 import wulan.state.CreateIndexRequest;
 import wulan.state.DocumentRouting;
 import wulan.state.IndexMetadata;
+import wulan.state.IndexState;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
 import wulan.state.Settings;
@@ -49,6 +55,7 @@ import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
 import wulan.state.job.Job;
 import wulan.state.job.JobRequest;
+import wulan.state.shard.AcceptDataLossRequest;
 
 /** The schedules in which a simpler protocol for jobs loses a write or applies one twice. */
 class JobScenarioTest {
@@ -163,7 +170,7 @@ class JobScenarioTest {
             "a",
             null,
             new WriteItem.Delete(),
-            new WriteItem.Copied(9, -1, WriteItem.CopyMode.MIRROR));
+            new WriteItem.Copied(9, -1, WriteItem.CopyMode.MIRROR, false));
     JobWrite batch =
         new JobWrite(
             destination,
@@ -246,15 +253,70 @@ class JobScenarioTest {
     assertThat(writeDocument("a")).isEqualTo(2);
   }
 
+  /** The search of the simulator's engine returns the documents in the order of their IDs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteStopsAtItsLimitAfterAFailoverLosesTheResultOfABatch(boolean sorts) {
+    Cancellable loss = dropMessages("BatchResult", getClient().getIdentity().address());
+    Job job =
+        startJob(
+            new JobAction.Delete(),
+            sorts ? List.of(new SortKey.Doc(false)) : List.of(),
+            3,
+            Double.POSITIVE_INFINITY);
+    simulation.runFor(Nanos.ofMillis(300));
+    assertThat(listLiveIds()).containsExactly("c", "d", "e", "f");
+
+    getPrimary().getMachine().losePower();
+    loss.cancelTask();
+
+    assertThat(waitForOutcome(job).slices()).containsExactly(new JobCounts(0, 0, 3, 0, 0, 0));
+    assertThat(listLiveIds()).containsExactly("d", "e", "f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "new"})
+  void swapFailsAfterDataLossIsAccepted(String index) {
+    Job job = startPausedJob(SWAP);
+    IndexState lost = getState().getIndex(index);
+    List<SimulatedNode> holders =
+        lost.shards().getFirst().copies().stream()
+            .map(copy -> checked.cluster.getNode(getState().getNode(copy.nodeId()).getAddress()))
+            .toList();
+    List<Runnable> restarts = holders.stream().map(checked.supervisor::holdNode).toList();
+    NodeId survivorId = holders.getFirst().getProcess().getIdentity().id();
+    holders.forEach(node -> node.getMachine().losePower());
+    simulation.runFor(Nanos.ofSeconds(10));
+    restarts.getFirst().run();
+    simulation.runFor(Nanos.ofSeconds(10));
+    ShardId shardId = new ShardId(lost.metadata().uuid(), 0);
+    checked.checker.abandonHistory(shardId);
+    submitRequest(AcceptDataLossRequest.createRequest(getState(), shardId, survivorId));
+    restarts.getLast().run();
+
+    JobSummary outcome = resumeJob(job);
+
+    assertThat(outcome.swapped()).isFalse();
+    assertThat(outcome.abortCause().reason()).contains("data loss", "[" + index + "]");
+  }
+
+  private List<String> listLiveIds() {
+    return IDS.stream().filter(id -> readDocument(getClient(), "old", id) != null).toList();
+  }
+
   private Job startJob(JobAction action, double rate) {
+    return startJob(action, List.of(), Long.MAX_VALUE, rate);
+  }
+
+  private Job startJob(JobAction action, List<SortKey> sort, long maxDocumentCount, double rate) {
     JobParameters parameters =
         new JobParameters(
             action,
             SearchScope.createScope(List.of("listings")),
             Query.MATCH_ALL,
-            List.of(),
+            sort,
             2,
-            Long.MAX_VALUE,
+            maxDocumentCount,
             1,
             false,
             false,
@@ -320,6 +382,10 @@ class JobScenarioTest {
   }
 
   private long readVersion(NodeProcess process, String index, String id) {
+    return readDocument(process, index, id).version();
+  }
+
+  private StoredDocument readDocument(NodeProcess process, String index, String id) {
     List<ReadOutcome> outcomes =
         awaitResult(
             process,
@@ -328,7 +394,7 @@ class JobScenarioTest {
                     .services()
                     .getDocumentCoordinator()
                     .readDocuments(List.of(new DocumentRead(index, id, null, false)), done));
-    return outcomes.getFirst().document().version();
+    return outcomes.getFirst().document();
   }
 
   private void submitRequest(MasterRequest request) {

@@ -8,7 +8,7 @@ import wulan.api.query.Query;
  * document, or of a missing one, is a no-op. An item's {@link WriteItem.IfSeqNo} names a version
  * that is known to match, and is no condition; the primary evaluates the query on any other.
  *
- * @param nowMillis the value of {@code now} in date math
+ * @param nowMillis the value of {@code now} in date math. A primary replaces it with its own time
  */
 public record WriteFilter(Query query, long nowMillis) {
   /**

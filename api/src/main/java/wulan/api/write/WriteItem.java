@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -96,9 +97,17 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
   /**
    * Carries the versions of a document or a tombstone from another index. Without an external
    * version, which is then negative, the write is versioned like an unconditional one.
+   *
+   * @param externalWrite whether the last write carried {@code externalVersion}, although {@code
+   *     version} is higher
    */
   @TypeId(4)
-  public record Copied(long version, long externalVersion, CopyMode mode) implements Condition {}
+  public record Copied(
+      long version,
+      long externalVersion,
+      CopyMode mode,
+      @Since(value = 3, droppable = true) boolean externalWrite)
+      implements Condition {}
 
   /**
    * Makes the later items of a shard's request a batch of a job. It is the condition of the first

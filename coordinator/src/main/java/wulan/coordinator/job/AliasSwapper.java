@@ -235,11 +235,14 @@ final class AliasSwapper {
                     context,
                     listBothShards(),
                     job.getId(),
-                    callback.onResult(
-                        summaries ->
-                            compareCounts.accept(
-                                countDocuments(summaries, swap.source()),
-                                countDocuments(summaries, swap.destination()))))));
+                    JobContext.continueWith(
+                        callback,
+                        summaries -> {
+                          streams.checkHistories();
+                          compareCounts.accept(
+                              countDocuments(summaries, swap.source()),
+                              countDocuments(summaries, swap.destination()));
+                        }))));
   }
 
   private static long countDocuments(

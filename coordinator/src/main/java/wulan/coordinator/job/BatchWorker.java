@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
 import wulan.api.query.Query;
 import wulan.api.write.WriteFilter;
@@ -116,8 +117,14 @@ final class BatchWorker {
     }
 
     private void handleMatches(MatchLists.Page page) {
-      WriteFilter filter = job.findFilter(stream.shardId().index());
-      if (page.matches().isEmpty()) {
+      WriteFilter filter =
+          job.findFilter(stream.shardId().index(), context.scheduler().getWallMillis());
+      JobCursor cursor = page.laterCursor();
+      if (cursor != null) {
+        callback.onSuccess(
+            new BatchResult(
+                cursor.position(), false, 0, Map.of(stream.shardId().number(), cursor), List.of()));
+      } else if (page.matches().isEmpty()) {
         writeItems(request.after(), page.complete(), null);
       } else if (job.parameters().action() instanceof JobAction.Copy copy) {
         boolean matchesAll = filter != null && filter.query() instanceof Query.MatchAll;

@@ -1,7 +1,10 @@
 package wulan.coordinator.job;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCursor;
 import wulan.api.query.Query;
@@ -10,8 +13,11 @@ import wulan.coordinator.search.Preference;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Message;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
+import wulan.state.IndexState;
+import wulan.state.ShardRouting;
 
 /**
  * The definition of a reindex or a write by query, with its indices resolved.
@@ -20,7 +26,9 @@ import wulan.state.ClusterState;
  * @param preference chooses the copy that lists the matches of a shard
  * @param aliasFilters the filter of each source index that only filtered aliases select
  * @param totalCount the matches when the job was planned, up to its limit
- * @param nowMillis the value of {@code now} when a primary evaluates the query
+ * @param nowMillis when the job was planned. Only nodes of release 0.2.0 read it
+ * @param historySums {@link #sumHistoryIds} of each index when the job was planned; empty if the
+ *     cluster had format version 2
  */
 @TypeId(7360)
 public record DocumentJob(
@@ -30,7 +38,8 @@ public record DocumentJob(
     Map<IndexUuid, Query> aliasFilters,
     List<JobStream> streams,
     long totalCount,
-    long nowMillis)
+    long nowMillis,
+    @Since(value = 3, droppable = true) Map<IndexUuid, Long> historySums)
     implements Message {
   /**
    * A part of one source shard, whose documents are written one batch after another. Streams run
@@ -50,9 +59,31 @@ public record DocumentJob(
   }
 
   /** Returns the query for a primary to evaluate, or null if a document alone cannot decide it. */
-  @Nullable WriteFilter findFilter(IndexUuid index) {
+  @Nullable WriteFilter findFilter(IndexUuid index, long currentMillis) {
     Query query = getQuery(index);
-    return WriteFilter.isDecidable(query) ? new WriteFilter(query, nowMillis) : null;
+    return WriteFilter.isDecidable(query) ? new WriteFilter(query, currentMillis) : null;
+  }
+
+  /**
+   * Returns the {@link #sumHistoryIds} of those indices of {@code streams} and {@code destination}
+   * that exist.
+   */
+  static Map<IndexUuid, Long> readHistorySums(
+      ClusterState state, List<JobStream> streams, @Nullable IndexUuid destination) {
+    Map<IndexUuid, Long> sums = new LinkedHashMap<>();
+    Stream.concat(
+            streams.stream().map(stream -> stream.shardId().index()),
+            Stream.ofNullable(destination))
+        .distinct()
+        .map(state::getIndex)
+        .filter(Objects::nonNull)
+        .forEach(index -> sums.put(index.metadata().uuid(), sumHistoryIds(index)));
+    return sums;
+  }
+
+  /** Returns a number that rises whenever an operator accepts data loss in a shard of the index. */
+  static long sumHistoryIds(IndexState index) {
+    return index.shards().stream().mapToLong(ShardRouting::historyId).sum();
   }
 
   /** Returns whether the job reads all of exactly one index. */

@@ -2,6 +2,7 @@ package wulan.coordinator.job;
 
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
@@ -41,19 +42,23 @@ final class HitScroller {
 
   private final SearchCoordinator searches;
   private final long keepAliveNanos;
+  private final Predicate<Hit> selector;
   private final BiConsumer<List<Hit>, Callback<Unit>> pageConsumer;
   private final Callback<Unit> callback;
   private @Nullable ContextId scrollId;
+  private long unreadCount;
   private long remainingCount;
 
   /** {@code pageConsumer} completes its callback to get the next page. */
   HitScroller(
       SearchCoordinator searches,
       long keepAliveNanos,
+      Predicate<Hit> selector,
       BiConsumer<List<Hit>, Callback<Unit>> pageConsumer,
       Callback<Unit> callback) {
     this.searches = searches;
     this.keepAliveNanos = keepAliveNanos;
+    this.selector = selector;
     this.pageConsumer = pageConsumer;
     this.callback =
         Callback.createCallback(
@@ -72,12 +77,16 @@ final class HitScroller {
     return Math.min(MAX_PAGE_SIZE, IndexSettings.MAX_RESULT_WINDOW.getValue(index.settings()));
   }
 
-  /** Fails unless every shard answers. An empty {@code sort} is the order of the index. */
+  /**
+   * Passes on the first {@code maxCount} hits that the selector accepts. Fails unless every shard
+   * answers. An empty {@code sort} is the order of the index.
+   */
   void scrollHits(SearchScope scope, Query query, List<SortKey> sort, int pageSize, long maxCount) {
+    remainingCount = maxCount;
     HitsRequest hits =
         new HitsRequest(
             0,
-            (int) Math.min(pageSize, maxCount),
+            pageSize,
             sort.isEmpty() ? List.of(new SortKey.Doc(false)) : sort,
             false,
             FETCH_OPTIONS);
@@ -92,20 +101,21 @@ final class HitScroller {
         callback.onResult(
             page -> {
               scrollId = page.contextId() == null ? null : ContextId.parseId(page.contextId());
-              remainingCount = Math.min(maxCount, page.hits().totalCount());
+              unreadCount = page.hits().totalCount();
               handlePage(page);
             }));
   }
 
   private void handlePage(SearchResponse page) {
     List<Hit> hits = page.hits().hits();
-    int count = (int) Math.min(hits.size(), remainingCount);
-    remainingCount -= count;
+    List<Hit> selected = hits.stream().filter(selector).limit(remainingCount).toList();
+    unreadCount -= hits.size();
+    remainingCount -= selected.size();
     pageConsumer.accept(
-        hits.subList(0, count),
+        selected,
         callback.onResult(
             done -> {
-              if (count == 0 || remainingCount == 0 || scrollId == null) {
+              if (hits.isEmpty() || unreadCount <= 0 || remainingCount == 0 || scrollId == null) {
                 callback.onSuccess(done);
               } else {
                 searches.continueScroll(

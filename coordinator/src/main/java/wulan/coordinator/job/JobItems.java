@@ -93,6 +93,7 @@ final class JobItems {
   }
 
   private static WriteItem.Copied copyVersions(Operation operation, WriteItem.CopyMode mode) {
-    return new WriteItem.Copied(operation.version(), operation.externalVersion(), mode);
+    return new WriteItem.Copied(
+        operation.version(), operation.externalVersion(), mode, operation.externalWrite());
   }
 }

@@ -21,7 +21,7 @@ final class JobMessages {
    * Asks the node of a source primary to read and write the next batch of a stream. Safe to repeat.
    *
    * @param after every shard has executed the stream's writes up to here
-   * @param quota how many matches, in the order of the job's sort, the stream can still visit
+   * @param quota the quota of the stream, less its deletes. Only nodes of release 0.2.0 read it
    * @param tombstones whether a reindex has copied its documents, and continues with tombstones
    */
   @TypeId(7362)

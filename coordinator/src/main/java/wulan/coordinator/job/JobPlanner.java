@@ -132,6 +132,7 @@ final class JobPlanner {
     new HitScroller(
             context.searches(),
             parameters.keepAliveNanos(),
+            _ -> true,
             (hits, next) -> {
               for (Hit hit : hits) {
                 HitContent content = requireNonNull(hit.content());
@@ -150,7 +151,7 @@ final class JobPlanner {
             parameters.scope(),
             parameters.query(),
             parameters.sort(),
-            parameters.batchSize(),
+            (int) Math.min(parameters.batchSize(), parameters.maxDocumentCount()),
             parameters.maxDocumentCount());
   }
 
@@ -281,7 +282,8 @@ final class JobPlanner {
             aliasFilters,
             streams,
             Math.min(matchCount, parameters.maxDocumentCount()),
-            context.scheduler().getWallMillis()));
+            context.scheduler().getWallMillis(),
+            DocumentJob.readHistorySums(context.clusterView().getState(), streams, destination)));
   }
 
   /** Throws the block of a written index, or returns false if a swap has just replaced one. */

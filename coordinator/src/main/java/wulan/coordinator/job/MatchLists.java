@@ -10,8 +10,12 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import wulan.api.job.JobCursor;
+import wulan.api.job.JobPosition;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
@@ -43,8 +47,13 @@ final class MatchLists {
   private static final long IDLE_NANOS = Nanos.ofSeconds(30);
   private static final Comparator<Match> ID_ORDER = Comparator.comparing(Match::id);
 
-  /** The next matches of a stream; {@code complete} if it has no others. */
-  record Page(List<Match> matches, boolean complete) {}
+  /**
+   * The next matches of a stream; {@code complete} if it has no others.
+   *
+   * @param laterCursor null, unless the shard has executed writes that the request's limit does not
+   *     count. The page is then empty, and the owner has to ask again from this cursor
+   */
+  record Page(List<Match> matches, boolean complete, @Nullable JobCursor laterCursor) {}
 
   private record Key(long jobId, int streamIndex) {}
 
@@ -53,6 +62,10 @@ final class MatchLists {
     final String afterId;
     final List<Callback<Unit>> waiters = new ArrayList<>();
     List<Match> matches = new ArrayList<>();
+
+    /** The cursor at which {@link #loadList} has searched, if it has read one. */
+    @Nullable JobCursor cursor;
+
     boolean truncated;
     boolean loaded;
     long usedNanos;
@@ -92,6 +105,8 @@ final class MatchLists {
         JobContext.continueWith(callback, _ -> readPage(job, request, callback));
     if (list != null && !list.loaded) {
       list.waiters.add(readAgain);
+    } else if (list != null && getPosition(list.cursor).compareTo(request.after()) > 0) {
+      callback.onSuccess(new Page(List.of(), false, list.cursor));
     } else if (list != null && list.coversNext(afterId)) {
       list.usedNanos = context.scheduler().getNanos();
       int found = Collections.binarySearch(list.matches, new Match(afterId, null, 0, 0), ID_ORDER);
@@ -99,7 +114,9 @@ final class MatchLists {
       int end = Math.min(list.matches.size(), start + request.maxCount());
       callback.onSuccess(
           new Page(
-              list.matches.subList(start, end), end == list.matches.size() && !list.truncated));
+              list.matches.subList(start, end),
+              end == list.matches.size() && !list.truncated,
+              null));
     } else if (!context.clusterView().getState().jobs().running().containsKey(request.jobId())) {
       throw WulanException.createRejection("job [" + request.jobId() + "] has ended");
     } else {
@@ -108,8 +125,7 @@ final class MatchLists {
       MatchList newList = new MatchList(afterId);
       newList.waiters.add(readAgain);
       lists.put(key, newList);
-      queuedSearches.add(
-          () -> searchMatches(job, request, newList, createCompletion(key, newList)));
+      queuedSearches.add(() -> loadList(job, key, newList, createCompletion(key, newList)));
       startQueuedSearch();
     }
   }
@@ -162,15 +178,78 @@ final class MatchLists {
         });
   }
 
+  /**
+   * A job with a limit that writes to its source changes what a new search finds, and a lost batch
+   * can still be running. So its list starts at the shard's cursor, and is valid only if that
+   * cursor has not moved during the search. The first matches by a sort that are still to be
+   * written are then the first ones above the cursor, whether or not the written ones still match.
+   */
+  private void loadList(DocumentJob job, Key key, MatchList list, Callback<Unit> callback) {
+    DocumentJob.JobStream stream = job.streams().get(key.streamIndex());
+    if (job.destination() != null || !job.parameters().isLimited()) {
+      searchMatches(job, stream, list, callback);
+      return;
+    }
+    Callback<Optional<JobCursor>> compareCursors =
+        callback.onResult(
+            cursor -> {
+              if (getPosition(cursor.orElse(null)).equals(getPosition(list.cursor))) {
+                callback.onSuccess(Unit.INSTANCE);
+              } else {
+                callback.onFailure(
+                    WulanException.createRejection(
+                        "an earlier batch wrote to shard "
+                            + stream.shardId()
+                            + " during its search"));
+              }
+            });
+    readCursor(
+        key,
+        stream,
+        callback.onResult(
+            cursor -> {
+              list.cursor = cursor.orElse(null);
+              searchMatches(
+                  job,
+                  stream,
+                  list,
+                  callback.onResult(_ -> readCursor(key, stream, compareCursors)));
+            }));
+  }
+
+  private void readCursor(
+      Key key, DocumentJob.JobStream stream, Callback<Optional<JobCursor>> callback) {
+    ShardCalls.summarizeShards(
+        context,
+        List.of(stream.shardId()),
+        key.jobId(),
+        callback.onResult(
+            summaries ->
+                callback.onSuccess(
+                    requireNonNull(summaries.get(stream.shardId())).cursors().stream()
+                        .filter(cursor -> cursor.streamIndex() == key.streamIndex())
+                        .findFirst())));
+  }
+
+  private static JobPosition getPosition(@Nullable JobCursor cursor) {
+    return cursor == null ? JobPosition.START : cursor.position();
+  }
+
   private void searchMatches(
-      DocumentJob job, JobMessages.RunBatch request, MatchList list, Callback<Unit> callback) {
-    DocumentJob.JobStream stream = job.streams().get(request.streamIndex());
+      DocumentJob job, DocumentJob.JobStream stream, MatchList list, Callback<Unit> callback) {
     ShardId shardId = stream.shardId();
     Query query = job.getQuery(shardId.index());
+    String writtenId = getPosition(list.cursor).id();
+    long quota = stream.quota() - (list.cursor == null ? 0 : list.cursor.counts().countProcessed());
+    if (quota <= 0) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
     HitScroller scroller =
         new HitScroller(
             context.searches(),
             job.parameters().keepAliveNanos(),
+            hit -> requireNonNull(hit.content()).id().compareTo(writtenId) > 0,
             (hits, next) -> addHits(list, hits, next),
             callback.onResult(_ -> sortMatches(list, callback)));
     context
@@ -194,8 +273,8 @@ final class MatchLists {
                           ? query
                           : Query.Bool.createFiltered(query, stream.part()),
                       job.parameters().selectsBySort() ? job.parameters().sort() : List.of(),
-                      HitScroller.getPageSize(index),
-                      request.quota());
+                      (int) Math.min(HitScroller.getPageSize(index), stream.quota()),
+                      quota);
                 }));
   }
 

@@ -15,11 +15,13 @@ import wulan.coordinator.job.JobMessages.BatchResult;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexMetadata;
+import wulan.state.IndexState;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.job.Job;
@@ -66,6 +68,11 @@ final class StreamScheduler {
   /** Whether a shard can have executed writes that the ledger lacks. */
   private boolean ledgerStale;
 
+  /** See {@link DocumentJob#historySums}. */
+  private final Map<IndexUuid, Long> historySums;
+
+  private long checkedStateVersion;
+
   StreamScheduler(JobContext context, Job record, DocumentJob job) {
     this.context = context;
     this.jobId = record.getId();
@@ -75,6 +82,34 @@ final class StreamScheduler {
     retrier = new Retrier(context.scheduler(), job.parameters().timeoutNanos());
     cancelled = record.cancelled();
     ledgerStale = record.startCount() > 1;
+    historySums =
+        job.historySums().isEmpty()
+            ? DocumentJob.readHistorySums(
+                context.clusterView().getState(), job.streams(), job.destination())
+            : job.historySums();
+  }
+
+  /**
+   * Throws a 409 if an operator has accepted data loss in a shard of the job. Such a shard assigns
+   * sequence numbers again that a stream has passed, and lacks writes that the ledger has counted.
+   */
+  void checkHistories() {
+    ClusterState state = context.clusterView().getState();
+    if (state.version() == checkedStateVersion) {
+      return;
+    }
+    historySums.forEach(
+        (uuid, sum) -> {
+          IndexState index = state.getIndex(uuid);
+          if (index != null && DocumentJob.sumHistoryIds(index) > sum) {
+            throw new WulanException(
+                409,
+                "illegal_state_exception",
+                "data loss was accepted in a shard of [%s] while the job ran; start it again"
+                    .formatted(index.metadata().name()));
+          }
+        });
+    checkedStateVersion = state.version();
   }
 
   /** Returns whether the throttle has changed. */
@@ -138,7 +173,13 @@ final class StreamScheduler {
       passCallback = null;
       WulanException failure = passFailure;
       if (failure == null) {
-        syncLedger(callback);
+        syncLedger(
+            JobContext.continueWith(
+                callback,
+                done -> {
+                  checkHistories();
+                  callback.onSuccess(done);
+                }));
       } else if (pass == Pass.DRAIN) {
         callback.onFailure(failure);
       } else {
@@ -209,6 +250,7 @@ final class StreamScheduler {
   private void requestBatch(int streamIndex, Callback<BatchResult> callback) {
     DocumentJob.JobStream stream = job.streams().get(streamIndex);
     IndexMetadata index = context.requireIndex(stream.shardId().index());
+    checkHistories();
     if (findPrimaryNode(streamIndex).isEmpty()) {
       throw new WulanException(
           503,
@@ -236,7 +278,6 @@ final class StreamScheduler {
             JobContext.CALL_TIMEOUT_NANOS,
             (version, _) -> {
               ledgerStale |= attemptCount[0]++ > 0;
-              // A search no longer finds the documents that the job has deleted.
               long quota = stream.quota() - (job.destination() == null ? counts.deletedCount() : 0);
               return new JobMessages.RunBatch(
                   version, jobId, streamIndex, after, maxCount, quota, tombstones);

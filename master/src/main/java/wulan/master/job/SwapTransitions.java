@@ -136,6 +136,10 @@ final class SwapTransitions {
         builder,
         source.metadata().withAliases(aliases).withBlock(IndexBlock.WRITE),
         Phase.REPLACED);
+    // The clients of the alias stay blocked, until an operator lifts the block.
+    for (IndexBlock block : List.of(IndexBlock.WRITE, IndexBlock.READ)) {
+      destination = block.isSet(source.metadata()) ? destination.withBlock(block) : destination;
+    }
     changePhase(builder, destination, Phase.OPENING);
   }
 
@@ -182,6 +186,7 @@ final class SwapTransitions {
               .formatted(source.name(), swap.alias()));
     }
     IndexBlock.READ_ONLY.checkNotSet(source);
+    IndexBlock.CLOSED.checkNotSet(source);
     for (IndexBlock block : IndexBlock.values()) {
       block.checkNotSet(destination);
     }

@@ -10,6 +10,7 @@ import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 
 /** Receives the files of a {@link MemoryStore}. Partial files occupy the disk and are resumed. */
@@ -75,7 +76,9 @@ final class MemoryFileReceiver implements ShardStoreProvider.FileReceiver {
     }
     provider.deleteReceivedFiles(shardId, List.of());
     provider.writeContent(
-        shardId, RecordCodec.getCodec(MemoryStore.Content.class).decodeValue(bytes.toByteArray()));
+        shardId,
+        RecordCodec.getCodec(MemoryStore.Content.class)
+            .decodeValue(bytes.toByteArray(), FormatVersions.getLatest()));
   }
 
   @Override

@@ -28,6 +28,7 @@ import wulan.replication.source.ValueSelector;
 import wulan.runtime.ByteChunk;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 import wulan.state.IndexMetadata;
 
@@ -327,7 +328,8 @@ public final class MemoryStore implements ShardStore {
   @Override
   public PinnedCommit pinLastCommit() throws IOException {
     beginOperation();
-    byte[] bytes = RecordCodec.getCodec(Content.class).encodeValue(committed);
+    byte[] bytes =
+        RecordCodec.getCodec(Content.class).encodeValue(committed, FormatVersions.getLatest());
     SortedMap<String, byte[]> files = new TreeMap<>();
     for (int i = 0; i < CONTENT_FILE_COUNT; i++) {
       files.put(

@@ -23,6 +23,7 @@ import wulan.runtime.Invariants;
 import wulan.runtime.Nanos;
 import wulan.runtime.RecordFile;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.simulation.SimulatedMachine;
 import wulan.state.IndexMetadata;
 
@@ -171,7 +172,7 @@ public class MemoryStoreProvider implements ShardStoreProvider {
       }
       padding.syncDirectory();
     }
-    getCommitFile(shardId).writeRecord(content);
+    getCommitFile(shardId).writeRecord(content, FormatVersions.getLatest());
   }
 
   boolean hasPadding(ShardId shardId, String paddingName) throws IOException {

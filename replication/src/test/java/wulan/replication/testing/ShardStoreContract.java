@@ -294,6 +294,7 @@ public abstract class ShardStoreContract {
             INDEX.mapping().version(),
             seqNo % 3 == 0 ? Operation.NO_EXTERNAL_VERSION : seqNo,
             ++elapsedMillis);
+    operation = seqNo % 3 == 1 ? operation.markExternalWrite() : operation;
     source.applyOperations(INDEX, List.of(operation));
     latestOperations.put(id, operation);
     return operation;

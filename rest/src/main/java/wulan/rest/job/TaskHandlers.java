@@ -25,6 +25,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.NodeInfo;
+import wulan.state.job.Job;
 
 /** Lists, gets, cancels and rethrottles tasks. */
 record TaskHandlers(
@@ -60,8 +61,9 @@ record TaskHandlers(
         request.getString("task_id") == null
             ? Selector.parseFilters(request)
             : Selector.parseId(request);
+    boolean named = request.getString("task_id") != null;
     return callback ->
-        finder.findTasks(selector, callback, result -> cancelTasks(result, callback));
+        finder.findTasks(selector, callback, result -> cancelTasks(result, named, callback));
   }
 
   RestHandler.Action prepareRethrottle(RestRequest request) {
@@ -135,7 +137,9 @@ record TaskHandlers(
         });
   }
 
-  private void cancelTasks(TaskFinder.Result result, Callback<RestResponse> callback) {
+  /** A task that is {@code named} by its ID and cannot be cancelled any more is a 404. */
+  private void cancelTasks(
+      TaskFinder.Result result, boolean named, Callback<RestResponse> callback) {
     ObjectNode json = renderList(result, "nodes");
     json.findParents("cancelled").forEach(task -> ((ObjectNode) task).put("cancelled", true));
     Set<TaskView> pendingTasks = new HashSet<>(result.tasks());
@@ -163,7 +167,26 @@ record TaskHandlers(
               });
       NodeInfo node = result.state().getNode(task.getNodeId());
       if (task instanceof TaskView.OfJob) {
-        jobs.cancelJob(task.getNumber(), done.onResult(done::onSuccess));
+        jobs.cancelJob(
+            task.getNumber(),
+            done.onResult(
+                state -> {
+                  Job job = state.jobs().findJob(task.getNumber());
+                  if (job != null && job.cancelled()) {
+                    done.onSuccess(task);
+                  } else if (named) {
+                    done.onFailure(
+                        new WulanException(
+                            404,
+                            "resource_not_found_exception",
+                            "task ["
+                                + task.formatTaskId()
+                                + "] was not cancelled, because it has ended or has moved its alias"));
+                  } else {
+                    ((ObjectNode) json.findValue(task.formatTaskId())).put("cancelled", false);
+                    done.onSuccess(task);
+                  }
+                }));
       } else if (node != null) {
         searchTasks.cancelSearch(node, task.getNumber(), done.onResult(done::onSuccess));
       } else {

@@ -33,9 +33,13 @@ final class DocumentModel {
     long previousExternal = latest == null ? -1 : latest.externalVersion();
     long version = previousVersion + 1;
     long externalVersion = previousExternal;
+    boolean repeated = false;
     if (item.condition() instanceof WriteItem.ExternalVersion external) {
       externalVersion = external.version();
-      boolean repeated = externalVersion == previousExternal && previousExternal == previousVersion;
+      repeated =
+          latest != null
+              && externalVersion == previousExternal
+              && (previousExternal == previousVersion || latest.externalWrite());
       version = repeated ? previousVersion : Math.max(version, externalVersion);
     }
     boolean versioned = item.condition() instanceof WriteItem.ExternalVersion;
@@ -52,8 +56,7 @@ final class DocumentModel {
           case WriteItem.Copied _, WriteItem.AdvanceCursor _ ->
               throw new IllegalArgumentException("no client sends " + item);
           case WriteItem.ExternalVersion external ->
-              externalVersion > previousExternal
-                  || (externalVersion == previousExternal && external.allowEqual());
+              externalVersion > previousExternal || (repeated && external.allowEqual());
         };
     if (missing && (conditionHolds || !versioned)) {
       return new Refused(404);

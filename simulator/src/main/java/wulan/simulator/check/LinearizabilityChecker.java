@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.Operation;
 import wulan.replication.StoredDocument;
@@ -123,6 +124,9 @@ final class LinearizabilityChecker {
     if (!(effect instanceof DocumentModel.Written written
         && written.version() == operation.version()
         && written.externalVersion() == operation.externalVersion()
+        && operation.externalWrite()
+            == (write.getItem().condition() instanceof WriteItem.ExternalVersion
+                && written.version() > written.externalVersion())
         && Objects.equals(written.source(), DocumentModel.parseSource(operation.source())))) {
       throw new AssertionError(describeViolation("the model expects " + effect, write));
     }

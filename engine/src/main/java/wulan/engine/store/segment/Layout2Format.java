@@ -134,7 +134,8 @@ final class Layout2Format {
             RecordFormat.FORMAT_1_WALL_MILLIS,
             version,
             0,
-            List.of()),
+            List.of(),
+            false),
         head,
         List.of());
   }

@@ -66,7 +66,8 @@ final class RecordFormat {
     ByteArrayDataOutput fields = new ByteArrayDataOutput(header);
     fields.writeZLong(operation.primaryTerm());
     fields.writeZLong(operation.seqNo());
-    fields.writeZLong(operation.version());
+    // A version is never negative, and above 0 with this flag.
+    fields.writeZLong(operation.externalWrite() ? -operation.version() : operation.version());
     fields.writeZLong(operation.mappingVersion() << 1 | (operation.isFormat1() ? 1 : 0));
     fields.writeZLong(operation.externalVersion());
     fields.writeZLong(operation.elapsedMillis());
@@ -106,7 +107,7 @@ final class RecordFormat {
     ByteArrayDataInput fields = openHeader(bytes);
     long primaryTerm = fields.readZLong();
     long seqNo = fields.readZLong();
-    long version = fields.readZLong();
+    long signedVersion = fields.readZLong();
     long versionAndFormat = fields.readZLong();
     long externalVersion = fields.readZLong();
     long elapsedMillis = fields.readZLong();
@@ -120,13 +121,14 @@ final class RecordFormat {
             seqNo,
             id,
             routing,
-            version,
+            Math.abs(signedVersion),
             headLength == 0 ? null : StoredRecord.NO_SOURCE,
             versionAndFormat >> 1,
             (versionAndFormat & 1) == 0 ? 0 : FORMAT_1_WALL_MILLIS,
             externalVersion,
             elapsedMillis,
-            List.of());
+            List.of(),
+            signedVersion < 0);
     if (headLength == 0) {
       return StoredRecord.createTombstone(header);
     }
