@@ -46,4 +46,9 @@ public interface SegmentIndex {
    * none. Their iterators report to {@link Cancellation}.
    */
   @Nullable Terms findTerms(String field) throws IOException;
+
+  /** Returns whether the iterators of {@link #findTerms} can seek a term by its ordinal. */
+  default boolean hasTermOrdinals() {
+    return true;
+  }
 }

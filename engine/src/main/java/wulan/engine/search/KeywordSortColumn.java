@@ -106,6 +106,7 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
   void retainFirstDocs(SegmentIndex index, DocSet docs, int count, int limit) throws IOException {
     Terms terms = field == null || !field.isIndexed() ? null : index.findTerms(getPath());
     if (terms == null
+        || !index.hasTermOrdinals()
         || count < (long) MIN_DOCS_PER_HIT * limit
         || !key.missing().equals(SortKey.MISSING_LAST)
         || key.descending() != (key.mode() == SortKey.Mode.MAX)) {

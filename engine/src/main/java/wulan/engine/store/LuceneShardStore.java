@@ -311,7 +311,7 @@ final class LuceneShardStore implements ShardStore {
 
   /** Converts one segment that release 0.1.0 wrote. Returns false if none can be converted. */
   boolean convertSegment() throws IOException {
-    if (!compactor.mergeSegments(MergePlanner::selectConversion)) {
+    if (!compactor.mergeSegments(new MergePlanner(limits.heapBytes())::selectConversion)) {
       return false;
     }
     recommitIdleStore();

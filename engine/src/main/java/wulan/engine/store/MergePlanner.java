@@ -3,6 +3,8 @@ package wulan.engine.store;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.StoredIndex;
@@ -52,6 +54,11 @@ record MergePlanner(long heapBytes) {
   /** An automatic merge takes at most this part of the heap, because several can run at once. */
   private static final int HEAP_DIVISOR = 16;
 
+  /** A node converts one segment at a time. */
+  private static final int CONVERSION_HEAP_DIVISOR = 4;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(MergePlanner.class);
+
   /** Segments below this size count as this size, because each costs a search a fixed time. */
   private static final int MIN_DOC_COUNT = 128;
 
@@ -77,11 +84,21 @@ record MergePlanner(long heapBytes) {
     return null;
   }
 
-  /** Returns the newest segment of layout 2 that can be converted, or null. */
-  static @Nullable Range selectConversion(List<SegmentView> views) throws IOException {
+  /**
+   * Returns the newest segment of layout 2 that can be converted, or null. One whose conversion
+   * could exhaust the heap keeps serving as it is.
+   */
+  @Nullable Range selectConversion(List<SegmentView> views) throws IOException {
     for (int index = views.size() - 1; index >= 0; index--) {
       if (views.get(index).isLayout2() && isReadable(views.get(index))) {
-        return new Range(index, index + 1);
+        long requiredBytes = estimateHeapBytes(views.get(index));
+        if (requiredBytes <= heapBytes / CONVERSION_HEAP_DIVISOR) {
+          return new Range(index, index + 1);
+        }
+        LOGGER.warn(
+            "{} is served without conversion until the node has a heap of {} bytes",
+            ((DiskSegment) views.get(index).segment()).getName(),
+            requiredBytes * CONVERSION_HEAP_DIVISOR);
       }
     }
     return null;
@@ -147,13 +164,16 @@ record MergePlanner(long heapBytes) {
     return (long) view.getLiveDocCount() + view.content().tombstoneCount() / TOMBSTONES_PER_DOC;
   }
 
-  /** Refuses a requested merge of several segments that could exhaust the heap. */
+  /**
+   * Refuses a requested merge of several segments, or conversion of one, that could exhaust the
+   * heap.
+   */
   void checkHeap(List<SegmentView> inputs) throws IOException {
     long requiredBytes = 0;
     for (SegmentView input : inputs) {
       requiredBytes += estimateHeapBytes(input);
     }
-    if (inputs.size() > 1 && requiredBytes > heapBytes / 2) {
+    if ((inputs.size() > 1 || inputs.getFirst().isLayout2()) && requiredBytes > heapBytes / 2) {
       throw new StoreRefusedException(
           "a merge of %d segments needs about %d bytes of heap, which is over half of %d; raise [max_num_segments]"
               .formatted(inputs.size(), requiredBytes, heapBytes));

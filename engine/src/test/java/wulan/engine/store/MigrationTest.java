@@ -152,6 +152,26 @@ class MigrationTest {
   }
 
   @Test
+  void keepsServingASegmentWhoseConversionCouldExhaustTheHeap() throws IOException {
+    provider.close();
+    // The largest segment has about 700 documents, each of which takes 64 bytes of a merge.
+    StoreLimits limits = new StoreLimits(128 << 10, 64 << 20, 2048, 2048, 64 << 20, 32 << 10);
+    provider =
+        new LuceneStoreProvider(
+            root.resolve("source"),
+            new IndexSchemas(),
+            new StoreMaintenance(limits),
+            _ -> directory);
+    openStore();
+
+    convertAllSegments();
+
+    
+    assertThat(store.hasLayout2Segments()).isTrue();
+    verifyStore();
+  }
+
+  @Test
   void neverConvertsACorruptSourceAndContinuesOnceItIsOverwritten() throws IOException {
     corruptSegment("small listing 77\"");
     openStore();

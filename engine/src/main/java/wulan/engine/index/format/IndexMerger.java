@@ -17,9 +17,11 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Column;
 import wulan.engine.index.FieldInfoFactory;
 import wulan.engine.index.Impacts;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.TermTable;
 import wulan.engine.index.format.IndexLayout.ColumnParts;
 import wulan.engine.index.format.IndexLayout.DictionaryParts;
 import wulan.engine.index.format.IndexLayout.PostingsParts;
@@ -85,7 +87,15 @@ public final class IndexMerger {
     long maxTermCount = 0;
     for (FieldInfo info : index.getFieldInfos()) {
       Terms terms = index.findTerms(info.name);
-      maxTermCount = Math.max(maxTermCount, terms == null ? 0 : terms.size());
+      Column column =
+          terms == null && info.getDocValuesType() == DocValuesType.SORTED_SET
+              ? index.findColumn(info.name)
+              : null;
+      TermTable valueTerms = column == null ? null : column.getTerms();
+      maxTermCount =
+          Math.max(
+              maxTermCount,
+              terms != null ? terms.size() : valueTerms != null ? valueTerms.getTermCount() : 0);
     }
     return HEAP_BYTES_PER_DOC * index.getMaxDoc() + HEAP_BYTES_PER_TERM * maxTermCount;
   }

@@ -7,20 +7,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import org.apache.lucene.document.InetAddressPoint;
-import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.index.PointValues;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.SortedNumericDocValues;
-import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
@@ -28,7 +22,6 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOFunction;
-import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.ArrayPostings;
 import wulan.engine.index.Cancellation;
@@ -44,8 +37,8 @@ import wulan.engine.index.TermLookup;
  * The index of a segment that release 0.1.0 wrote, which is a Lucene segment. It serves searches
  * until a merge converts the segment, and is that merge's input.
  *
- * <p>A column is decoded into the tail's arrays when it is first read, from the field's doc values
- * or else from its points. Decoded data is softly referenced, so it takes only heap that is free.
+ * <p>A column is decoded when it is first read, from the field's doc values or else from its
+ * points. Decoded data is softly referenced, so it takes only heap that is free.
  */
 public final class DecodedLuceneIndex implements SegmentIndex {
   /** The postings of a term in fewer documents are decoded for each search. */
@@ -77,9 +70,7 @@ public final class DecodedLuceneIndex implements SegmentIndex {
     if (info.getDocValuesType() != DocValuesType.NONE || info.getPointDimensionCount() == 0) {
       return info.getDocValuesType();
     }
-    return info.getPointNumBytes() == InetAddressPoint.BYTES
-        ? DocValuesType.SORTED_SET
-        : DocValuesType.SORTED_NUMERIC;
+    return LuceneColumns.isAddress(info) ? DocValuesType.SORTED_SET : DocValuesType.SORTED_NUMERIC;
   }
 
   @Override
@@ -96,6 +87,11 @@ public final class DecodedLuceneIndex implements SegmentIndex {
   public @Nullable Terms findTerms(String field) throws IOException {
     Terms terms = reader.terms(field);
     return terms == null ? null : new CancellableTerms(terms);
+  }
+
+  @Override
+  public boolean hasTermOrdinals() {
+    return false;
   }
 
   @Override
@@ -168,7 +164,7 @@ public final class DecodedLuceneIndex implements SegmentIndex {
 
   @Override
   public @Nullable Column findColumn(String field) throws IOException {
-    return findCachedColumn(columns, field, this::decodeColumn);
+    return findCachedColumn(columns, field, new LuceneColumns(reader)::openColumn);
   }
 
   /** Concurrent searches wait for one decoding of a field. */
@@ -204,98 +200,6 @@ public final class DecodedLuceneIndex implements SegmentIndex {
       column.finishDocument(values.docID());
     }
     return column.createView(null);
-  }
-
-  private @Nullable Column decodeColumn(FieldInfo info) throws IOException {
-    return switch (info.getDocValuesType()) {
-      case NONE -> info.getPointDimensionCount() == 0 ? null : decodePoints(info);
-      case SORTED_SET -> decodeTerms(DocValues.getSortedSet(reader, info.name));
-      default -> decodeNumbers(DocValues.getSortedNumeric(reader, info.name));
-    };
-  }
-
-  private static @Nullable Column decodeNumbers(SortedNumericDocValues values) throws IOException {
-    ValueColumn column = new ValueColumn();
-    while (values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-      for (int i = 0; i < values.docValueCount(); i++) {
-        column.addValue(values.nextValue());
-      }
-      column.finishDocument(values.docID());
-    }
-    return column.createView(null);
-  }
-
-  private static @Nullable Column decodeTerms(SortedSetDocValues values) throws IOException {
-    TermDictionary dictionary = new TermDictionary();
-    TermsEnum terms = values.termsEnum();
-    for (BytesRef term = terms.next(); term != null; term = terms.next()) {
-      dictionary.addTerm(term);
-    }
-    ValueColumn column = new ValueColumn();
-    while (values.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-      for (int i = 0; i < values.docValueCount(); i++) {
-        column.addValue(values.nextOrd());
-      }
-      column.finishDocument(values.docID());
-    }
-    return column.createView(dictionary.createView());
-  }
-
-  /** Decodes a field that was indexed without doc values. */
-  private @Nullable Column decodePoints(FieldInfo info) throws IOException {
-    record Entry(int doc, long value) {}
-    PointValues points = reader.getPointValues(info.name);
-    if (points == null) {
-      return null;
-    }
-    TermDictionary addresses = new TermDictionary();
-    List<Entry> entries = new ArrayList<>();
-    points.intersect(
-        new PointValues.IntersectVisitor() {
-          @Override
-          public PointValues.Relation compare(byte[] minPoint, byte[] maxPoint) {
-            return PointValues.Relation.CELL_CROSSES_QUERY;
-          }
-
-          @Override
-          public void visit(int doc) {
-            throw new IllegalStateException("every cell of [" + info.name + "] crosses the query");
-          }
-
-          @Override
-          public void visit(int doc, byte[] point) {
-            entries.add(new Entry(doc, decodePoint(info, point, addresses)));
-          }
-        });
-    // Addresses are visited in order, so their term IDs ascend as they do.
-    entries.sort(Comparator.comparingInt(Entry::doc).thenComparingLong(Entry::value));
-    boolean hasTerms = getValuesType(info) == DocValuesType.SORTED_SET;
-    ValueColumn column = new ValueColumn();
-    for (int i = 0; i < entries.size(); i++) {
-      Entry entry = entries.get(i);
-      if (!hasTerms || i == 0 || !entry.equals(entries.get(i - 1))) {
-        column.addValue(entry.value());
-      }
-      if (i + 1 == entries.size() || entries.get(i + 1).doc() != entry.doc()) {
-        column.finishDocument(entry.doc());
-      }
-    }
-    return column.createView(hasTerms ? addresses.createView() : null);
-  }
-
-  private static long decodePoint(FieldInfo info, byte[] point, TermDictionary addresses) {
-    if (info.getPointDimensionCount() == 2) {
-      return (long) NumericUtils.sortableBytesToInt(point, 0) << Integer.SIZE
-          | Integer.toUnsignedLong(NumericUtils.sortableBytesToInt(point, Integer.BYTES));
-    }
-    return switch (info.getPointNumBytes()) {
-      case Integer.BYTES -> NumericUtils.sortableBytesToInt(point, 0);
-      case Long.BYTES -> NumericUtils.sortableBytesToLong(point, 0);
-      default -> {
-        BytesRef address = new BytesRef(point, 0, InetAddressPoint.BYTES);
-        yield addresses.addTerm(address);
-      }
-    };
   }
 
   /** Intersects with an automaton through its iterator, so that a pattern's scan can be stopped. */

@@ -2,7 +2,9 @@ package wulan.engine.store.tail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,11 +13,15 @@ import org.apache.lucene.document.DoublePoint;
 import org.apache.lucene.document.InetAddressPoint;
 import org.apache.lucene.document.IntPoint;
 import org.apache.lucene.document.LatLonPoint;
+import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.NumericUtils;
 import org.junit.jupiter.api.Test;
@@ -57,6 +63,57 @@ class DecodedLuceneIndexTest {
       assertThat(DocValues.getSortedSet(new SegmentReader(index, null, 2), "host").nextDoc())
           .isEqualTo(1);
     }
+  }
+
+  @Test
+  void opensColumnsOfManyValuesWithoutCopyingThemToTheHeap() throws IOException {
+    int docCount = 2000;
+    int valueCount = 50;
+    ByteBuffersDirectory directory = new ByteBuffersDirectory();
+    try (IndexWriter writer =
+        new IndexWriter(directory, new IndexWriterConfig().setRAMBufferSizeMB(256))) {
+      for (int doc = 0; doc < docCount; doc++) {
+        Document document = new Document();
+        for (int value = doc * valueCount;
+            doc % 7 != 3 && value < (doc + 1) * valueCount;
+            value++) {
+          document.add(new SortedSetDocValuesField("url", formatUrl(value)));
+          document.add(new SortedNumericDocValuesField("size", value));
+          document.add(new IntPoint("count", value));
+        }
+        writer.addDocument(document);
+      }
+    }
+    try (DirectoryReader reader = DirectoryReader.open(directory)) {
+      LeafReader leaf = reader.leaves().getFirst().reader();
+      ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+      for (String field : List.of("url", "size", "count")) {
+        // Loads the classes, which allocates too.
+        new DecodedLuceneIndex(leaf).findColumn(field);
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        Column column = new DecodedLuceneIndex(leaf).findColumn(field);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+            .isLessThan(4L * docCount * valueCount);
+
+        for (int doc = docCount - 1; doc >= 0; doc--) {
+          int start = column.findValueIndex(doc);
+          assertThat(start == Column.NO_VALUE).isEqualTo(doc % 7 == 3);
+          for (int offset = 0; start >= 0 && offset < valueCount; offset++) {
+            long value = column.getValue(start + offset);
+            if (column.getTerms() == null) {
+              assertThat(value).isEqualTo(doc * valueCount + offset);
+            } else {
+              assertThat(column.getTerms().readTerm((int) value, new BytesRefBuilder()))
+                  .isEqualTo(formatUrl(doc * valueCount + offset));
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private static BytesRef formatUrl(int number) {
+    return new BytesRef("https://example.com/images/%08d.jpg".formatted(number));
   }
 
   private static List<Long> readValues(Column column) {
