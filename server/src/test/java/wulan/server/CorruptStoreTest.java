@@ -139,6 +139,19 @@ class CorruptStoreTest {
                 .sendRequest("GET", "/ads/_count?q=title:motor", null)
                 .body()
                 .contains("document [large] is not fully indexed"));
+    for (String body :
+        List.of(
+            "{'query':{'bool':{'must_not':{'term':{'title':'motor'}}}}}",
+            "{'query':{'exists':{'field':'title'}}}",
+            "{'query':{'prefix':{'title':'mot'}}}",
+            "{'query':{'match_phrase':{'title':'motor motor'}}}",
+            "{'sort':['title.keyword']}",
+            "{'size':0,'aggs':{'titles':{'terms':{'field':'title.keyword'}}}}")) {
+      assertThat(cluster.sendRequest("POST", "/ads/_search", body.replace('\'', '"')).body())
+          .as(body)
+          .contains("incomplete_index_exception");
+    }
+    assertThat(cluster.sendOk("GET", "/ads/_count?q=price:2", null).path("count").asInt()).isOne();
     cluster.sendOk("PUT", "/ads/_doc/large", source);
 
     assertThat(cluster.sendOk("GET", "/ads/_count?q=title:motor", null).path("count").asInt())

@@ -33,7 +33,7 @@ public final class IndexSchema {
   public static final String IGNORED_FIELD = "_ignored";
 
   /** The field that lists a document's fields that have neither doc values nor norms. */
-  static final String FIELD_NAMES_FIELD = "_field_names";
+  public static final String FIELD_NAMES_FIELD = "_field_names";
 
   private final Mapping mapping;
   private final Settings settings;

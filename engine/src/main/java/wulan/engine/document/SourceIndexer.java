@@ -32,7 +32,9 @@ final class SourceIndexer {
     List<Document> documents =
         SourceParser.parseDocuments(schema, id, source, new ValueParser(null, format1), budgets);
     if (budgets != null) {
-      MetaFields.addDefect(documents, MetaFields.Defect.UNINDEXED_FIELDS);
+      budgets
+          .getExceededPaths()
+          .forEach(path -> MetaFields.addUnindexedPath(documents, schema.getMapping(), path));
       budgets
           .getExceededPaths()
           .forEach(

@@ -123,9 +123,6 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         shards,
         checkDeadline,
         () -> {
-          for (Shard shard : shards) {
-            getSnapshot(shard).ensureFullyIndexed();
-          }
           List<PartialResult> results = new ArrayList<>(1);
           List<List<Shard>> groups = groupByIndex(shards);
           try (MemoryPool.Reservation memory = MemoryPool.AGGREGATIONS.createReservation()) {

@@ -1,12 +1,17 @@
 package wulan.engine.store;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.util.BytesRef;
+import wulan.engine.document.IndexSchema;
 import wulan.replication.Operation;
+import wulan.state.mapping.FieldMapping;
+import wulan.state.mapping.FieldType;
+import wulan.state.mapping.Mapping;
 
 /** The names of the Lucene fields that the store adds to each document. */
 public final class MetaFields {
@@ -31,10 +36,15 @@ public final class MetaFields {
    */
   public static final String DEFECTS = ".defects";
 
-  /** What a document lacks. The names are stored in segments. */
+  /** The paths at and below which a top-level document lacks indexed values, as terms. */
+  public static final String UNINDEXED_PATHS = ".unindexed_paths";
+
+  /** The term of {@link #UNINDEXED_PATHS} that stands for every field but those of this class. */
+  public static final String ALL_PATHS = "*";
+
+  /** Which large values a document lacks. The names are stored in segments. */
   public enum Defect {
-    /** Indexing the source has failed, or needed too much heap. */
-    UNINDEXED_FIELDS,
+
     /** An indexed large value was corrupt when the document was indexed. */
     UNINDEXED_VALUE,
     /** A large value was lost with a corrupt record, and has a placeholder in a value file. */
@@ -42,6 +52,31 @@ public final class MetaFields {
   }
 
   private MetaFields() {}
+
+  /**
+   * Records in {@code block} that the source's values at {@code path} are not indexed, and hence
+   * not in the fields that {@code mapping} copies them to.
+   */
+  public static void addUnindexedPath(List<Document> block, Mapping mapping, String path) {
+    List<String> paths = new ArrayList<>(List.of(path));
+    for (FieldMapping field : mapping.fields().values()) {
+      if (overlapsPath(field.path(), path)) {
+        paths.addAll(field.getList("copy_to"));
+        if (field.type() == FieldType.NESTED) {
+          paths.add(IndexSchema.NESTED_PATH_FIELD);
+        }
+      }
+    }
+    paths.forEach(
+        term -> block.getLast().add(new StringField(UNINDEXED_PATHS, term, Field.Store.NO)));
+  }
+
+  /** Returns whether {@code field} can index a value that lies at or below {@code path}. */
+  public static boolean overlapsPath(String field, String path) {
+    return path.equals(ALL_PATHS)
+        ? !List.of(ID, ROUTING, SEQ_NO, PRIMARY_TERM, VERSION).contains(field)
+        : (field + ".").startsWith(path + ".") || path.startsWith(field + ".");
+  }
 
   /** Adds {@code defect} to {@code block}, which ends with the top level. */
   public static void addDefect(List<Document> block, Defect defect) {

@@ -37,12 +37,6 @@ public interface ShardSnapshot extends AutoCloseable {
   /** Returns the reader, which holds no tombstones. The caller does not close it. */
   IndexReader getReader();
 
-  /**
-   * Throws if a live document is not fully indexed, so that a query could give a wrong answer. The
-   * exception names its ID.
-   */
-  void ensureFullyIndexed() throws IOException;
-
   /** Returns the reader's {@code maxDoc()}, without creating the reader. */
   int getMaxDoc();
 

@@ -15,7 +15,6 @@ import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.store.segment.IncompleteDocuments;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
@@ -26,7 +25,6 @@ import wulan.replication.ShardStore;
 import wulan.replication.StoredDocument;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.Invariants;
-import wulan.runtime.WulanException;
 
 /** The views of a store's segments at one refresh. Its references are those of the segment list. */
 final class StoreSnapshot implements ShardSnapshot {
@@ -45,8 +43,6 @@ final class StoreSnapshot implements ShardSnapshot {
   private volatile @Nullable IndexReader reader;
 
   private volatile @Nullable Object attachment;
-
-  private volatile boolean fullyIndexed;
 
   StoreSnapshot(SegmentList segments, List<SegmentView> views, long visibleSeqNo) {
     this.segments = segments;
@@ -100,8 +96,10 @@ final class StoreSnapshot implements ShardSnapshot {
     IndexReader result = reader;
     if (result == null) {
       IndexReader[] leaves = new IndexReader[leafViews.size()];
-      Arrays.setAll(leaves, index -> leafViews.get(index).openReader());
       try {
+        for (int index = 0; index < leaves.length; index++) {
+          leaves[index] = leafViews.get(index).openReader();
+        }
         result = new MultiReader(leaves);
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
@@ -112,20 +110,6 @@ final class StoreSnapshot implements ShardSnapshot {
       reader = result;
     }
     return result;
-  }
-
-  @Override
-  public void ensureFullyIndexed() throws IOException {
-    if (fullyIndexed) {
-      return;
-    }
-    for (SegmentView view : leafViews) {
-      String description = IncompleteDocuments.describeUnindexed(view);
-      if (description != null) {
-        throw new WulanException(500, "incomplete_index_exception", description);
-      }
-    }
-    fullyIndexed = true;
   }
 
   @Override

@@ -19,6 +19,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.TermQuery;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -409,11 +413,11 @@ class LargeValueTest {
     store.applyOperations(INDEX, patches);
     store.refreshReader();
     assertThatThrownBy(this::verifyStoreIsFullyIndexed)
-        .hasMessageContaining("document [id0] is not fully indexed");
+        .hasMessageContaining("document [id0] is not fully indexed in field [description]");
     store.commitStore(new byte[0]);
     reopenStore();
     assertThatThrownBy(this::verifyStoreIsFullyIndexed)
-        .hasMessageContaining("document [id0] is not fully indexed");
+        .hasMessageContaining("document [id0] is not fully indexed in field [description]");
     assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT_RECORDS);
 
     if (restoresByte) {
@@ -510,7 +514,9 @@ class LargeValueTest {
 
   private void verifyStoreIsFullyIndexed() throws IOException {
     try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
-      snapshot.ensureFullyIndexed();
+      IndexSearcher searcher = new IndexSearcher(snapshot.getReader());
+      assertThat(searcher.count(new TermQuery(new Term("title", "motor")))).isEqualTo(ID_COUNT);
+      assertThat(searcher.count(new FieldExistsQuery("description"))).isEqualTo(ID_COUNT);
     }
   }
 

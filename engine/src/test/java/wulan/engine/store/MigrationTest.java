@@ -166,7 +166,6 @@ class MigrationTest {
 
     convertAllSegments();
 
-    
     assertThat(store.hasLayout2Segments()).isTrue();
     verifyStore();
   }

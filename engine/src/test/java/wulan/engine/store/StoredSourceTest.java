@@ -2,7 +2,7 @@ package wulan.engine.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.TestIndices.SHARD_ID;
 
 import java.io.IOException;
@@ -59,17 +59,18 @@ class StoredSourceTest {
 
   /**
    * A value that the mapping refuses is skipped, so the first source keeps its title. The second
-   * fails while it is analyzed, and is indexed without any field.
+   * fails while it is analyzed, and is indexed without any field, which fails searches until it is
+   * deleted.
    */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
-        "{\"title\":\"motor\",\"price\":\"cheap\"} | 5",
-        "{\"title\":\"motor\",\"tags\":\"good bad\"} | 3"
+        "{\"title\":\"motor\",\"price\":\"cheap\"} | false",
+        "{\"title\":\"motor\",\"tags\":\"good bad\"} | true"
       })
-  void keepsACommittedSourceThatCannotBeIndexedAndIndexesTheOthers(String source, int expectedCount)
-      throws IOException {
+  void keepsACommittedSourceThatCannotBeIndexedAndIndexesTheOthers(
+      String source, boolean failsSearches) throws IOException {
     openStore(
         """
         {"title": {"type": "text"}, "price": {"type": "long"},
@@ -92,15 +93,22 @@ class StoredSourceTest {
     writeSource("{\"title\":\"motor\"}");
 
     for (int round = 0; round < 2; round++) {
-      assertThat(countMatches("title", "motor")).isEqualTo(expectedCount);
-      assertThat(countMatches("_id", "id1")).isEqualTo(1);
-      try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
-        assertThat(catchThrowable(snapshot::ensureFullyIndexed) != null)
-            .isEqualTo(expectedCount < 5);
+      if (failsSearches) {
+        assertThatThrownBy(() -> countMatches("title", "motor"))
+            .hasMessageContaining("document [id1] is not fully indexed");
+      } else {
+        assertThat(countMatches("title", "motor")).isEqualTo(5);
       }
+      assertThat(countMatches("_id", "id1")).isEqualTo(1);
       assertSourcesStored();
       store.commitStore(new byte[0]);
     }
+    store.applyOperations(
+        index,
+        List.of(
+            TestIndices.createOperation(index, 5, "id1", null),
+            TestIndices.createOperation(index, 6, "id3", null)));
+    assertThat(countMatches("title", "motor")).isEqualTo(3);
   }
 
   @ParameterizedTest

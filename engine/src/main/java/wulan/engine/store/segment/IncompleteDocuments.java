@@ -3,37 +3,45 @@ package wulan.engine.store.segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.index.Term;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.BytesRef;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.engine.index.SegmentIndex;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.MetaFields.Defect;
 import wulan.engine.store.value.ValueFileSet;
 
-/** Finds the live documents of a segment that have a {@link Defect}. */
+/** Finds the live documents of a segment that lack large values or indexed values. */
 public final class IncompleteDocuments {
   private static final Logger LOGGER = LoggerFactory.getLogger(IncompleteDocuments.class);
 
   private IncompleteDocuments() {}
 
-  /** Describes a live document that is not fully indexed, or returns null if there is none. */
-  public static @Nullable String describeUnindexed(SegmentView view) throws IOException {
-    for (Defect defect : List.of(Defect.UNINDEXED_VALUE, Defect.UNINDEXED_FIELDS)) {
-      List<Integer> docs = listDocs(view, defect);
+  /** Returns the index of {@code view}, guarded if a live document is not fully indexed. */
+  static SegmentIndex guardIndex(SegmentView view) throws IOException {
+    Terms terms = view.getIndex().findTerms(MetaFields.UNINDEXED_PATHS);
+    if (terms == null) {
+      return view.getIndex();
+    }
+    Map<String, String> idsByPath = new LinkedHashMap<>();
+    TermsEnum paths = terms.iterator();
+    for (BytesRef path = paths.next(); path != null; path = paths.next()) {
+      String pathText = path.utf8ToString();
+      List<Integer> docs = listLiveDocs(view, paths);
       if (!docs.isEmpty()) {
         Segment segment = view.segment();
-        return "document [%s] is not fully indexed, because %s; overwrite or delete it"
-            .formatted(
-                segment.readRecord(segment.getRootRecord(docs.getFirst()), false).getHeader().id(),
-                defect == Defect.UNINDEXED_VALUE
-                    ? "one of its values is corrupt"
-                    : "indexing it has failed or needed too much heap");
+        idsByPath.put(
+            pathText,
+            segment.readRecord(segment.getRootRecord(docs.getFirst()), false).getHeader().id());
       }
     }
-    return null;
+    return idsByPath.isEmpty() ? view.getIndex() : new GuardedIndex(view.getIndex(), idsByPath);
   }
 
   /**
@@ -72,14 +80,16 @@ public final class IncompleteDocuments {
   }
 
   private static List<Integer> listDocs(SegmentView view, Defect defect) throws IOException {
-    Term term = new Term(MetaFields.DEFECTS, defect.name());
-    if (view.getLiveDocCount() == 0
-        || view.getIndex().findPostings(term.field(), term.bytes()) == null) {
-      return List.of();
-    }
+    Terms terms =
+        view.getLiveDocCount() == 0 ? null : view.getIndex().findTerms(MetaFields.DEFECTS);
+    TermsEnum names = terms == null ? TermsEnum.EMPTY : terms.iterator();
+    return names.seekExact(new BytesRef(defect.name())) ? listLiveDocs(view, names) : List.of();
+  }
+
+  private static List<Integer> listLiveDocs(SegmentView view, TermsEnum term) throws IOException {
     List<Integer> docs = new ArrayList<>();
-    PostingsEnum postings = view.openReader().postings(term);
-    while (postings != null && postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
+    PostingsEnum postings = term.postings(null, PostingsEnum.NONE);
+    while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
       if (view.isLive(postings.docID())) {
         docs.add(postings.docID());
       }

@@ -1,7 +1,9 @@
 package wulan.engine.store.segment;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
@@ -22,7 +24,7 @@ import wulan.replication.source.ValueSelector;
 public record IndexedSourceReader(
     IndexSchema schema, ValueFileSet values, boolean skipsCorruptValues) {
   /** A write with those of its large values that its mapping version indexes, and what it lacks. */
-  record IndexedWrite(Operation write, Set<Defect> defects) {}
+  record IndexedWrite(Operation write, Set<Defect> defects, List<String> unindexedPaths) {}
 
   IndexedWrite readWrite(StoredRecord record) throws IOException {
     Set<Defect> defects = EnumSet.noneOf(Defect.class);
@@ -37,17 +39,22 @@ public record IndexedSourceReader(
             ? ValueSelector.NONE
             : schema.selectIndexedValues(header.mappingVersion());
     try {
-      return new IndexedWrite(header.withSource(record.readSource(values, selector)), defects);
+      return new IndexedWrite(
+          header.withSource(record.readSource(values, selector)), defects, List.of());
     } catch (CorruptRecordException exception) {
       if (!skipsCorruptValues) {
         throw exception;
       }
       PartialSource source =
           record.decodeHead().restoreValues(selector, index -> tryReadValue(record, index));
-      if (!source.selectValues(selector).isEmpty()) {
+      List<String> paths = new ArrayList<>();
+      source.selectValues(
+          (keys, firstByte) ->
+              selector.selectsValue(keys, firstByte) && paths.add(String.join(".", keys)));
+      if (!paths.isEmpty()) {
         defects.add(Defect.UNINDEXED_VALUE);
       }
-      return new IndexedWrite(header.withSource(source), defects);
+      return new IndexedWrite(header.withSource(source), defects, paths);
     }
   }
 

@@ -136,8 +136,8 @@ public record SegmentView(
     return requireNonNull(content.index());
   }
 
-  /** Returns a reader that needs no closing. */
-  public LeafReader openReader() {
-    return new SegmentReader(getIndex(), liveDocs, getLiveDocCount());
+  /** Returns a reader for searches, which needs no closing; see {@link GuardedIndex}. */
+  public LeafReader openReader() throws IOException {
+    return new SegmentReader(IncompleteDocuments.guardIndex(this), liveDocs, getLiveDocCount());
   }
 }

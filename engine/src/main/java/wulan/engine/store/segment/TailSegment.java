@@ -17,9 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.store.MetaFields;
-import wulan.engine.store.MetaFields.Defect;
 import wulan.engine.store.tail.TailIndex;
 import wulan.replication.Operation;
+import wulan.state.mapping.Mapping;
 
 /** The segment on the heap that receives a store's operations. The store guards its writes. */
 public final class TailSegment extends Segment {
@@ -60,8 +60,8 @@ public final class TailSegment extends Segment {
 
   /**
    * Appends and indexes a write. The caller deletes the write that it supersedes. A source that
-   * cannot be indexed is kept without indexed fields and with a {@link Defect}, because the write
-   * is committed, and every copy would otherwise fail on it after each restart.
+   * cannot be indexed is kept without indexed fields and marked as such, because the write is
+   * committed, and every copy would otherwise fail on it after each restart.
    *
    * @param reader can read every live record
    */
@@ -110,12 +110,15 @@ public final class TailSegment extends Segment {
       IndexedSourceReader.IndexedWrite write, IndexSchema schema) {
     List<Document> block = schema.parseDocument(write.write());
     write.defects().forEach(defect -> MetaFields.addDefect(block, defect));
+    write
+        .unindexedPaths()
+        .forEach(path -> MetaFields.addUnindexedPath(block, schema.getMapping(), path));
     return block;
   }
 
   private static List<Document> createUnindexedBlock(int docCount) {
     List<Document> block = Stream.generate(Document::new).limit(docCount).toList();
-    MetaFields.addDefect(block, Defect.UNINDEXED_FIELDS);
+    MetaFields.addUnindexedPath(block, Mapping.EMPTY, MetaFields.ALL_PATHS);
     return block;
   }
 
