@@ -2,6 +2,7 @@ package wulan.runtime;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,23 @@ public record Failure(
 
   public Failure withCause(Failure newCause) {
     return new Failure(status, type, reason, details, newCause);
+  }
+
+  /** Returns this failure with at most {@code maxLength} code points of each reason and detail. */
+  public Failure truncateTexts(int maxLength) {
+    UnaryOperator<String> truncate =
+        text ->
+            text.codePointCount(0, text.length()) <= maxLength
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, maxLength - 3)) + "...";
+    Map<String, String> truncatedDetails = new LinkedHashMap<>(details);
+    truncatedDetails.replaceAll((_, value) -> truncate.apply(value));
+    return new Failure(
+        status,
+        type,
+        truncate.apply(reason),
+        truncatedDetails,
+        cause == null ? null : cause.truncateTexts(maxLength));
   }
 
   /** Returns whether clients send a request or a bulk item with this failure again. */

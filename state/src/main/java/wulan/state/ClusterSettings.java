@@ -9,6 +9,8 @@ import static wulan.state.Setting.ofList;
 import java.util.List;
 import wulan.runtime.Disk;
 import wulan.runtime.Limit;
+import wulan.runtime.Units;
+import wulan.runtime.WulanException;
 
 /** Every cluster setting. A key that is not defined here is refused. */
 public final class ClusterSettings {
@@ -21,6 +23,13 @@ public final class ClusterSettings {
   // Metadata.
   public static final Setting<Integer> MAX_SHARDS_PER_NODE =
       REGISTRY.registerSetting(ofInt("cluster.max_shards_per_node", 1000, 1));
+
+  private static final String MAX_METADATA_SIZE_KEY = "cluster.max_metadata_size";
+
+  /** Bounds {@link MetadataSize#estimateState}. It is absolute, because heaps can differ. */
+  public static final Setting<Long> MAX_METADATA_SIZE =
+      REGISTRY.registerSetting(
+          Setting.ofScalar(MAX_METADATA_SIZE_KEY, "64mb", ClusterSettings::parseMetadataSize));
 
   /**
    * {@code true}, {@code false}, or patterns with an optional sign of which the first match
@@ -134,6 +143,20 @@ public final class ClusterSettings {
   /** Sets the limits of this process to their values in {@code state}. */
   public static void applyLimits(ClusterState state) {
     Limit.listLimits().forEach(limit -> limit.setValue(toSetting(limit).getValue(state)));
+  }
+
+  /** The minimum leaves room for the request that restores the default. */
+  private static long parseMetadataSize(String text) {
+    long byteCount = Units.parseBytes(MAX_METADATA_SIZE_KEY, text);
+    if (byteCount < 1 << 20 || byteCount > 2L << 30) {
+      throw WulanException.createIllegalArgument(
+          "Failed to parse value ["
+              + text
+              + "] for setting ["
+              + MAX_METADATA_SIZE_KEY
+              + "] must be from 1mb to 2gb");
+    }
+    return byteCount;
   }
 
   private static Setting<Long> toSetting(Limit limit) {

@@ -52,6 +52,8 @@ public final class IndexNames {
       return "must not contain the following characters [" + FORBIDDEN_CHARACTERS + "]";
     } else if (name.chars().anyMatch(Character::isISOControl)) {
       return "must not contain control characters";
+    } else if (!UTF_8.newEncoder().canEncode(name)) {
+      return "must not contain unpaired surrogates";
     } else if ("_-+".indexOf(name.charAt(0)) >= 0) {
       return "must not start with '_', '-', or '+'";
     } else if (name.equals(".") || name.equals("..")) {

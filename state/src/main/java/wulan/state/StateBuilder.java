@@ -62,24 +62,28 @@ public final class StateBuilder {
 
   public StateBuilder(ClusterState baseState) {
     this.baseState = baseState;
-    clusterUuid = baseState.clusterUuid();
-    masterId = baseState.masterId();
-    nodes = baseState.nodes();
-    indices = baseState.indices();
-    indexNames = baseState.indexNames();
-    aliasIndices = baseState.aliasIndices();
-    mappingPool = baseState.mappingPool();
-    recentRequestIds = baseState.recentRequestIds();
-    persistentSettings = baseState.persistentSettings();
-    transientSettings = baseState.transientSettings();
-    credentials = baseState.credentials();
-    templates = baseState.templates();
-    initialName = baseState.initialName();
-    lineage = baseState.lineage();
-    deletedIndices = baseState.deletedIndices();
-    backups = baseState.backups();
-    jobs = baseState.jobs();
-    formatVersion = baseState.formatVersion();
+    loadState(baseState);
+  }
+
+  private void loadState(ClusterState state) {
+    clusterUuid = state.clusterUuid();
+    masterId = state.masterId();
+    nodes = state.nodes();
+    indices = state.indices();
+    indexNames = state.indexNames();
+    aliasIndices = state.aliasIndices();
+    mappingPool = state.mappingPool();
+    recentRequestIds = state.recentRequestIds();
+    persistentSettings = state.persistentSettings();
+    transientSettings = state.transientSettings();
+    credentials = state.credentials();
+    templates = state.templates();
+    initialName = state.initialName();
+    lineage = state.lineage();
+    deletedIndices = state.deletedIndices();
+    backups = state.backups();
+    jobs = state.jobs();
+    formatVersion = state.formatVersion();
   }
 
   /**
@@ -142,7 +146,9 @@ public final class StateBuilder {
       }
       case StateChange.RemoveIndex(IndexUuid uuid) -> {
         if (indices.containsKey(uuid)) {
-          removeIndex(requireIndex(uuid).metadata());
+          IndexMetadata metadata = requireIndex(uuid).metadata();
+          removeIndex(metadata);
+          exposeNamesake(metadata.name());
         }
         deletedIndices = appendBounded(deletedIndices, uuid, MAX_DELETED_INDEX_COUNT);
       }
@@ -173,6 +179,16 @@ public final class StateBuilder {
       computeChanges.get().forEach(this::applyChange);
       applyChange(new StateChange.RecordRequest(requestId));
     }
+  }
+
+  /**
+   * Discards all but the first {@code changeCount} changes. {@code state} is what {@link #getState}
+   * returned after those, and no reader of {@link #getChanges} may have seen the others.
+   */
+  public void discardChanges(int changeCount, ClusterState state) {
+    changes.subList(changeCount, changes.size()).clear();
+    changedShards.clear();
+    loadState(state);
   }
 
   /** Takes from {@code snapshot} the parts that no change sets. */
@@ -263,6 +279,20 @@ public final class StateBuilder {
           requireNonNull(aliasIndices.get(aliasName)).minus(metadata.uuid());
       aliasIndices =
           uuids.isEmpty() ? aliasIndices.minus(aliasName) : aliasIndices.plus(aliasName, uuids);
+    }
+  }
+
+  /**
+   * Lets {@code name} resolve to the next index that has it. Releases up to 0.2.0 stored an
+   * unpaired surrogate as a question mark, and so could create several indices under one name.
+   */
+  private void exposeNamesake(String name) {
+    if (name.contains("?")) {
+      indices.values().stream()
+          .map(IndexState::metadata)
+          .filter(other -> other.name().equals(name))
+          .findFirst()
+          .ifPresent(other -> indexNames = indexNames.plus(name, other.uuid()));
     }
   }
 

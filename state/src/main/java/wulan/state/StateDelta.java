@@ -1,6 +1,8 @@
 package wulan.state;
 
+import java.io.UncheckedIOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
@@ -22,6 +24,23 @@ public record StateDelta(long term, long version, long previousHash, List<StateC
   /** Returns the data of the Raft entry that holds {@code changes}. */
   public static byte[] encodeEntry(List<StateChange> changes, int formatVersion) {
     return StateEncoding.encodeValue(ENTRY_CODEC, new EntryData(changes), formatVersion);
+  }
+
+  /** As {@link #encodeEntry}, but returns null if the data exceeds {@code maxBytes}. */
+  public static byte @Nullable [] tryEncodeEntry(
+      List<StateChange> changes, int formatVersion, long maxBytes) {
+    return StateEncoding.tryEncodeValue(
+        ENTRY_CODEC, new EntryData(changes), formatVersion, maxBytes);
+  }
+
+  /** Returns the changes that nodes decode from {@code entryData}, or throws what they would. */
+  public static List<StateChange> decodeEntry(byte[] entryData) {
+    try {
+      return StateEncoding.readValue(ENTRY_CODEC, new BinaryReader(entryData), "a Raft entry")
+          .changes();
+    } catch (UnsupportedFormatException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Returns the encoded delta of a Raft entry. An entry without data has no changes. */

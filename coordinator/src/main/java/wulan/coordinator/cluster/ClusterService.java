@@ -57,7 +57,7 @@ public final class ClusterService {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    MasterCaller caller = new MasterCaller(runtime.getLane(Lane.Kind.STATE), applier::getState);
+    MasterCaller caller = new MasterCaller(runtime, applier::getState);
     WitnessPoller poller = new WitnessPoller(runtime, applier, view);
     masterClient = new RetryingMasterClient(runtime, caller, view);
     heartbeatClient =

@@ -18,7 +18,6 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.codec.EncodedMessage;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 
@@ -158,13 +157,9 @@ final class HeartbeatClient {
     }
     joining = true;
     long registeredBootId = registered == null ? 0 : registered.identity().bootId();
-    EncodedMessage request =
-        EncodedMessage.encodeMessage(
-            new JoinRequest(
-                localNode,
-                membership.getClusterUuid(),
-                registeredBootId,
-                membership.listEndedBoots()));
+    JoinRequest request =
+        new JoinRequest(
+            localNode, membership.getClusterUuid(), registeredBootId, membership.listEndedBoots());
     Callback<MasterCalls.Outcome> callback =
         Callback.createCallback(
             outcome -> finishJoin(outcome.refusal()), failure -> finishJoin(failure.getFailure()));

@@ -6,17 +6,21 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.MasterCalls;
+import wulan.master.protocol.RequestCodec;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeFormat;
+import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
 import wulan.runtime.Rpc;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.state.ClusterState;
+import wulan.state.MasterRequest;
 
 /** Sends calls to the elected master, again after each failure or election. State loop only. */
 final class MasterCaller {
@@ -26,14 +30,16 @@ final class MasterCaller {
   private static final int MAX_BACKOFF_SHIFT = 3;
 
   private final Lane lane;
+  private final NodeFormat format;
   private final Supplier<ClusterState> appliedState;
   private final Set<Call<?>> calls = new LinkedHashSet<>();
   private @Nullable NodeAddress master;
   private long masterTerm;
   private long nextRequestId;
 
-  MasterCaller(Lane lane, Supplier<ClusterState> appliedState) {
-    this.lane = lane;
+  MasterCaller(NodeRuntime runtime, Supplier<ClusterState> appliedState) {
+    lane = runtime.getLane(Lane.Kind.STATE);
+    format = runtime.getFormat();
     this.appliedState = appliedState;
   }
 
@@ -54,8 +60,15 @@ final class MasterCaller {
   }
 
   void submitRequest(
-      EncodedMessage request, long timeoutNanos, Callback<MasterCalls.Outcome> callback) {
-    startCall(new SubmitAttempts(nextRequestId++, request), timeoutNanos, callback);
+      MasterRequest request, long timeoutNanos, Callback<MasterCalls.Outcome> callback) {
+    EncodedMessage encoded;
+    try {
+      encoded = RequestCodec.encodeRequest(request, appliedState.get(), format.getVersion());
+    } catch (RuntimeException exception) {
+      callback.onFailure(WulanException.convertException(exception));
+      return;
+    }
+    startCall(new SubmitAttempts(nextRequestId++, encoded), timeoutNanos, callback);
   }
 
   <R extends Message> void callMaster(Request<R> request, long timeoutNanos, Callback<R> callback) {

@@ -39,7 +39,6 @@ final class RetryingMasterClient implements MasterClient {
     long startNanos = dataLoop.getNanos();
     LongSupplier remainingNanos =
         () -> Math.max(0, timeoutNanos - (dataLoop.getNanos() - startNanos));
-    EncodedMessage encoded = EncodedMessage.encodeMessage(request);
     Callback<MasterCalls.Outcome> onOutcome =
         callback.onResult(
             outcome ->
@@ -58,7 +57,7 @@ final class RetryingMasterClient implements MasterClient {
                           }
                         })));
     stateLoop.executeTask(
-        () -> caller.submitRequest(encoded, timeoutNanos, bindToDataLoop(onOutcome)));
+        () -> caller.submitRequest(request, timeoutNanos, bindToDataLoop(onOutcome)));
   }
 
   @Override

@@ -34,6 +34,20 @@ public record JobSummary(
     @Nullable Failure abortCause,
     boolean swapped)
     implements Message {
+  /** A reason can quote a whole field, and the cluster state keeps the outcomes of many jobs. */
+  private static final int MAX_REASON_LENGTH = 1000;
+
+  public JobSummary {
+    failures =
+        failures.stream()
+            .map(
+                item ->
+                    new ItemFailure(
+                        item.index(), item.id(), item.failure().truncateTexts(MAX_REASON_LENGTH)))
+            .toList();
+    abortCause = abortCause == null ? null : abortCause.truncateTexts(MAX_REASON_LENGTH);
+  }
+
   /**
    * Returns the outcome of a job that had nothing to do, or that {@code failure} kept from
    * starting.

@@ -15,10 +15,12 @@ import wulan.runtime.CorruptDataException;
 import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
 import wulan.state.IndexMetadata;
 import wulan.state.Settings;
+import wulan.state.SharedValueReader;
 import wulan.state.Template;
 import wulan.state.backup.ShardOutcome;
 
@@ -128,7 +130,11 @@ public final class RepositoryFormat {
         || ByteBuffer.wrap(stored).getInt(bytes.length) != computeRecordChecksum(name, bytes)) {
       throw new CorruptDataException("blob [" + name + "] fails its checksum");
     }
-    return codec.decodeVersioned(bytes, "blob [" + name + "]");
+    BinaryReader reader = new BinaryReader(bytes);
+    reader.setFormatVersion(reader.readInt(), "blob [" + name + "]");
+    // A restore holds the metadata of all of its indices, which can repeat a large word list.
+    reader.setSharedValues(new SharedValueReader(false));
+    return codec.readLastValue(reader);
   }
 
   static int computeChecksum(byte[] bytes, int offset, int length) {

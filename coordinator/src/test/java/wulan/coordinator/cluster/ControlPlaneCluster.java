@@ -16,11 +16,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
+import wulan.master.job.JobComponent;
+import wulan.master.metadata.MetadataComponent;
 import wulan.master.service.MasterService;
 import wulan.runtime.Callback;
 import wulan.runtime.Disk;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
+import wulan.runtime.Json;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
@@ -70,6 +73,15 @@ final class ControlPlaneCluster {
   /** Increments the cluster setting {@code key}, unless that named {@code guardKey} is odd. */
   @TypeId(60006)
   record IncrementCounter(String key, String guardKey) implements MasterRequest {}
+
+  /** Applies a change that cannot be decoded, which the request itself can. */
+  @TypeId(60007)
+  record AddUndecodableSetting(boolean conditional) implements MasterRequest {
+    @Override
+    public boolean isConditional() {
+      return conditional;
+    }
+  }
 
   @TypeId(60003)
   record CountIndices() implements Request<IndexCount> {}
@@ -213,7 +225,10 @@ final class ControlPlaneCluster {
       AtomicInteger indexCount = new AtomicInteger();
       context.registerQueryHandler(
           CountIndices.class, (_, _, reply) -> reply.onSuccess(new IndexCount(indexCount.get())));
-      return List.of(new TestComponent(context, indexCount));
+      return List.of(
+          new TestComponent(context, indexCount),
+          new MetadataComponent(context, _ -> {}),
+          new JobComponent(context, _ -> {}));
     }
 
     @Override
@@ -238,6 +253,13 @@ final class ControlPlaneCluster {
               new StateChange.PutSettings(
                   counters.withSetting(key, counters.getInt(key, 0) + 1), Settings.EMPTY));
         }
+        case AddUndecodableSetting _ ->
+            builder.applyChange(
+                new StateChange.PutSettings(
+                    new Settings(
+                        new TreeMap<>(
+                            Map.of("key", Json.createObject().put("x".repeat(60_000), 1)))),
+                    Settings.EMPTY));
         case PutRouting put ->
             builder.applyChange(new StateChange.PutShard(put.shardId(), put.routing()));
         case ApplyChanges apply -> apply.changes().forEach(builder::applyChange);

@@ -19,6 +19,9 @@ import wulan.state.job.JobRequest;
 public final class JobComponent implements MasterComponent {
   private static final int MAX_RUNNING_COUNT = 200;
 
+  /** Every node holds the definitions encoded, and their owners also hold them decoded. */
+  private static final long MAX_RUNNING_BYTES = 16 << 20;
+
   private final MasterContext context;
   private final SwapTransitions swaps;
 
@@ -68,6 +71,13 @@ public final class JobComponent implements MasterComponent {
       if (state.jobs().running().size() >= MAX_RUNNING_COUNT) {
         throw WulanException.createRejection(
             "the cluster already runs " + MAX_RUNNING_COUNT + " jobs");
+      }
+      long runningBytes =
+          state.jobs().running().values().stream().mapToLong(Job::estimateBytes).sum();
+      if (runningBytes > 0 && runningBytes + job.estimateBytes() > MAX_RUNNING_BYTES) {
+        throw WulanException.createRejection(
+            "the definitions of all running jobs must have at most %d bytes, but have %d, and this job has %d"
+                .formatted(MAX_RUNNING_BYTES, runningBytes, job.estimateBytes()));
       }
       swaps.admitJob(builder, job);
     }

@@ -1,6 +1,7 @@
 package wulan.master.metadata;
 
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -138,9 +139,10 @@ public final class MetadataComponent implements MasterComponent {
 
   private List<StateChange> putMapping(ClusterState state, PutMappingRequest request) {
     List<StateChange> changes = new ArrayList<>();
+    IdentityHashMap<Mapping, Mapping> mergedMappings = new IdentityHashMap<>();
     for (IndexUuid uuid : request.indices()) {
       IndexMetadata metadata = requireMetadata(state, uuid);
-      Mapping merged = request.applyPatch(metadata.mapping());
+      Mapping merged = mergedMappings.computeIfAbsent(metadata.mapping(), request::applyPatch);
       if (!merged.equals(metadata.mapping())) {
         IndexBlock.READ_ONLY.checkNotSet(metadata);
         validator.validateIndex(metadata.withMapping(merged));

@@ -21,11 +21,11 @@ final class ComponentChain {
   /** Components that keep answering each other's changes continue in the next batch. */
   private static final int MAX_PASS_COUNT = 32;
 
-  private final List<MasterComponent> components;
+  private List<MasterComponent> components = List.of();
   private long failureCount;
 
-  ComponentChain(List<MasterComponent> components) {
-    this.components = components;
+  void setComponents(List<MasterComponent> newComponents) {
+    components = newComponents;
   }
 
   long getFailureCount() {
@@ -74,7 +74,7 @@ final class ComponentChain {
     }
   }
 
-  private void recordFailure(Class<?> source, Throwable exception) {
+  void recordFailure(Class<?> source, Throwable exception) {
     // A failing reconcile repeats ten times a second.
     if (++failureCount <= 10 || failureCount % 100 == 0) {
       LOGGER.error(

@@ -244,8 +244,8 @@ public final class MasterService {
     public void onLeadershipStarted(long term) {
       stateLoop.executeTask(
           () -> {
-            masterTerm = new MasterTerm(dependencies, term);
-            masterTerm.startTerm(componentFactory);
+            masterTerm = new MasterTerm(dependencies, term, componentFactory);
+            masterTerm.startTerm();
           });
     }
 

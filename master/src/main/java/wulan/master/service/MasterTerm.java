@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 import wulan.consensus.RaftNode;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
+import wulan.master.MetadataLimits;
 import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.MasterCalls;
+import wulan.master.protocol.RequestCodec;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Ids;
@@ -39,12 +41,15 @@ import wulan.state.StateDelta;
 /**
  * The leader loop of one term. State loop only.
  *
- * <p>One batch is in flight at a time. It takes every queued request and suspicion, and becomes the
+ * <p>One batch is in flight at a time. It takes the queued requests and suspicions, and becomes the
  * next version. A batch that changes nothing adds no version: a quorum only confirms the term.
  */
 final class MasterTerm implements MasterContext {
   /** Every version costs a message to each node, so a large cluster gets fewer and larger ones. */
   private static final long BATCH_INTERVAL_NANOS_PER_NODE = 50_000;
+
+  /** A batch takes no further request once those so far have changes of this encoded size. */
+  private static final long MAX_BATCH_BYTES = 4 << 20;
 
   /** The parts of {@link MasterService} that outlive a term. */
   record Dependencies(
@@ -70,15 +75,23 @@ final class MasterTerm implements MasterContext {
   private final EarlierRequests earlierRequests;
   private final Map<NodeId, NodeReport> reports = new HashMap<>();
   private final Map<Class<?>, Rpc.Handler<Message, Message>> queryHandlers = new HashMap<>();
-  private ComponentChain components = new ComponentChain(List.of());
+  private final Function<MasterContext, List<MasterComponent>> componentFactory;
+  private final ComponentChain components = new ComponentChain();
+  private MetadataLimits limits = new MetadataLimits();
+  private long batchBytes;
   private boolean batchInFlight = true;
   private boolean batchScheduled;
   private long nextBatchNanos;
   private boolean proposalNeeded;
   private boolean masterNamed;
+  private boolean componentsStarted;
   private boolean ended;
 
-  MasterTerm(Dependencies dependencies, long term) {
+  MasterTerm(
+      Dependencies dependencies,
+      long term,
+      Function<MasterContext, List<MasterComponent>> componentFactory) {
+    this.componentFactory = componentFactory;
     this.dependencies = dependencies;
     this.term = term;
     NodeRuntime runtime = dependencies.runtime();
@@ -96,14 +109,9 @@ final class MasterTerm implements MasterContext {
     membership = new NodeMembership(scheduler, dependencies.nodeProgress());
   }
 
-  void startTerm(Function<MasterContext, List<MasterComponent>> componentFactory) {
+  void startTerm() {
     dependencies.nodeProgress().limitAcknowledgedVersion(committed.getState().version());
-    components =
-        new ComponentChain(
-            Stream.concat(
-                    Stream.of(membership, new SlowNodeDetector(this)),
-                    componentFactory.apply(this).stream())
-                .toList());
+    resetComponents();
     handleCommit();
   }
 
@@ -157,7 +165,7 @@ final class MasterTerm implements MasterContext {
     if (handler == null) {
       throw WulanException.createIllegalArgument(
           "the master has no handler for " + request.getClass().getSimpleName());
-    } else if (!masterNamed) {
+    } else if (!componentsStarted) {
       throw MasterCalls.createRetryFailure("the master is starting term " + term);
     }
     Failure failure =
@@ -304,21 +312,75 @@ final class MasterTerm implements MasterContext {
    * sends no further attempt, or has none and accepts that of a later execution.
    */
   private @Nullable Failure executeOnce(
-      StateBuilder builder, NodeIdentity sender, MasterCalls.Submit submit, MasterRequest request) {
+      StateBuilder builder, NodeIdentity sender, MasterCalls.Submit submit) {
     return components.runGuarded(
-        request.getClass(),
+        MasterCalls.Submit.class,
         () -> {
+          MasterRequest request = RequestCodec.decodeRequest(submit.request());
           if (request.isConditional()) {
             components.executeRequest(builder, sender, request);
-          } else if (!earlierRequests.hasTakenEffect(sender, submit)) {
-            int changeCount = builder.getChanges().size();
-            components.executeRequest(builder, sender, request);
-            if (builder.getChanges().size() > changeCount) {
-              builder.applyChange(
-                  new StateChange.RecordRequest(EarlierRequests.computeRecordId(sender, submit)));
-            }
+          } else if (!earlierRequests.hasTakenEffect(sender, submit)
+              && executeWithinLimits(builder, sender, request)) {
+            builder.applyChange(
+                new StateChange.RecordRequest(EarlierRequests.computeRecordId(sender, submit)));
           }
         });
+  }
+
+  /**
+   * Returns whether {@code request} has changed anything. If it exceeds a limit, nothing changes.
+   */
+  private boolean executeWithinLimits(
+      StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    ClusterState before = builder.getState();
+    List<StateChange> changes = builder.getChanges();
+    int changeCount = changes.size();
+    components.executeRequest(builder, sender, request);
+    if (changes.size() == changeCount) {
+      return false;
+    }
+    try {
+      batchBytes +=
+          limits.checkChanges(
+              request, changes.subList(changeCount, changes.size()), before, builder.getState());
+    } catch (RuntimeException exception) {
+      builder.discardChanges(changeCount, before);
+      throw exception;
+    }
+    return true;
+  }
+
+  /**
+   * Returns the entry of {@code builder} after applying it as every node will, or null if that
+   * fails.
+   */
+  private byte @Nullable [] encodeVerifiedEntry(StateBuilder builder) {
+    ClusterState state = builder.getBaseState();
+    try {
+      byte[] data = StateDelta.encodeEntry(builder.getChanges(), state.formatVersion());
+      StateDelta.decodeEntry(data).forEach(new StateBuilder(state)::applyChange);
+      return data;
+    } catch (RuntimeException | StackOverflowError exception) {
+      components.recordFailure(StateDelta.class, exception);
+      requests.refuseBatch(
+          new Failure(
+              500,
+              "exception",
+              "the master has discarded a batch of changes that nodes could not apply: "
+                  + exception));
+      return null;
+    }
+  }
+
+  /** Creates the components, which examine the whole state at their first call. */
+  private void resetComponents() {
+    components.setComponents(
+        Stream.concat(
+                Stream.of(membership, new SlowNodeDetector(this)),
+                componentFactory.apply(this).stream())
+            .toList());
+    componentsStarted = false;
+    limits = new MetadataLimits();
   }
 
   private void runBatch() {
@@ -327,26 +389,37 @@ final class MasterTerm implements MasterContext {
     }
     ClusterState state = committed.getState();
     StateBuilder builder = StateBuilder.createProposal(state);
-    if (!masterNamed) {
+    boolean firstBatch = !masterNamed;
+    if (firstBatch) {
       masterNamed = true;
       startLeadership(builder);
       if (state.clusterUuid() == 0) {
         FormatUpgrade.initializeVersion(builder);
       }
+    }
+    if (!componentsStarted) {
+      componentsStarted = true;
       // The components examine the whole state before they see a request.
       components.reconcileAll(builder);
     }
     membership.reconcileState(builder);
+    batchBytes = 0;
     boolean hasRequests =
         requests.executeBatch(
-            (sender, submit, request) -> executeOnce(builder, sender, submit, request));
+            (sender, submit) -> executeOnce(builder, sender, submit),
+            () -> batchBytes < MAX_BATCH_BYTES);
     components.reconcileAll(builder);
     RaftNode raft = dependencies.raft();
-    if (!builder.getChanges().isEmpty() || proposalNeeded) {
+    boolean proposes = !builder.getChanges().isEmpty() || proposalNeeded;
+    byte[] data = proposes ? encodeVerifiedEntry(builder) : null;
+    if (proposes && data == null) {
+      masterNamed &= !firstBatch;
+      resetComponents(); // They have seen changes that will not commit.
+    }
+    if (data != null) {
       batchInFlight = true;
       nextBatchNanos = scheduler.getNanos() + state.nodes().size() * BATCH_INTERVAL_NANOS_PER_NODE;
       proposalNeeded = false;
-      byte[] data = StateDelta.encodeEntry(builder.getChanges(), state.formatVersion());
       controlLoop.executeTask(() -> raft.proposeEntry(term, data));
     } else if (hasRequests) {
       batchInFlight = true;

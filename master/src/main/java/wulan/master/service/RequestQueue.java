@@ -5,14 +5,13 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.MessageTypes;
-import wulan.state.MasterRequest;
 
 /**
  * The requests of one term, from arrival to outcome. A repeated request is executed once and gets
@@ -22,28 +21,24 @@ final class RequestQueue {
   /** Beyond this, senders are told to retry. */
   private static final int CAPACITY = 32_768;
 
+  /** The same for the encoded size of the requests, which are decoded one at a time. */
+  private static final long CAPACITY_BYTES = 32 << 20;
+
   /** Executes a request, and returns its refusal or null. */
   @FunctionalInterface
   interface RequestExecutor {
-    @Nullable Failure executeRequest(
-        NodeIdentity sender, MasterCalls.Submit submit, MasterRequest request);
-  }
-
-  static {
-    MasterCalls.REQUEST_TYPES.forEach(MessageTypes::registerTypes);
+    @Nullable Failure executeRequest(NodeIdentity sender, MasterCalls.Submit submit);
   }
 
   private record Key(NodeIdentity sender, long requestId) {}
 
   private static final class PendingRequest {
     final MasterCalls.Submit submit;
-    final MasterRequest request;
     final List<Callback<MasterCalls.Outcome>> replies = new ArrayList<>(1);
     @Nullable Failure refusal;
 
     PendingRequest(MasterCalls.Submit submit) {
       this.submit = submit;
-      request = submit.request().decodeMessage(MasterRequest.class);
     }
   }
 
@@ -53,8 +48,9 @@ final class RequestQueue {
   /** The highest request ID of each process whose outcome has been discarded. */
   private final Map<NodeIdentity, Long> discardedRequestIds = new HashMap<>();
 
-  private Map<Key, PendingRequest> queued = new LinkedHashMap<>();
-  private Map<Key, PendingRequest> executed = new LinkedHashMap<>();
+  private final LinkedHashMap<Key, PendingRequest> queued = new LinkedHashMap<>();
+  private final Map<Key, PendingRequest> executed = new LinkedHashMap<>();
+  private long queuedBytes;
 
   RequestQueue(int maxOutcomeCount) {
     this.maxOutcomeCount = maxOutcomeCount;
@@ -76,24 +72,36 @@ final class RequestQueue {
     if (pending == null) {
       if (submit.requestId() <= discardedRequestIds.getOrDefault(sender, -1L)) {
         throw MasterCalls.createUnknownOutcomeFailure();
-      } else if (queued.size() >= CAPACITY) {
-        throw MasterCalls.createRetryFailure("the master's queue holds " + CAPACITY + " requests");
+      } else if (queued.size() >= CAPACITY || queuedBytes >= CAPACITY_BYTES) {
+        throw MasterCalls.createRetryFailure(
+            "the master's queue holds " + queued.size() + " requests of " + queuedBytes + " bytes");
       }
       pending = new PendingRequest(submit);
       queued.put(key, pending);
+      queuedBytes += submit.request().getEncodedSize();
     }
     pending.replies.add(reply);
   }
 
-  /** Executes all queued requests in order, and returns whether there was one. */
-  boolean executeBatch(RequestExecutor executor) {
-    executed = queued;
-    queued = new LinkedHashMap<>();
-    executed.forEach(
-        (key, pending) ->
-            pending.refusal =
-                executor.executeRequest(key.sender(), pending.submit, pending.request));
+  /**
+   * Executes queued requests in order while {@code hasCapacity}, and returns whether there was one.
+   */
+  boolean executeBatch(RequestExecutor executor, BooleanSupplier hasCapacity) {
+    while (!queued.isEmpty() && hasCapacity.getAsBoolean()) {
+      Map.Entry<Key, PendingRequest> entry = queued.pollFirstEntry();
+      PendingRequest pending = entry.getValue();
+      executed.put(entry.getKey(), pending);
+      queuedBytes -= pending.submit.request().getEncodedSize();
+      pending.refusal = executor.executeRequest(entry.getKey().sender(), pending.submit);
+    }
     return !executed.isEmpty();
+  }
+
+  /**
+   * Gives the executed requests the outcome {@code failure}, because their changes are discarded.
+   */
+  void refuseBatch(Failure failure) {
+    executed.values().forEach(pending -> pending.refusal = failure);
   }
 
   /** Answers the executed requests, whose outcome is in the committed {@code version}. */

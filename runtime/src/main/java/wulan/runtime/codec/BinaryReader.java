@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link BinaryWriter} wrote. Lengths and nesting are checked before allocation. */
 public final class BinaryReader {
@@ -14,6 +15,7 @@ public final class BinaryReader {
   private int offset;
   private int depth;
   private int formatVersion;
+  private SharedValues.@Nullable Reader sharedValues;
 
   /** Creates a reader of {@link FormatVersions#BASE}. */
   public BinaryReader(byte[] bytes) {
@@ -29,6 +31,14 @@ public final class BinaryReader {
     this.bytes = bytes;
     this.offset = offset;
     this.limit = offset + length;
+  }
+
+  public void setSharedValues(SharedValues.Reader interceptor) {
+    sharedValues = interceptor;
+  }
+
+  SharedValues.@Nullable Reader getSharedValues() {
+    return sharedValues;
   }
 
   /** Returns the format version in which codecs read from this reader. */

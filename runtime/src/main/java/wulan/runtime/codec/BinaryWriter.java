@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A growable byte buffer with the primitive encodings of {@link BinaryReader}. Not thread-safe. */
 public final class BinaryWriter {
@@ -21,6 +22,7 @@ public final class BinaryWriter {
   private byte[] bytes;
   private int size;
   private int formatVersion;
+  private SharedValues.@Nullable Writer sharedValues;
 
   /** Creates a writer of {@link FormatVersions#BASE}. */
   public BinaryWriter() {
@@ -34,6 +36,14 @@ public final class BinaryWriter {
   public BinaryWriter(int formatVersion, int initialCapacity) {
     bytes = new byte[initialCapacity];
     this.formatVersion = formatVersion;
+  }
+
+  public void setSharedValues(SharedValues.Writer interceptor) {
+    sharedValues = interceptor;
+  }
+
+  SharedValues.@Nullable Writer getSharedValues() {
+    return sharedValues;
   }
 
   /** Returns the format version in which codecs write to this writer. */

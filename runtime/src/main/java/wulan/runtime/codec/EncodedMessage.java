@@ -64,6 +64,15 @@ public final class EncodedMessage {
     }
   }
 
+  /** Returns the number of bytes that a receiver holds. */
+  public int getEncodedSize() {
+    ByteBuffer encoded = bytes;
+    return encoded != null
+        ? encoded.limit()
+        : encodeNow(requireNonNull(message), FormatVersions.getLatest(), DEFAULT_CAPACITY)
+            .getEncodedSize();
+  }
+
   private static Message decodeBytes(ByteBuffer bytes) throws UnsupportedFormatException {
     BinaryReader reader = new BinaryReader(bytes.array(), bytes.arrayOffset(), bytes.limit());
     reader.setFormatVersion(reader.readInt(), "the message");

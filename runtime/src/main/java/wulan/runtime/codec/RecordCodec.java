@@ -1,5 +1,6 @@
 package wulan.runtime.codec;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Field;
@@ -34,7 +35,10 @@ public final class RecordCodec {
       new ClassValue<>() {
         @Override
         protected Codec<?> computeValue(Class<?> type) {
-          return createCodec(type);
+          Codec<?> codec = createCodec(type);
+          return JsonNode.class.isAssignableFrom(type) || type.isAnnotationPresent(Shareable.class)
+              ? SharedValues.wrapCodec(type, codec)
+              : codec;
         }
       };
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import wulan.master.protocol.MasterCalls;
+import wulan.master.protocol.RequestCodec;
 import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Message;
 import wulan.runtime.Rpc;
@@ -21,7 +22,7 @@ public final class MessageKinds {
       case Rpc.Call call -> computeKind(call.request());
       case Rpc.Reply reply when reply.result() != null -> computeKind(reply.result());
       case MasterCalls.Submit submit ->
-          submit.request().decodeMessage(Message.class).getClass().getName();
+          RequestCodec.decodeRequest(submit.request()).getClass().getName();
       default -> message.getClass().getName();
     };
   }

@@ -56,6 +56,14 @@ public record Job(
     return header.id();
   }
 
+  /** Returns the encoded size of the parts whose size a client controls. */
+  public long estimateBytes() {
+    return (long) header.description().length()
+        + header.target().length()
+        + (definition == null ? 0 : definition.getEncodedSize())
+        + (outcome == null ? 0 : outcome.getEncodedSize());
+  }
+
   /** Returns the ID by which clients know the job. */
   public String formatTaskId() {
     return header.originNodeId() + ":" + header.id();

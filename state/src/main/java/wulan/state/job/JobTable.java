@@ -18,6 +18,8 @@ public record JobTable(PSortedMap<Long, Job> running, PVector<Job> ended) {
   /** A waiting client takes its outcome at once, so these are bounded apart from the others. */
   private static final int MAX_AWAITED_OUTCOME_COUNT = 100;
 
+  private static final long MAX_ENDED_BYTES = 16 << 20;
+
   public @Nullable Job findJob(long id) {
     Job job = running.get(id);
     return job != null
@@ -46,7 +48,12 @@ public record JobTable(PSortedMap<Long, Job> running, PVector<Job> ended) {
     List<Job> peers = ended.stream().filter(each -> each.header().detached() == detached).toList();
     boolean full =
         peers.size() >= (detached ? MAX_DETACHED_OUTCOME_COUNT : MAX_AWAITED_OUTCOME_COUNT);
-    return new JobTable(
-        running.minus(job.getId()), (full ? ended.minus(peers.getFirst()) : ended).plus(job));
+    PVector<Job> retained = full ? ended.minus(peers.getFirst()) : ended;
+    long byteCount = job.estimateBytes() + retained.stream().mapToLong(Job::estimateBytes).sum();
+    while (byteCount > MAX_ENDED_BYTES && !retained.isEmpty()) {
+      byteCount -= retained.getFirst().estimateBytes();
+      retained = retained.minus(0);
+    }
+    return new JobTable(running.minus(job.getId()), retained.plus(job));
   }
 }

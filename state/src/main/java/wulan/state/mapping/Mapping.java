@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
+import wulan.runtime.codec.Shareable;
 
 /**
  * The fields of an index. Immutable, and shared between indices that have equal mappings.
@@ -22,6 +23,7 @@ import wulan.runtime.Json;
  * @param root the root object, whose parameters are the top-level keys such as {@code dynamic}
  * @param fields all objects, fields, multi-fields and aliases by full path
  */
+@Shareable
 public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMapping> fields) {
   public static final Mapping EMPTY =
       new Mapping(
