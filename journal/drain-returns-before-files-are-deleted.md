@@ -10,4 +10,5 @@ not those that a node keeps indefinitely, of a dangling index or of a shard that
 
 **Cost.** A drain takes a few seconds longer, and waits for an operator's decision on retained files.
 
-**Tests.** `AdminCommandTest` checks that the directory of shards is empty when the command returns.
+**Tests.** `DrainCommandTest`.
+`AdminCommandTest` also checks that the directory of shards is empty when the command returns.

@@ -4,7 +4,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +47,7 @@ public final class Node implements Closeable {
 
     SecurityDirectory security =
         options.securityDirectory == null ? null : new SecurityDirectory(options.securityDirectory);
-    checkNoFirstReleaseMaster(options);
+    FirstReleaseCheck.checkNoNodeRuns(options, FirstReleaseProbe::isFirstRelease);
     runtime =
         new ProcessRuntime(
             DataDirectory.openDirectory(options.dataDirectory),
@@ -122,25 +121,6 @@ public final class Node implements Closeable {
   public void close() throws IOException {
     stopRuntime();
     assembly.close();
-  }
-
-  /** Keeps a directory of release 0.1.0 unconverted while its cluster still runs that release. */
-  private static void checkNoFirstReleaseMaster(NodeOptions options) throws IOException {
-    if (DataDirectory.isConverted(options.dataDirectory)) {
-      return;
-    }
-    List<NodeAddress> oldMasters =
-        options.masterAddresses.parallelStream()
-            .filter(address -> !address.equals(options.transportAddress))
-            .filter(FirstReleaseProbe::isFirstRelease)
-            .toList();
-    if (!oldMasters.isEmpty()) {
-      throw new IOException(
-          "the masters at "
-              + oldMasters
-              + " run release 0.1.0, which cannot form a cluster with this release; stop all nodes of"
-              + " 0.1.0 first. The data directory is unchanged.");
-    }
   }
 
   private void stopRuntime() throws IOException {

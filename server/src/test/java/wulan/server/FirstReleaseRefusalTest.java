@@ -10,8 +10,12 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 import wulan.runtime.NodeAddress;
 import wulan.server.formats.FixtureCluster;
@@ -20,12 +24,36 @@ class FirstReleaseRefusalTest {
   @TempDir Path directory;
 
   @Test
-  void leavesDirectoryUnconvertedWhileAMasterRunsTheFirstRelease() throws IOException {
+  void masterProbesTheDataNodesInItsLog() throws IOException {
+    FixtureCluster.extractArchive(
+        Path.of("src/test/resources/data-directories/0.1.0-cluster-killed.zip"), directory);
+    NodeOptions options = new NodeOptions();
+    options.dataDirectory = directory.resolve("master-0/data");
+    options.masterAddresses = List.of();
+    byte[] log = Files.readAllBytes(options.dataDirectory.resolve("raft/log"));
+    Set<NodeAddress> probed = ConcurrentHashMap.newKeySet();
+
+    assertThatThrownBy(
+            () -> FirstReleaseCheck.checkNoNodeRuns(options, (address, _) -> probed.add(address)))
+        .hasMessageContainingAll("the data nodes at", "run release 0.1.0");
+
+    assertThat(probed).hasSize(2);
+    assertThat(options.dataDirectory.resolve("raft/log")).hasBinaryContent(log);
+    FirstReleaseCheck.checkNoNodeRuns(options, (_, _) -> false);
+  }
+
+  /**
+   * The master leaves its first {@code silentConnectionCount} connections unanswered, as if paused.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void leavesDirectoryUnconvertedWhileAMasterRunsTheFirstRelease(int silentConnectionCount)
+      throws IOException {
     FixtureCluster.extractArchive(
         Path.of("src/test/resources/data-directories/0.1.0.zip"), directory);
     byte[] marker = Files.readAllBytes(directory.resolve("node"));
     try (ServerSocket master = new ServerSocket(0, 5, InetAddress.getLoopbackAddress())) {
-      Thread.startVirtualThread(() -> acceptOnlyFirstProtocol(master));
+      Thread.startVirtualThread(() -> acceptOnlyFirstProtocol(master, silentConnectionCount));
       NodeOptions options = new NodeOptions();
       new CommandLine(options)
           .setCaseInsensitiveEnumValuesAllowed(true)
@@ -41,10 +69,12 @@ class FirstReleaseRefusalTest {
   }
 
   /** Answers as release 0.1.0 does: with data for protocol version 1, and otherwise by closing. */
-  private static void acceptOnlyFirstProtocol(ServerSocket master) {
-    while (!master.isClosed()) {
+  private static void acceptOnlyFirstProtocol(ServerSocket master, int silentConnectionCount) {
+    for (int number = 0; !master.isClosed(); number++) {
       try (Socket socket = master.accept()) {
-        if (socket.getInputStream().readNBytes(6)[4] == 1) {
+        if (number < silentConnectionCount) {
+          socket.getInputStream().readAllBytes();
+        } else if (socket.getInputStream().readNBytes(6)[4] == 1) {
           socket.getOutputStream().write(0);
         }
       } catch (IOException _) {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeAddress;
 
@@ -12,6 +14,7 @@ import wulan.runtime.NodeAddress;
  * a node closes a connection with today's preamble, and keeps one with protocol version 1 open.
  */
 public final class FirstReleaseProbe {
+  private static final Logger LOG = LoggerFactory.getLogger(FirstReleaseProbe.class);
   private static final int FIRST_PROTOCOL_VERSION = 1;
   private static final int TIMEOUT_MILLIS = 500;
 
@@ -20,13 +23,27 @@ public final class FirstReleaseProbe {
 
   private FirstReleaseProbe() {}
 
-  /** Returns false if {@code address} cannot be reached. Blocks for a few seconds at most. */
-  public static boolean isFirstRelease(NodeAddress address) {
+  /**
+   * Returns false if {@code address} cannot be reached, or closes no connection for {@code
+   * silenceTimeoutNanos}, as a paused process of any release does. Blocks.
+   */
+  public static boolean isFirstRelease(NodeAddress address, long silenceTimeoutNanos) {
+    long startNanos = System.nanoTime();
+    boolean logged = false;
     try {
-      for (int round = 0; round < ROUND_COUNT; round++) {
-        if (acceptsProtocol(address, Preamble.PROTOCOL_VERSION)
-            || !acceptsProtocol(address, FIRST_PROTOCOL_VERSION)) {
+      for (int round = 0; round < ROUND_COUNT; ) {
+        boolean acceptsCurrent = acceptsProtocol(address, Preamble.PROTOCOL_VERSION);
+        if (!acceptsProtocol(address, FIRST_PROTOCOL_VERSION)) {
           return false;
+        } else if (!acceptsCurrent) {
+          round++;
+        } else if (System.nanoTime() - startNanos >= silenceTimeoutNanos) {
+          return false;
+        } else if (!logged) {
+          logged = true;
+          LOG.warn(
+              "the process at {} does not answer, and can run release 0.1.0; waiting before the data directory is converted",
+              address);
         }
       }
       return true;

@@ -16,7 +16,8 @@ class FirstReleaseProbeTest {
       // Later connections wait in the backlog, as they do at a node that is still starting.
       Thread.startVirtualThread(() -> closeOneConnection(peer));
       assertThat(
-              FirstReleaseProbe.isFirstRelease(new NodeAddress("127.0.0.1", peer.getLocalPort())))
+              FirstReleaseProbe.isFirstRelease(
+                  new NodeAddress("127.0.0.1", peer.getLocalPort()), 0))
           .isFalse();
     }
   }

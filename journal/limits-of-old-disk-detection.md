@@ -1,0 +1,22 @@
+# Where availability and the detection of old disks conflict
+
+Code reviews and the simulator had listed these cases. Each was reproduced in simulation, and each has a test that is expected to
+fail, in `ControlPlaneKnownIssuesTest` or `FailoverKnownIssuesTest`. In the first four, the running nodes see the same in a harmless
+history as in one with a loss, so acting would lose data in the second.
+
+| case | harmless history | history with a loss that looks the same |
+|---|---|---|
+| Masters A and B of three, which are the only data nodes, fail at once, and A returns. No master is elected. | A's disk is current. | A and B committed an entry without C, and A returned on an earlier disk. Requiring each mark on C too would stop all commits while C is down. |
+| One master and a write quorum of witnesses are down. Nothing commits. | The two masters keep their disks. | They commit, and one returns on an earlier disk while the other is down. A read quorum of witnesses has no mark, so it forms a quorum with the third. |
+| A shard's only copy was assigned to a process that was dead, and the node returns on an old disk. The shard stays red. | The process had died before the assignment. | It acknowledged writes and died before its next heartbeat. |
+| A copy of a directory starts at a new address while the original is offline, and joins. | The node has moved. | The original wrote after the copy, and stopped before it reported that. Refusing would forbid every move after a crash. The copy's shards are promoted only by the rules for restarted copies. |
+
+A master that waits logs for which voters and witnesses, and health names the node of a red shard.
+
+Two further cases could be fixed, at a price that was judged too high without more testing. Neither fix was built.
+
+- A sole master on an old disk goes unnoticed if no data node had synced the lost change's mark or version before a power loss.
+  An acknowledgement would have to wait for an fsync on half of the data nodes. Refreshes and removals from in-sync sets use the
+  same acknowledgement, so slow or full disks would then stall the steps that get a cluster away from them.
+- Beyond the limit of slow nodes, writes wait for a slow node without a failover. The limit keeps an overload from moving to the
+  remaining nodes; see `slow-nodes.md`. Nodes report only their own delay, so a lossy link marks no node as slow either.
