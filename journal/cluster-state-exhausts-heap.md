@@ -19,4 +19,7 @@ for 120 indices is refused there. Each client's request is encoded and decoded t
 also measures the whole metadata. On three nodes with heaps of 512 MB, a list of 1 MB for 120 indices was acknowledged in 1.9 s,
 and survived a snapshot, a restore and a restart (one run).
 
-**Tests.** `MetadataLimitsTest` and `JobSummaryTest`.
+Indices that differed in one other analyzer still compiled the list once each, which blocked the master for 75 s and ended a node.
+`SynonymStages` now shares the compiled filter. Validation still runs on the state loop.
+
+**Tests.** `MetadataLimitsTest`, `SynonymStagesTest` and `JobSummaryTest`.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
@@ -261,18 +262,23 @@ public final class IndexAnalyzers {
         tokenStages.add(
             new ChainAnalyzer.Stage<>("lowercase", "lowercase", LowerCaseFilter::new, true));
       }
-      for (JsonNode reference : tokenFilters) {
+      for (int i = 0; i < tokenFilters.size(); i++) {
+        JsonNode reference = tokenFilters.get(i);
         ChainAnalyzer precedingChain = chain.withTokenFilters(tokenStages);
+        Supplier<ChainAnalyzer.Stage<TokenStream>> factory =
+            () ->
+                createComponent(
+                    "filter",
+                    reference,
+                    (type, options) ->
+                        new ChainAnalyzer.Stage<>(
+                            getComponentName(reference),
+                            type,
+                            TokenFilters.createTokenFilter(type, options, settings, precedingChain),
+                            TokenFilters.NORMALIZING_TYPES.contains(type)));
         ChainAnalyzer.Stage<TokenStream> stage =
-            createComponent(
-                "filter",
-                reference,
-                (type, options) ->
-                    new ChainAnalyzer.Stage<>(
-                        getComponentName(reference),
-                        type,
-                        TokenFilters.createTokenFilter(type, options, settings, precedingChain),
-                        TokenFilters.NORMALIZING_TYPES.contains(type)));
+            SynonymStages.getStage(
+                settings, charFilters, tokenizer, tokenFilters.subList(0, i + 1), factory);
         alwaysIndexable &=
             stage.normalizing() || TokenFilters.OFFSET_PRESERVING_TYPES.contains(stage.type());
         tokenStages.add(stage);
