@@ -15,6 +15,7 @@ import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SchemaTextAnalyzer;
 import wulan.engine.document.SchemaValidator;
 import wulan.engine.document.SourceProcessor;
+import wulan.engine.document.StoredFields;
 import wulan.engine.search.LuceneNodeSearcher;
 import wulan.engine.search.SourceMatcher;
 import wulan.engine.store.LuceneStoreProvider;
@@ -172,7 +173,13 @@ final class NodeAssembly implements Closeable {
         services.getJobService(),
         new SearchTaskService(runtime, searches));
     DocumentRoutes.registerRoutes(
-        router, runtime, view, services.getDocumentCoordinator(), searches);
+        router,
+        runtime,
+        view,
+        services.getDocumentCoordinator(),
+        searches,
+        (index, patterns, source) ->
+            new StoredFields(schemas.getSchema(index), patterns).extractFields(source));
     AdminRoutes.registerRoutes(
         router, adminContext, options.name, Version.LATEST.toString(), options.getMaxBodyBytes());
     SnapshotRoutes.registerRoutes(router, adminContext, services.getSnapshotService());

@@ -51,9 +51,14 @@ public final class SourceFieldReader {
               source,
               path,
               array -> field.getType() == FieldType.GEO_POINT && array.path(0).isNumber())) {
-        JsonNode effectiveValue = value.isNull() ? field.nullValue : value;
+        boolean emptyNumber =
+            field.getType().isNumeric() && field.coerce && "".equals(value.textValue());
+        JsonNode effectiveValue = value.isNull() || emptyNumber ? field.nullValue : value;
         try {
-          if (effectiveValue != null && effectiveValue.asText().length() <= field.ignoreAbove) {
+          boolean refusedString = field.getType().isNumeric() && !field.coerce && value.isTextual();
+          if (effectiveValue != null
+              && !refusedString
+              && effectiveValue.asText().length() <= field.ignoreAbove) {
             values.add(convertValue(effectiveValue));
           }
         } catch (WulanException _) {
@@ -79,7 +84,7 @@ public final class SourceFieldReader {
         if (field.ignoreMalformed && value.isTextual() && Numbers.hasDigitGroups(text)) {
           throw Numbers.createAmbiguityError(text);
         }
-        yield LongNode.valueOf(field.toSortableLong(text));
+        yield LongNode.valueOf(Numbers.parseSortableLong(field.getType(), text, field.coerce));
       }
       case FLOAT, HALF_FLOAT -> {
         field.toSortableLong(text); // Refuses the values that were not indexed.

@@ -29,6 +29,7 @@ import wulan.engine.document.IndexSchema;
 import wulan.engine.document.PathValues;
 import wulan.engine.document.SchemaField;
 import wulan.engine.document.SourceFieldReader;
+import wulan.engine.document.StoredFields;
 import wulan.engine.highlight.Highlighter;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
@@ -39,7 +40,6 @@ import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.Mapping;
-import wulan.state.mapping.StoredFields;
 
 /** Reads the content of hits in one index. Not thread-safe. */
 public final class HitFetcher {
@@ -58,6 +58,8 @@ public final class HitFetcher {
 
   /** The requested metadata fields, which are not in the mapping. */
   private final Set<String> metaFields = new LinkedHashSet<>();
+
+  private final StoredFields storedFields;
 
   /** The level of the hits; null for top-level documents. */
   private final @Nullable String nestedPath;
@@ -107,6 +109,7 @@ public final class HitFetcher {
     if (!docValueReaders.isEmpty()) {
       SearchLimits.checkDocValueFieldCount(schema, docValueReaders.size());
     }
+    storedFields = new StoredFields(schema, options.storedFields());
     requiredValues = selectRequiredValues();
     hasExtras |=
         nestedPath != null
@@ -188,11 +191,9 @@ public final class HitFetcher {
     ShardSnapshot.StoredDocument document =
         snapshot.readDocument(leaf.docBase + rootDoc, readsSource ? requiredValues : null);
     if (!options.storedFields().isEmpty() && nestedPath == null) {
-      ObjectNode storedFields =
-          StoredFields.extractFields(
-              mapping, options.storedFields(), requireNonNull(document.source()));
-      if (!storedFields.isEmpty()) {
-        extras.set("fields", storedFields);
+      ObjectNode fields = storedFields.extractFields(requireNonNull(document.source()));
+      if (!fields.isEmpty()) {
+        extras.set("fields", fields);
       }
     }
     for (Map.Entry<String, DocValueReader> entry : docValueReaders.entrySet()) {
@@ -252,11 +253,7 @@ public final class HitFetcher {
     List<String> paths =
         new ArrayList<>(highlighter == null ? List.of() : highlighter.getSourcePaths());
     sourceFieldReaders.values().forEach(reader -> paths.addAll(reader.getSourcePaths()));
-    if (!options.storedFields().isEmpty()) {
-      mapping.fields().values().stream()
-          .filter(field -> field.getBoolean("store", false))
-          .forEach(field -> paths.add(field.path()));
-    }
+    paths.addAll(storedFields.listSourcePaths());
     ValueSelector returnedValues = options.source()::maySelectValue;
     return paths.isEmpty() ? returnedValues : returnedValues.addSelector(new PathValues(paths));
   }

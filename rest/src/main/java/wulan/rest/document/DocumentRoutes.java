@@ -2,6 +2,7 @@ package wulan.rest.document;
 
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.RefreshedReader;
+import wulan.coordinator.document.StoredFieldExtractor;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestRouter;
@@ -17,7 +18,8 @@ public final class DocumentRoutes {
       NodeRuntime runtime,
       ClusterView clusterView,
       DocumentCoordinator coordinator,
-      SearchCoordinator searchCoordinator) {
+      SearchCoordinator searchCoordinator,
+      StoredFieldExtractor extractor) {
     WriteHandler indexHandler = new WriteHandler(coordinator, "index");
     router.registerRoute("PUT,POST", Access.WRITE, indexHandler, "/{index}/_doc/{id}");
     router.registerRoute("POST", Access.WRITE, indexHandler, "/{index}/_doc");
@@ -34,9 +36,10 @@ public final class DocumentRoutes {
         new DocumentReader(
             coordinator, new RefreshedReader(runtime, clusterView, searchCoordinator));
     router.registerRoute(
-        "GET,HEAD", Access.READ, new GetHandler(reader, false), "/{index}/_doc/{id}");
+        "GET,HEAD", Access.READ, new GetHandler(reader, extractor, false), "/{index}/_doc/{id}");
     router.registerRoute(
-        "GET,HEAD", Access.READ, new GetHandler(reader, true), "/{index}/_source/{id}");
-    router.registerRoute("GET,POST", null, new MultiGetHandler(reader), "/_mget", "/{index}/_mget");
+        "GET,HEAD", Access.READ, new GetHandler(reader, extractor, true), "/{index}/_source/{id}");
+    router.registerRoute(
+        "GET,POST", null, new MultiGetHandler(reader, extractor), "/_mget", "/{index}/_mget");
   }
 }

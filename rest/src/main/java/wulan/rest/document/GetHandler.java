@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import wulan.api.document.SourceFilter;
 import wulan.coordinator.document.ReadOutcome;
+import wulan.coordinator.document.StoredFieldExtractor;
 import wulan.replication.StoredDocument;
 import wulan.rest.http.RawJson;
 import wulan.rest.http.RestHandler;
@@ -16,7 +17,8 @@ import wulan.runtime.WulanException;
 /**
  * Serves {@code GET} and {@code HEAD} of {@code _doc}, or of {@code _source} if {@code sourceOnly}.
  */
-record GetHandler(DocumentReader reader, boolean sourceOnly) implements RestHandler {
+record GetHandler(DocumentReader reader, StoredFieldExtractor extractor, boolean sourceOnly)
+    implements RestHandler {
   @Override
   public Action prepareAction(RestRequest request) {
     SourceFilter sourceFilter = SourceParameters.parseSourceFilter(request);
@@ -50,7 +52,8 @@ record GetHandler(DocumentReader reader, boolean sourceOnly) implements RestHand
     }
     if (!sourceOnly) {
       return RestResponse.ofJson(
-          document == null ? 404 : 200, generator -> get.writeOutcome(generator, outcome));
+          document == null ? 404 : 200,
+          generator -> get.writeOutcome(generator, outcome, extractor));
     }
     if (document == null) {
       return RestResponse.ofFailure(

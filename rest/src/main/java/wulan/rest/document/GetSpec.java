@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.SourceFilter;
 import wulan.coordinator.document.ReadOutcome;
+import wulan.coordinator.document.StoredFieldExtractor;
 import wulan.replication.StoredDocument;
 import wulan.rest.http.FailureWriter;
 import wulan.rest.http.RawJson;
 import wulan.runtime.Failure;
-import wulan.state.mapping.Mapping;
-import wulan.state.mapping.StoredFields;
+import wulan.state.IndexMetadata;
 
 /**
  * One get with the options that shape its response.
@@ -77,7 +77,8 @@ record GetSpec(
   }
 
   /** Writes the response of a get, or one element of a multi-get's. */
-  void writeOutcome(JsonGenerator generator, ReadOutcome outcome) throws IOException {
+  void writeOutcome(JsonGenerator generator, ReadOutcome outcome, StoredFieldExtractor extractor)
+      throws IOException {
     generator.writeStartObject();
     generator.writeStringField("_index", getIndexName(outcome));
     generator.writeStringField("_id", read.id());
@@ -87,12 +88,16 @@ record GetSpec(
     } else if (outcome.document() == null) {
       generator.writeBooleanField("found", false);
     } else {
-      writeDocument(generator, requireNonNull(outcome.index()).mapping(), outcome.document());
+      writeDocument(generator, requireNonNull(outcome.index()), outcome.document(), extractor);
     }
     generator.writeEndObject();
   }
 
-  private void writeDocument(JsonGenerator generator, Mapping mapping, StoredDocument document)
+  private void writeDocument(
+      JsonGenerator generator,
+      IndexMetadata index,
+      StoredDocument document,
+      StoredFieldExtractor extractor)
       throws IOException {
     generator.writeNumberField("_version", document.version());
     WriteResponses.writeSequenceNumber(generator, document.seqNo(), document.primaryTerm());
@@ -106,7 +111,7 @@ record GetSpec(
     }
     if (!storedFields.isEmpty()) {
       ObjectNode fields =
-          StoredFields.extractFields(mapping, storedFields, requireNonNull(document.source()));
+          extractor.extractFields(index, storedFields, requireNonNull(document.source()));
       if (!fields.isEmpty()) {
         generator.writeFieldName("fields");
         generator.writeTree(fields);

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
+import wulan.coordinator.document.StoredFieldExtractor;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
@@ -17,7 +18,8 @@ import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 
 /** Serves {@code _mget}. */
-record MultiGetHandler(DocumentReader reader) implements RestHandler {
+record MultiGetHandler(DocumentReader reader, StoredFieldExtractor extractor)
+    implements RestHandler {
 
   private static final List<String> FAILURE_PATHS = List.of("docs.error.type", "docs.error.reason");
 
@@ -73,7 +75,7 @@ record MultiGetHandler(DocumentReader reader) implements RestHandler {
                       generator.writeStartObject();
                       generator.writeArrayFieldStart("docs");
                       for (int i = 0; i < gets.size(); i++) {
-                        gets.get(i).writeOutcome(generator, outcomes.get(i));
+                        gets.get(i).writeOutcome(generator, outcomes.get(i), extractor);
                       }
                       generator.writeEndArray();
                       generator.writeEndObject();

@@ -29,7 +29,7 @@ class MultiGetHandlerTest {
             Authorizer.UNRESTRICTED,
             () -> false);
 
-    assertThatThrownBy(() -> new MultiGetHandler(null).prepareAction(request))
+    assertThatThrownBy(() -> new MultiGetHandler(null, null).prepareAction(request))
         .hasMessageContaining(expectedMessage);
   }
 }
