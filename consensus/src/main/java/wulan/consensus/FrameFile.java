@@ -31,6 +31,7 @@ final class FrameFile<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameFile.class);
   private static final int LAYOUT_VERSION = 2;
   private static final int FRAME_HEADER_BYTES = 12;
+  private static final int ZERO_CHUNK_BYTES = 256 << 10;
 
   /**
    * The valid prefix of the file.
@@ -47,8 +48,14 @@ final class FrameFile<T> {
   private long size;
 
   /**
-   * A rewrite pads the file with zeros to {@code reservedBytes}, and allocates as much for the next
-   * rewrite. Records within that size can then be written on a full disk.
+   * The length up to which both the file and the temporary file of the next rewrite are allocated.
+   */
+  private long allocatedBytes;
+
+  /**
+   * The file is padded with zeros to about twice its records' size plus {@code reservedBytes}, and
+   * as much is allocated for the next rewrite. Records within that size can then be written on a
+   * full disk.
    */
   FrameFile(Disk disk, String name, Class<T> type, int reservedBytes) {
     this.reservedBytes = reservedBytes;
@@ -102,33 +109,49 @@ final class FrameFile<T> {
    * only {@code record}. It is durable on return.
    */
   void writeRecord(T record, boolean rewrite) throws IOException {
-    if (!rewrite) {
+    if (rewrite) {
+      rewriteFile(record);
+    } else {
       size = writeFrame(requireNonNull(file), size, record);
-      return;
     }
+    if (allocatedBytes < size + (size + reservedBytes) / 2) {
+      reserveSpace();
+    }
+  }
+
+  private void rewriteFile(T record) throws IOException {
     if (file != null) {
       file.close();
     }
     try (DiskFile temporaryFile = disk.openFile(getTemporaryName())) {
-      temporaryFile.truncateFile(Math.min(temporaryFile.getSize(), reservedBytes));
-      temporaryFile.writeBytes(
-          0, ByteBuffer.allocate(Math.max(Integer.BYTES, reservedBytes)).putInt(0, LAYOUT_VERSION));
+      // It can have the frames of an earlier file, which must not follow the new one.
+      writeZeros(temporaryFile, 0, temporaryFile.getSize());
+      temporaryFile.writeBytes(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, LAYOUT_VERSION));
       size = writeFrame(temporaryFile, Integer.BYTES, record);
     }
-    disk.renameFile(getTemporaryName(), name);
-    disk.syncDirectory();
+    disk.exchangeFiles(getTemporaryName(), name);
     file = disk.openFile(name);
-    reserveRewrite();
+    allocatedBytes = 0;
   }
 
-  /** Allocates the space of the next rewrite. Directly after one, that is what it has freed. */
-  private void reserveRewrite() {
-    if (reservedBytes > 0) {
-      try (DiskFile temporaryFile = disk.openFile(getTemporaryName())) {
-        temporaryFile.writeBytes(0, ByteBuffer.allocate(reservedBytes));
-      } catch (IOException exception) {
-        LOGGER.debug("cannot reserve the next version of file {}", name, exception);
+  /** A failure is not an error, and the next write tries again. */
+  private void reserveSpace() {
+    long length = 2 * size + reservedBytes;
+    try (DiskFile temporaryFile = disk.openFile(getTemporaryName())) {
+      for (DiskFile target : List.of(requireNonNull(file), temporaryFile)) {
+        writeZeros(target, target.getSize(), length);
       }
+      allocatedBytes = length;
+    } catch (IOException exception) {
+      LOGGER.debug("cannot reserve {} bytes for file {}", length, name, exception);
+    }
+  }
+
+  private static void writeZeros(DiskFile target, long startOffset, long endOffset)
+      throws IOException {
+    for (long offset = startOffset; offset < endOffset; offset += ZERO_CHUNK_BYTES) {
+      target.writeBytes(
+          offset, ByteBuffer.allocate((int) Math.min(ZERO_CHUNK_BYTES, endOffset - offset)));
     }
   }
 

@@ -20,6 +20,9 @@ import wulan.runtime.Unit;
  * and takes all changes so far. A failed write stops the node. Control loop only.
  */
 final class RaftStorage {
+  /** Lets a master of a small cluster restart and delete an index on a full disk. */
+  private static final int RESERVED_BYTES = 64 << 10;
+
   private final NodeRuntime runtime;
   private final Lane lane;
   private final Scheduler scheduler;
@@ -64,7 +67,8 @@ final class RaftStorage {
   }
 
   static FrameFile<LogRecord> openFile(Disk dataDirectory) throws IOException {
-    return new FrameFile<>(dataDirectory.openDirectory("raft"), "log", LogRecord.class, 0);
+    return new FrameFile<>(
+        dataDirectory.openDirectory("raft"), "log", LogRecord.class, RESERVED_BYTES);
   }
 
   /**

@@ -60,6 +60,22 @@ class RaftDiskTest {
         .isEqualTo(new LogPosition(2, 2));
   }
 
+  @Test
+  void soleVoterRestartsAndCommitsOnADiskThatStaysFull() {
+    RaftGroup group = new RaftGroup(1, 1, 0);
+    group.commitEntry("before");
+    Voter voter = group.awaitLeader();
+    voter.machine.getDisk().setFull(true);
+
+    for (int restart = 0; restart < 5; restart++) {
+      voter.machine.killProcess();
+      voter.startVoter();
+      group.commitEntry("after restart " + restart);
+    }
+
+    assertThat(group.isCommitted("after restart 4")).isTrue();
+  }
+
   /** Scenario 6. */
   @Test
   void wipedVoterNeitherVotesNorBootstrapsUntilALeaderAddsIt() {

@@ -16,6 +16,32 @@ public interface Disk {
   /** Atomically renames a file, replacing {@code newName}. Durable after {@link #syncDirectory}. */
   void renameFile(String name, String newName) throws IOException;
 
+  /**
+   * Adds the hard link {@code newName}, which must not exist. Durable after {@link #syncDirectory}.
+   */
+  void linkFile(String name, String newName) throws IOException;
+
+  /**
+   * Atomically and durably replaces the file {@code name} by {@code temporaryName}. The replaced
+   * file then has {@code temporaryName}, so that no other program can take its space on a full
+   * disk.
+   */
+  default void exchangeFiles(String temporaryName, String name) throws IOException {
+    String linkName = name + ".old";
+    boolean replaces = listFiles().contains(name);
+    if (replaces) {
+      deleteFile(linkName);
+      linkFile(name, linkName);
+    }
+    renameFile(temporaryName, name);
+    // Until this sync, a power loss can give the replaced file its name back, so it must not
+    // change.
+    syncDirectory();
+    if (replaces) {
+      renameFile(linkName, temporaryName);
+    }
+  }
+
   /** Deletes a file if it exists. Durable after {@link #syncDirectory}. */
   void deleteFile(String name) throws IOException;
 

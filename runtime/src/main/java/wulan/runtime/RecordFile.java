@@ -73,18 +73,23 @@ public final class RecordFile<T> {
         .put(encoded)
         .flip();
     int length = content.remaining();
+    boolean reserved = disk.listFiles().contains(name + TEMPORARY_SUFFIX);
     try (DiskFile file = disk.openFile(name + TEMPORARY_SUFFIX)) {
       file.writeBytes(0, content);
       file.truncateFile(length);
       file.syncFile();
     }
-    disk.renameFile(name + TEMPORARY_SUFFIX, name);
-    disk.syncDirectory();
+    if (reserved) {
+      disk.exchangeFiles(name + TEMPORARY_SUFFIX, name);
+    } else {
+      disk.renameFile(name + TEMPORARY_SUFFIX, name);
+      disk.syncDirectory();
+    }
   }
 
   /**
-   * Allocates the space of the next write, so that it succeeds on a full disk. Called directly
-   * after a write, it takes the space that the replaced value has freed. A failure is not an error.
+   * Allocates the space of the next write, so that it succeeds on a full disk. That write keeps the
+   * space of the replaced value for the following one. A failure is not an error.
    */
   public void reserveNextWrite() {
     try (DiskFile current = disk.openFile(name);

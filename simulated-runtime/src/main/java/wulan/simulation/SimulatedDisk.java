@@ -24,6 +24,7 @@ public final class SimulatedDisk {
   private final Directory root = new Directory();
   private int operationsUntilPowerLoss = -1;
   private boolean full;
+  private boolean copyOnWrite;
   private boolean nextSyncFails;
   private long capacityBytes = UNLIMITED_USAGE.totalBytes();
 
@@ -34,6 +35,15 @@ public final class SimulatedDisk {
   /** While the disk is full, a write that would grow a file fails. */
   public void setFull(boolean newFull) {
     full = newFull;
+  }
+
+  /** On a copy-on-write disk, an overwrite needs free space too. */
+  public void setCopyOnWrite(boolean newCopyOnWrite) {
+    copyOnWrite = newCopyOnWrite;
+  }
+
+  boolean isCopyOnWrite() {
+    return copyOnWrite;
   }
 
   /** Limits the total size of the files. A write that would exceed {@code bytes} fails. */
@@ -132,6 +142,15 @@ public final class SimulatedDisk {
     }
 
     @Override
+    public void linkFile(String name, String newName) throws IOException {
+      if (!files.containsKey(name)) {
+        throw new NoSuchFileException(name);
+      }
+      beginChange();
+      files.put(newName, files.get(name));
+    }
+
+    @Override
     public void deleteFile(String name) {
       beginChange();
       files.remove(name);
@@ -154,7 +173,7 @@ public final class SimulatedDisk {
     }
 
     private long sumFileBytes() {
-      return files.values().stream().mapToLong(SimulatedFile::getSize).sum()
+      return files.values().stream().distinct().mapToLong(SimulatedFile::getSize).sum()
           + subdirectories.values().stream().mapToLong(Directory::sumFileBytes).sum();
     }
 

@@ -49,7 +49,8 @@ final class SimulatedFile implements DiskFile {
   public void writeBytes(long position, ByteBuffer source) throws IOException {
     disk.countOperation();
     int end = Math.toIntExact(position + source.remaining());
-    if (end > size && end - size > disk.computeUsage().freeBytes()) {
+    int requiredBytes = disk.isCopyOnWrite() ? source.remaining() : end - size;
+    if (requiredBytes > 0 && requiredBytes > disk.computeUsage().freeBytes()) {
       throw new IOException("No space left on device");
     }
     markDirty((int) position, end);

@@ -55,6 +55,11 @@ public record FileDisk(Path directory) implements Disk {
   }
 
   @Override
+  public void linkFile(String name, String newName) throws IOException {
+    Files.createLink(directory.resolve(newName), directory.resolve(name));
+  }
+
+  @Override
   public void deleteFile(String name) throws IOException {
     Files.deleteIfExists(directory.resolve(name));
   }

@@ -1,0 +1,55 @@
+package wulan.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import wulan.runtime.RecordFile;
+
+class RecordFileTest {
+  record Counter(long value) {}
+
+  /** The disk gives freed space to nobody, as if another program took it at once. */
+  @Test
+  void reservedFileIsRewrittenRepeatedlyOnADiskThatStaysFull() throws IOException {
+    SimulatedDisk disk = new SimulatedDisk();
+    RecordFile<Counter> file = new RecordFile<>(disk.getRoot(), "counter", Counter.class);
+    writeCounter(file, 0);
+    disk.setFull(true);
+
+    for (int value = 1; value <= 5; value++) {
+      writeCounter(file, value);
+    }
+
+    assertThat(file.readRecord()).isEqualTo(new Counter(5));
+  }
+
+  @Test
+  void powerLossAtAnyStepKeepsTheLastOrTheInterruptedValue() throws IOException {
+    for (int run = 0; run < 600; run++) {
+      SimulatedDisk disk = new SimulatedDisk();
+      RecordFile<Counter> file = new RecordFile<>(disk.getRoot(), "counter", Counter.class);
+      writeCounter(file, 0);
+      disk.losePowerAfter(run % 60);
+      long value = 0;
+      try {
+        while (true) {
+          writeCounter(file, ++value);
+        }
+      } catch (SimulatedDisk.PowerLoss _) {
+        disk.losePower(new SplittableRandom(run));
+      }
+
+      assertThat(file.readRecord().value()).isBetween(value - 1, value);
+      writeCounter(file, 50);
+      writeCounter(file, 51);
+      assertThat(file.readRecord()).isEqualTo(new Counter(51));
+    }
+  }
+
+  private static void writeCounter(RecordFile<Counter> file, long value) throws IOException {
+    file.writeRecord(new Counter(value));
+    file.reserveNextWrite();
+  }
+}
