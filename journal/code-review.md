@@ -66,8 +66,6 @@ searcher verifies all checksums. And the simulated runtime kept stopped processe
   `accept_data_loss` although it was never written. Starting it again if its creation is unacknowledged is not safe:
   a new master's acknowledged version can be lower than the true one.
 - The rewrite of a log whose store has failed is not bounded in size. Without it, that log would pin the WAL.
-- A force merge delays its shard's flush, so a file copy from that primary starts only after the merge.
-- A diverged copy counts as a running recovery until an operator acts, and so takes a recovery slot on two nodes.
 - A retry of a mapping update has no request ID. After an election it can repeat over a concurrent change of the same
   parameter.
 - The parsed size of a body of at most 4 KiB is not reserved.
@@ -77,7 +75,7 @@ searcher verifies all checksums. And the simulated runtime kept stopped processe
   `half_float` field's precision. A fractional number in a date range is truncated, where OpenSearch refuses it.
   `hard_bounds` applies to keys that include the `offset`.
 
-The second to sixth items come from reading, and were not reproduced.
+The second to fourth items come from reading, and were not reproduced.
 
 ## Style
 

@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import wulan.replication.RecoveryMessages.FileList;
 import wulan.replication.ShardStore.PinnedCommit;
@@ -15,6 +17,9 @@ final class FileCopySource implements RecoverySource.Transfer {
   private final TransferResource<PinnedCommit> pin;
   private final Cancellable slot;
   private final Consumer<String> onUnreadableFile;
+
+  /** For each requested chunk that is not yet sent, whether the throttle has granted its permit. */
+  private final Map<RecoveryMessages.ReadChunk, Boolean> permits = new HashMap<>();
 
   /**
    * @param beforeCommit runs after the admission, before the store is committed and pinned
@@ -44,12 +49,25 @@ final class FileCopySource implements RecoverySource.Transfer {
         () -> true, reply.onResult(commit -> reply.onSuccess(new FileList(commit.listFiles()))));
   }
 
+  /**
+   * A request that waits for the throttle is answered as pending, and its retry keeps the permit.
+   */
   void readChunk(RecoveryMessages.ReadChunk request, Callback<ByteChunk> reply) {
-    context.throttle.awaitSendPermit(
-        request.length(),
-        () ->
-            pin.awaitResource(
-                () -> true, reply.onResult(commit -> readFile(commit, request, reply))));
+    if (permits.putIfAbsent(request, false) == null) {
+      context.throttle.awaitSendPermit(
+          request.length(),
+          () -> {
+            permits.put(request, true);
+            pin.updateProgress();
+          });
+    }
+    pin.awaitResource(
+        () -> permits.getOrDefault(request, true),
+        reply.onResult(
+            commit -> {
+              permits.remove(request);
+              readFile(commit, request, reply);
+            }));
   }
 
   @Override

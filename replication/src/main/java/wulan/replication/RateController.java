@@ -7,7 +7,8 @@ import wulan.runtime.Nanos;
  * they are without recovery. Data loop only. See journal/recovery-throttle.md.
  */
 final class RateController {
-  static final long MIN_BYTES_PER_SECOND = 48 << 20;
+  /** The rate that a recovery keeps however much it slows requests, so that it ends. */
+  static final long MIN_BYTES_PER_SECOND = 8 << 20;
 
   /** The initial rate. It copies a shard of 25 GB in just over 3 minutes. */
   static final long NOMINAL_BYTES_PER_SECOND = 128 << 20;

@@ -3,6 +3,7 @@ package wulan.replication;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.backup.StoreExport;
 import wulan.replication.source.ValueSelector;
@@ -12,8 +13,8 @@ import wulan.state.IndexMetadata;
 /**
  * The searchable data of one shard copy. It receives only committed operations and is never rolled
  * back. Every method blocks, so it runs in a {@code BlockingExecutor}. {@link #applyOperations} and
- * {@link #refreshReader} are called one at a time; so are {@link #commitStore} and {@link
- * #forceMerge}, which can overlap the former; all other methods are thread-safe.
+ * {@link #refreshReader} are called one at a time; so is {@link #commitStore}, and so is {@link
+ * #forceMerge}, but these three kinds of call can overlap; all other methods are thread-safe.
  *
  * <p>The type of an exception decides what happens to the copy:
  *
@@ -106,6 +107,15 @@ public interface ShardStore extends Closeable {
   @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException;
 
   /**
+   * Like {@link #getDocument} without the source, for a write that replaces the document. If a sole
+   * copy has a corrupt record of {@code id}, the result has no routing, and its version as its
+   * external one.
+   */
+  default @Nullable StoredDocument findReplacedVersion(String id) throws IOException {
+    return getDocument(id, false);
+  }
+
+  /**
    * Like {@link #getDocument}, but returns the operation that wrote the document, with at least the
    * large values that {@code selector} selects. The next operation of {@code id} can omit the
    * values that this one omits.
@@ -143,8 +153,14 @@ public interface ShardStore extends Closeable {
   /**
    * Makes durable at least every operation applied before this call, without refreshing. After a
    * {@link StoreRefusedException}, as on a full disk, the commit is tried again later.
+   *
+   * @param metadata called after the operations of the commit are determined
    */
-  Commit commitStore(byte[] metadata) throws IOException;
+  Commit commitStore(Supplier<byte[]> metadata) throws IOException;
+
+  default Commit commitStore(byte[] metadata) throws IOException {
+    return commitStore(() -> metadata);
+  }
 
   Commit getLastCommit();
 

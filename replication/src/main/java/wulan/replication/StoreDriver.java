@@ -55,6 +55,10 @@ final class StoreDriver implements StoreApplier.Owner {
 
   private final List<FlushWaiter> flushWaiters = new ArrayList<>();
   private final Deque<Runnable> queuedMerges = new ArrayDeque<>();
+
+  /** The force merges that have ended, and wait for the next commit that starts. */
+  private final List<Callback<Unit>> uncommittedMerges = new ArrayList<>();
+
   private long flushTarget = -1;
   private long unflushedBytes;
 
@@ -62,14 +66,15 @@ final class StoreDriver implements StoreApplier.Owner {
   private long committingBytes;
 
   private long unflushedSinceNanos;
-  private boolean maintaining;
+  private boolean committing;
+  private boolean merging;
   private boolean commitDue;
 
   /** No commit starts before this time, after the store has refused one. */
   private long nextCommitNanos;
 
-  /** The last term in the metadata of the running commit, or -1. */
-  private long committingTerm = -1;
+  /** While a commit runs, the terms of at least every operation that the store has applied. */
+  private volatile TermHistory committedTerms = TermHistory.EMPTY;
 
   private int taskCount;
   private boolean closing;
@@ -160,7 +165,7 @@ final class StoreDriver implements StoreApplier.Owner {
             || context.diskMonitor.isAtFloodStage())) {
       requestFlush();
     }
-    commitDue = !maintaining && store.isCommitDue();
+    commitDue = !committing && store.isCommitDue();
     startMaintenance();
     checkFaults();
   }
@@ -237,6 +242,7 @@ final class StoreDriver implements StoreApplier.Owner {
     while (!queuedMerges.isEmpty()) {
       queuedMerges.remove().run();
     }
+    takeUncommittedMerges().forEach(merge -> merge.onFailure(createClosedFailure()));
     onIdle = () -> onDetached.accept(store);
     runIfIdle();
   }
@@ -260,16 +266,17 @@ final class StoreDriver implements StoreApplier.Owner {
     }
   }
 
-  /** A running commit can include a batch, so the batch stays within the terms of its metadata. */
+  /** A running commit can include the batch, so its metadata gets the batch's terms first. */
   @Override
   public long findApplicableEnd(long firstSeqNo) {
-    if (committingTerm < 0) {
-      return log.getCommitPoint();
+    if (committing) {
+      publishTerms();
     }
-    TermHistory terms = log.getTerms();
-    return terms.getTerm(firstSeqNo) > committingTerm
-        ? firstSeqNo - 1
-        : terms.findTermEnd(firstSeqNo, log.getCommitPoint());
+    return log.getCommitPoint();
+  }
+
+  private void publishTerms() {
+    committedTerms = log.getTerms().truncateAfter(log.getCommitPoint());
   }
 
   @Override
@@ -278,7 +285,7 @@ final class StoreDriver implements StoreApplier.Owner {
       unflushedSinceNanos = context.scheduler.getNanos();
     }
     unflushedBytes += bytes;
-    if (!maintaining && unflushedBytes > context.options.maxUncommittedBytes()) {
+    if (!committing && unflushedBytes > context.options.maxUncommittedBytes()) {
       flushTarget = Math.max(flushTarget, getAppliedSeqNo());
     }
     listener.onStoreProgress();
@@ -286,20 +293,23 @@ final class StoreDriver implements StoreApplier.Owner {
   }
 
   private void startMaintenance() {
-    if (maintaining || closing) {
+    if (closing) {
       return;
     }
-    boolean flushDue = flushTarget > log.getFlushedSeqNo() && getAppliedSeqNo() >= flushTarget;
-    if (!queuedMerges.isEmpty()) {
+    if (!merging && !queuedMerges.isEmpty()) {
       queuedMerges.remove().run();
-    } else if ((flushDue || commitDue) && context.scheduler.getNanos() >= nextCommitNanos) {
-      commitStore(Callback.createCallback(_ -> {}, _ -> {}));
+    }
+    boolean flushDue = flushTarget > log.getFlushedSeqNo() && getAppliedSeqNo() >= flushTarget;
+    if (!committing
+        && (!uncommittedMerges.isEmpty()
+            || ((flushDue || commitDue) && context.scheduler.getNanos() >= nextCommitNanos))) {
+      commitStore();
     }
   }
 
   /** A merge that fails without a fatal failure leaves the store as it was. */
   private void mergeStore(int maxSegmentCount, Callback<Unit> callback) {
-    maintaining = true;
+    merging = true;
     runTask(
         context.backgroundExecutor,
         store -> {
@@ -307,24 +317,38 @@ final class StoreDriver implements StoreApplier.Owner {
           return Unit.INSTANCE;
         },
         Callback.createCallback(
-            _ -> commitStore(callback),
+            _ -> {
+              merging = false;
+              if (closing) {
+                callback.onFailure(createClosedFailure());
+              } else {
+                uncommittedMerges.add(callback);
+                advanceStore();
+              }
+            },
             failure -> {
-              maintaining = false;
+              merging = false;
               callback.onFailure(failure);
               advanceStore();
             }));
   }
 
-  private void commitStore(Callback<Unit> callback) {
-    TermHistory terms = log.getTerms().truncateAfter(log.getCommitPoint());
-    maintaining = true;
+  private List<Callback<Unit>> takeUncommittedMerges() {
+    List<Callback<Unit>> merges = List.copyOf(uncommittedMerges);
+    uncommittedMerges.clear();
+    return merges;
+  }
+
+  private void commitStore() {
+    List<Callback<Unit>> merges = takeUncommittedMerges();
+    committing = true;
     commitDue = false;
-    committingTerm = terms.getTerm(log.getCommitPoint());
+    publishTerms();
     committingBytes += unflushedBytes;
     unflushedBytes = 0;
     runTask(
         context.backgroundExecutor,
-        store -> store.commitStore(terms.toMetadata()),
+        store -> store.commitStore(() -> committedTerms.toMetadata()),
         Callback.createCallback(
             commit -> {
               log.recordFlush(commit.seqNo());
@@ -334,7 +358,7 @@ final class StoreDriver implements StoreApplier.Owner {
               flushWaiters.removeIf(waiter -> waiter.seqNo <= commit.seqNo());
               finishCommit();
               flushed.forEach(waiter -> waiter.callback.onSuccess(Unit.INSTANCE));
-              callback.onSuccess(Unit.INSTANCE);
+              merges.forEach(merge -> merge.onSuccess(Unit.INSTANCE));
             },
             failure -> {
               if (failure.hasType(StoreFailures.REFUSED)) {
@@ -345,13 +369,12 @@ final class StoreDriver implements StoreApplier.Owner {
               } else {
                 reportFailure(failure);
               }
-              callback.onFailure(failure);
+              merges.forEach(merge -> merge.onFailure(failure));
             }));
   }
 
   private void finishCommit() {
-    maintaining = false;
-    committingTerm = -1;
+    committing = false;
     advanceStore();
   }
 

@@ -222,7 +222,7 @@ final class WriteResolver {
       Operation operation = findUnapplied(id);
       return operation != null
           ? StoredDocument.fromOperation(operation, false)
-          : shard.store().getDocument(id, false);
+          : shard.store().findReplacedVersion(id);
     }
 
     @Override

@@ -11,8 +11,12 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
+import wulan.replication.ShardFixture.Reply;
+import wulan.replication.protocol.MaintenanceRequest;
+import wulan.replication.protocol.MaintenanceResponse;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
@@ -82,6 +86,37 @@ final class FileCopyTest {
   void fileCopiesAreAdmittedByCountAtTheSource() {
     assertConcurrentFileCopies(
         List.of(first, first, first, first), List.of(second, third, second, third));
+  }
+
+  @Test
+  void concurrentFileCopiesCompleteUnderAVeryLowThrottle() {
+    recovery.setStoreModel(new StoreModel(256 << 10, 0));
+    List<ShardId> shardIds = createShards(List.of(first, first, first, first));
+    recovery.putClusterSetting(RATE_CEILING, "5kb");
+    for (int i = 0; i < shardIds.size(); i++) {
+      addCopy(shardIds.get(i), i % 2 == 0 ? second : third);
+    }
+
+    fixture.runForMillis(300_000);
+
+    for (int i = 0; i < shardIds.size(); i++) {
+      assertThat(isActive(shardIds.get(i), i % 2 == 0 ? second : third)).isTrue();
+    }
+  }
+
+  @Test
+  void fileCopyDoesNotWaitForAForceMergeOfItsSource() {
+    first.getStore().setMergeNanos(Nanos.ofSeconds(600));
+    Reply<MaintenanceResponse.Outcome> merge =
+        fixture.startMaintenance(first, new MaintenanceRequest.ForceMerge(1));
+    fixture.runForMillis(1000);
+    fixture.putDocument("uncommitted", "1");
+
+    fixture.addCopy(third, null);
+    fixture.runForMillis(20_000);
+
+    assertThat(merge.done).isFalse();
+    assertThat(fixture.isActive(third)).isTrue();
   }
 
   @Test

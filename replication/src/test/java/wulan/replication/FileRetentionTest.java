@@ -196,6 +196,7 @@ final class FileRetentionTest {
   private void assertFirstIsRetainedAndCanBeChosen() {
     fixture.runForMillis(60_000);
     assertThat(fixture.getRouting().findRetainedFiles(first.getId()).lastSeqNo()).isEqualTo(1);
+    assertThat(fixture.getCopy(first)).as("a copy that would occupy a recovery slot").isNull();
     assertThat(recovery.listFiles(first).getFirst())
         .returns(CopyStats.Phase.RETAINED, CopyStats::phase)
         .returns(1L, CopyStats::lastTerm)

@@ -47,6 +47,18 @@ final class RateControllerTest {
   }
 
   @Test
+  void yieldsToSearchesThatEvenALowRateSlows() {
+    List<Long> rates = new ArrayList<>();
+    for (int window = 0; window < 300; window++) {
+      long rate = controller.getBytesPerSecond();
+      runWindow(1 + 0.1 * rate / (15 * MEGABYTE), rate);
+      rates.add(rate / MEGABYTE);
+    }
+
+    assertThat(rates.subList(20, 300)).allMatch(rate -> rate <= 25);
+  }
+
+  @Test
   void stallsThatAlsoHappenWithoutRecoveryDoNotLowerTheRate() {
     for (int window = 0; window < 200; window++) {
       runWindow(window % 4 == 0 ? 5 : 1, window < 50 ? 0 : controller.getBytesPerSecond());

@@ -22,7 +22,7 @@ final class RecoveryThrottleTest {
   @Test
   void keepsItsRateWhileLatencyRisesForAnotherReason() {
     assertThat(measureRate(() -> Math.pow(2, simulation.getNanos() / 1e9 / RECOVERY_SECONDS)))
-        .isGreaterThan(2 * RateController.MIN_BYTES_PER_SECOND);
+        .isGreaterThan(96L << 20);
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import wulan.replication.ShardStore.Fault;
+import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.testing.MemoryStore;
@@ -21,6 +22,7 @@ import wulan.replication.testing.StoreModel;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
 import wulan.state.ShardRouting;
@@ -210,6 +212,28 @@ final class StoreFailureTest {
 
     fixture.waitUntil(() -> store.getLastCommit().seqNo() == seqNo);
     assertThat(first.getStore()).isSameAs(store);
+  }
+
+  @Test
+  void queuedCommitDelaysNoWriteOfALaterTermAndRecordsThatTerm() throws IOException {
+    long seqNo = fixture.putDocument("a", "2").seqNo();
+    first.crashNode();
+    fixture.waitUntil(() -> fixture.findPrimary() == second);
+    assertThat(fixture.getDocument("a")).isEqualTo("2");
+    second.machine.setPoolStalled(NodeRuntime.Pool.BACKGROUND, true);
+    fixture.startMaintenance(second, new MaintenanceRequest.Flush());
+    fixture.runForMillis(1000);
+
+    fixture.putDocument("a", "3");
+    fixture.runForMillis(1000);
+
+    assertThat(second.searchDocument("a")).isEqualTo("3");
+    second.machine.setPoolStalled(NodeRuntime.Pool.BACKGROUND, false);
+    fixture.waitUntil(() -> second.getStore().getLastCommit().seqNo() > seqNo);
+    assertThat(
+            TermHistory.fromMetadata(second.getStore().getLastCommit().metadata())
+                .getTerm(seqNo + 1))
+        .isEqualTo(2);
   }
 
   @Test

@@ -70,7 +70,7 @@ class WalRetentionTest {
     }
   }
 
-  /** The replica lacks a mapping, which delays its flush as a force merge does. */
+  /** The replica lacks a mapping, which delays its flush. */
   private void writeWhileReplicaCannotFlush() {
     replica.link.receivesStates = false;
     fixture.writeItems(
@@ -78,7 +78,7 @@ class WalRetentionTest {
     fixture.rollOverWal();
   }
 
-  private static long measureLargestSegment(DataNode node) throws IOException {
+  static long measureLargestSegment(DataNode node) throws IOException {
     Disk directory = node.machine.getDisk().getRoot().openDirectory("wal");
     long maxBytes = 0;
     for (String name : directory.listFiles()) {

@@ -99,14 +99,15 @@ class CorruptStoreTest {
     Path file = corruptFile(replica, SEGMENT_HEADER, 52, 300_000);
     String body = "{\"query\":{\"range\":{\"price\":{\"lt\":1000}}}}";
 
-    TestCluster.Response corrupt =
-        cluster.sendRequest(
-            replica, "POST", "/ads/_delete_by_query?preference=_only_local&timeout=1ms", body);
+    JsonNode result =
+        cluster.sendOk(
+            replica, "POST", "/ads/_delete_by_query?preference=_only_local&refresh", body);
 
-    assertThat(corrupt.status()).as(corrupt.body()).isGreaterThanOrEqualTo(500);
+    assertThat(result.at("/retries/bulk").asInt() + result.at("/retries/search").asInt())
+        .as("the retries while the corrupt copy is rebuilt")
+        .isPositive();
+    assertThat(result.path("deleted").asInt()).isOne();
     assertCopyIsRebuilt(file);
-    JsonNode repeated = cluster.sendOk(replica, "POST", "/ads/_delete_by_query?refresh", body);
-    assertThat(repeated.path("deleted").asInt()).isOne();
     assertThat(cluster.sendOk("GET", "/ads/_count", null).path("count").asInt())
         .isEqualTo(DOCUMENT_COUNT + 9_999);
   }
@@ -181,6 +182,22 @@ class CorruptStoreTest {
     assertThat(cluster.sendOk("PUT", "/ads/_doc/42", createSource(42)).get("_primary_term").asInt())
         .as("the term of a primary that has never failed")
         .isEqualTo(1);
+    cluster.waitForGreen();
+    assertBothCopiesAnswer();
+  }
+
+  @Test
+  void lastCopyOverwritesADocumentWhoseRecordHeaderIsCorrupt() throws Exception {
+    int primary = createIndex(0);
+    // The header precedes the head, and ends with the head's checksum and a count.
+    corruptFile(primary, SOURCE_42, -3, 1);
+    assertThat(cluster.sendRequest("GET", "/ads/_doc/42", null).body()).contains("record header");
+
+    assertThat(cluster.sendOk("PUT", "/ads/_doc/42", createSource(42)).path("_version").asInt())
+        .isEqualTo(2);
+
+    rollOverWal();
+    cluster.sendOk("PUT", "/ads/_settings", "{\"number_of_replicas\": 1}");
     cluster.waitForGreen();
     assertBothCopiesAnswer();
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
@@ -22,7 +23,9 @@ import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
 import wulan.engine.store.segment.StoredRecord;
+import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
+import wulan.replication.ReadFailedException;
 import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
 import wulan.replication.StoreRefusedException;
@@ -170,6 +173,25 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
+  public @Nullable StoredDocument findReplacedVersion(String id) throws IOException {
+    try {
+      return getDocument(id, false);
+    } catch (CorruptRecordException exception) {
+      try (SegmentList segments = state.acquireSegments()) {
+        SegmentList.Location location = state.isSoleCopy() ? segments.findRecord(id) : null;
+        Operation header =
+            location != null && location.segment() instanceof DiskSegment file
+                ? file.readIndexedHeader(location.record(), id)
+                : null;
+        if (header == null) {
+          throw exception;
+        }
+        return StoredDocument.fromOperation(header, false);
+      }
+    }
+  }
+
+  @Override
   public boolean hasLargeValues() {
     return !state.peekSegments().getValues().getFiles().isEmpty();
   }
@@ -186,6 +208,12 @@ final class LuceneShardStore implements ShardStore {
 
   @Override
   public OperationReader openOperations(long afterSeqNo) throws IOException {
+    try {
+      // The search for the first operation also reads the headers of deleted records.
+      verifier.rewriteDamagedFiles();
+    } catch (CorruptRecordException | ReadFailedException | StoreRefusedException _) {
+      // The catch-up can still succeed if it does not need the damaged part.
+    }
     Checkpoint checkpoint = state.createCheckpoint();
     if (checkpoint.droppedSeqNo() > afterSeqNo || checkpoint.catchingUp()) {
       checkpoint.close();
@@ -233,7 +261,7 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
-  public Commit commitStore(byte[] metadata) throws IOException {
+  public Commit commitStore(Supplier<byte[]> metadata) throws IOException {
     synchronized (commitLock) {
       if (!commitIf(_ -> true, metadata)) {
         throw new StoreRefusedException("a store cannot commit a part of a catch-up");
@@ -431,13 +459,14 @@ final class LuceneShardStore implements ShardStore {
     synchronized (commitLock) {
       Commit last = commits.getLastCommit();
       if (state.getAppliedSeqNo() == last.seqNo() && !state.isCatchingUp()) {
-        commitIf(checkpoint -> checkpoint.seqNo() == last.seqNo(), last.metadata());
+        commitIf(checkpoint -> checkpoint.seqNo() == last.seqNo(), last::metadata);
       }
     }
   }
 
   /** Flushes, and commits if {@code condition} holds and no catch-up runs. Returns whether so. */
-  private boolean commitIf(Predicate<Checkpoint> condition, byte[] metadata) throws IOException {
+  private boolean commitIf(Predicate<Checkpoint> condition, Supplier<byte[]> metadata)
+      throws IOException {
     try (FlushedFiles flushed = compactor.flushFiles(maintenance.getGoal(), true)) {
       Checkpoint checkpoint = flushed.checkpoint();
       if (checkpoint.catchingUp() || !condition.test(checkpoint)) {
@@ -447,7 +476,7 @@ final class LuceneShardStore implements ShardStore {
           new Manifest(
               checkpoint.seqNo(),
               0,
-              metadata,
+              metadata.get(),
               flushed.segments(),
               checkpoint.elapsedMillis(),
               flushed.droppedSeqNo(),

@@ -81,6 +81,10 @@ final class StoreState {
     soleCopy = newSoleCopy;
   }
 
+  boolean isSoleCopy() {
+    return soleCopy;
+  }
+
   /** Returns the counter of appended value files. */
   AtomicInteger getNextOrigin() {
     return nextOrigin;

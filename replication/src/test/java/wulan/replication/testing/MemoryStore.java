@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.CorruptRecordException;
@@ -78,6 +79,8 @@ public final class MemoryStore implements ShardStore {
   private boolean mergedSinceCommit;
   private boolean writesFail;
   private boolean soleCopy;
+  private boolean refusesCommits;
+  private long mergeNanos;
   private boolean valuesCorrupt;
   private boolean refusesOperations;
   private boolean conversionNeeded;
@@ -136,6 +139,16 @@ public final class MemoryStore implements ShardStore {
   /** Makes each catch-up fail at its first batch, as a document that is too large does. */
   public void refuseOperations() {
     refusesOperations = true;
+  }
+
+  /** Delays the result of each force merge. */
+  public void setMergeNanos(long nanos) {
+    mergeNanos = nanos;
+  }
+
+  /** Makes the store refuse each commit, as on a full disk. */
+  public void startFailingCommits() {
+    refusesCommits = true;
   }
 
   public boolean isSoleCopy() {
@@ -203,11 +216,14 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
-  public Commit commitStore(byte[] metadata) throws IOException {
+  public Commit commitStore(Supplier<byte[]> metadata) throws IOException {
     beginWrite();
+    if (refusesCommits) {
+      throw new StoreRefusedException("injected refusal of a commit");
+    }
     provider.checkFreeSpace(
         "commit", documents.values().stream().mapToLong(MemoryStore::measureOperation).sum());
-    return writeCommit(metadata);
+    return writeCommit(metadata.get());
   }
 
   @Override
@@ -414,6 +430,7 @@ public final class MemoryStore implements ShardStore {
     beginWrite();
     provider.checkFreeSpace("merge", provider.getPaddingBytes(committed));
     mergedSinceCommit = true;
+    provider.prolongTask(mergeNanos);
     long expiryMillis = ShardClock.computeDropMillis(index, getElapsedMillis());
     long maxSeqNo = leasedSeqNos.stream().min(Long::compare).orElse(Long.MAX_VALUE);
     for (Operation operation : List.copyOf(documents.values())) {

@@ -45,6 +45,7 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   private boolean valuesSeparated;
   private int operationsUntilFailure = -1;
   private boolean unreadable;
+  private @Nullable ShardId unopenableShard;
 
   public MemoryStoreProvider(SimulatedMachine machine, StoreModel model) throws IOException {
     this.machine = machine;
@@ -83,6 +84,11 @@ public class MemoryStoreProvider implements ShardStoreProvider {
     unreadable = newUnreadable;
   }
 
+  /** Makes each attempt to open the store of {@code shardId} fail with an I/O error. */
+  public void failOpening(ShardId shardId) {
+    unopenableShard = shardId;
+  }
+
   /** Returns the names of the files that have been received but not installed. */
   public List<String> listReceivedFiles() throws IOException {
     return incoming.listFiles();
@@ -107,6 +113,9 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   public ShardStore openStore(ShardId shardId, IndexMetadata index) throws IOException {
     checkClosed(shardId);
     throwInjectedFailure();
+    if (shardId.equals(unopenableShard)) {
+      throw new IOException("Too many open files");
+    }
     Content content =
         Objects.requireNonNullElse(
             getCommitFile(shardId).readRecord(),
@@ -189,8 +198,12 @@ public class MemoryStoreProvider implements ShardStoreProvider {
   }
 
   void chargeApply(int operationCount) {
-    if (applyNanos > 0) {
-      machine.prolongCurrentTask(applyNanos * operationCount);
+    prolongTask(applyNanos * operationCount);
+  }
+
+  void prolongTask(long nanos) {
+    if (nanos > 0) {
+      machine.prolongCurrentTask(nanos);
     }
   }
 

@@ -1,5 +1,7 @@
 package wulan.engine.store.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +28,7 @@ import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.file.UnreadableRanges;
 import wulan.engine.store.tail.DecodedLuceneIndex;
 import wulan.replication.CorruptRecordException;
+import wulan.replication.Operation;
 import wulan.replication.ReadFailedException;
 import wulan.runtime.CorruptDataException;
 
@@ -210,6 +213,28 @@ public final class DiskSegment extends Segment {
           new SegmentReader(index, null, getDocCount()).postings(new Term(MetaFields.ID, id));
       return postings != null && postings.advance(doc) == doc;
     }
+  }
+
+  /**
+   * Returns the versions that the index has for the write {@code record} of {@code id}, or null for
+   * a tombstone. The last external version is unknown, so the result has its upper bound.
+   */
+  public @Nullable Operation readIndexedHeader(int record, String id) throws IOException {
+    int doc = getDoc(record);
+    if (doc == NONE || index == null) {
+      return null;
+    }
+    long version = requireNonNull(index.findColumn(MetaFields.VERSION)).readValue(doc);
+    return new Operation(
+        requireNonNull(index.findColumn(MetaFields.PRIMARY_TERM)).readValue(doc),
+        requireNonNull(index.findColumn(MetaFields.SEQ_NO)).readValue(doc),
+        id,
+        null,
+        version,
+        StoredRecord.NO_SOURCE,
+        0,
+        version,
+        0);
   }
 
   @Override
