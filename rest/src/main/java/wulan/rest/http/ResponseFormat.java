@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
@@ -178,6 +179,12 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
         output -> {
           try (JsonGenerator generator = Json.MAPPER.getFactory().createGenerator(output)) {
             writer.writeJson(generator);
+          } catch (JsonMappingException exception) {
+            // Jackson wraps the refusal of a response that is too large.
+            if (exception.getCause() instanceof WulanException refusal) {
+              throw refusal;
+            }
+            throw exception;
           }
         });
   }

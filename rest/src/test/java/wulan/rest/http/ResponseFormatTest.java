@@ -2,6 +2,7 @@ package wulan.rest.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import wulan.runtime.Json;
+import wulan.runtime.Limit;
+import wulan.runtime.WulanException;
 
 class ResponseFormatTest {
   private static String renderResponse(ResponseFormat format, JsonNode body) throws IOException {
@@ -30,6 +33,28 @@ class ResponseFormatTest {
     assertThat(
             renderResponse(format, Json.parseJson("{\"a\":{\"b\":{\"price\":1,\"c\":2}},\"d\":3}")))
         .isEqualTo("{\"a\":{\"b\":{\"price\":1}}}");
+  }
+
+  @Test
+  void refusesATreeOverTheSizeLimitWithItsOwnFailure() {
+    long defaultBytes = Limit.RESPONSE_SIZE.getValue();
+    Limit.RESPONSE_SIZE.setValue(1 << 20);
+    RestResponse response =
+        RestResponse.ofJson(
+            200,
+            generator -> {
+              ResponseStream.enforceSizeLimit(generator);
+              generator.writeTree(Json.createObject().put("a", "x".repeat(2 << 20)));
+            });
+    try {
+      assertThatThrownBy(
+              () ->
+                  ResponseFormat.DEFAULT.renderResponse(response, UnpooledByteBufAllocator.DEFAULT))
+          .isInstanceOf(WulanException.class)
+          .hasMessageContaining("http.max_response_size");
+    } finally {
+      Limit.RESPONSE_SIZE.setValue(defaultBytes);
+    }
   }
 
   @Test
