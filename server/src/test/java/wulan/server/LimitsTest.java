@@ -237,6 +237,44 @@ class LimitsTest {
     assertSuccess(sendRequest("DELETE", "/_search/scroll/_all", ""));
   }
 
+  /** Checks the accounts against the real heap: each request alone takes a good part of it. */
+  @Test
+  void servesOrRefusesAMixOfExpensiveSearches() {
+    assertSuccess(
+        sendRequest(
+            "PUT",
+            "/cars/_mapping",
+            "{\"properties\":{" + joinItems(300, ",", i -> "\"k" + i + "\":{\"type\":\"keyword\"}") + "}}"));
+    String missing = "x".repeat(10_000);
+    String words = joinItems(3_000, " ", i -> "w" + i);
+    List<List<String>> requests =
+        List.of(
+            List.of("/cars/_search", "{'from':9990,'sort':[{'k0':{'missing':'" + missing + "'}}]}"),
+            List.of(
+                "/cars/_search",
+                "{'aggs':{'a':{'terms':{'field':'seller','size':5000},'aggs':{'b':{'terms':{'field':'k0','missing':'"
+                    + missing + "'}}}}}}"),
+            List.of(
+                "/cars/_search",
+                "{'query':{'multi_match':{'fields':['k*'],'query':'" + missing.repeat(50) + "'}}}"),
+            List.of(
+                "/cars/_search",
+                "{'query':{'more_like_this':{'fields':['k*'],'analyzer':'standard','like':'" + words + "'}}}"),
+            List.of(
+                "/cars/_search?scroll=10m",
+                "{'query':{'terms':{'seller':[" + joinItems(60_000, ",", i -> "'s" + i + "'") + "]}}}"),
+            List.of("/_analyze", "{'tokenizer':'path_hierarchy','text':'" + "/abcd".repeat(8_000) + "'}"));
+    for (int round = 0; round < 2; round++) {
+      List<CompletableFuture<HttpResponse<String>>> responses =
+          IntStream.range(0, 4 * requests.size())
+              .mapToObj(i -> requests.get(i % requests.size()))
+              .map(request -> sendAsync("POST", request.getFirst(), request.getLast().replace('\'', '"').getBytes(UTF_8), "identity"))
+              .toList();
+      assertThat(responses).map(response -> response.join().statusCode()).isSubsetOf(200, 400, 429);
+    }
+    assertSuccess(sendRequest("DELETE", "/_search/scroll/_all", ""));
+  }
+
   /** The request line, and the prefix, repeated element and suffix of the body. */
   static Stream<Arguments> listLargeBodies() {
     return Stream.of(

@@ -1,5 +1,7 @@
 package wulan.coordinator.search;
 
+import java.util.Iterator;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -75,7 +77,10 @@ final class ScatterRound {
     ShardsOperation createOperation(int shardCount);
   }
 
-  private static final class ShardState {
+  /** The node and the shards of a part of the outcome, and the time that its request took. */
+ private record Answer(SearchPeer peer, List<ShardState> states, long latencyNanos) {}
+
+ private static final class ShardState {
     final SearchTargets.Shard shard;
 
     /** The nodes that have a request for this shard or have failed it in this pass. */
@@ -93,6 +98,9 @@ final class ScatterRound {
 
     boolean finished;
     @Nullable ShardFailure lastFailure;
+
+ /** The answer that has finished this shard, if any. */
+ @Nullable Answer answer;
 
     ShardState(SearchTargets.Shard shard) {
       this.shard = shard;
@@ -140,6 +148,7 @@ final class ScatterRound {
     final SearchPeer peer;
     final List<ShardState> states;
     final ShardsOperation operation;
+ final long sendNanos;
 
     /** When the request counts as stalled although its node answers others. */
     final long stallNanos;
@@ -149,7 +158,8 @@ final class ScatterRound {
     /** See {@link ShardsResponse#stateVersion}; 0 until the response. */
     long stateVersion;
 
-    Attempt(SearchPeer peer, List<ShardState> states, ShardsOperation operation, long stallNanos) {
+    Attempt(SearchPeer peer, List<ShardState> states, ShardsOperation operation, long sendNanos, long stallNanos) {
+      this.sendNanos = sendNanos;
       this.operation = operation;
       this.peer = peer;
       this.states = states;
@@ -369,7 +379,7 @@ final class ScatterRound {
         new Attempt(
             peer,
             states,
-            operationFactory.createOperation(states.size()),
+            operationFactory.createOperation(states.size()), nowNanos,
             nowNanos + Math.min(timeoutNanos / 2, MAX_HEDGE_DELAY_NANOS));
     attempts.add(attempt);
     ShardsRequest request =
@@ -464,6 +474,12 @@ final class ScatterRound {
         }
       }
     }
+    long latencyNanos = lane.scheduler().getNanos() - attempt.sendNanos;
+    List<ShardState> reopenedStates = new ArrayList<>(0);
+    if (overlaps && isWorthReplacingAnswers(answeredStates, latencyNanos)) {
+      answeredStates.forEach(state -> dropAnswer(state.answer, reopenedStates));
+      overlaps = false;
+    }
     if (overlaps) {
       // A reduced result cannot be split, so it is dropped, and its node can be asked again.
       answeredStates.forEach(state -> state.triedPeers.remove(attempt.peer));
@@ -476,7 +492,11 @@ final class ScatterRound {
               requireNonNull(result));
       try {
         budget.reserveBytes(part.estimateBytes());
-        answeredStates.forEach(state -> state.finished = true);
+        Answer answer = new Answer(attempt.peer, answeredStates, latencyNanos);
+        for (ShardState state : answeredStates) {
+          state.finished = true;
+          state.answer = answer;
+        }
         unfinishedCount -= answeredStates.size();
         outcome.parts().add(part);
       } catch (WulanException failure) {
@@ -485,14 +505,50 @@ final class ScatterRound {
       }
     }
     // A failed hedge moves on to the next copy at once, since the first request may never return.
-    dispatchShards(
+    Stream<ShardState> unansweredStates =
         failures.isEmpty() && !overlaps
-            ? List.of()
+            ? Stream.empty()
             : attempt.states.stream()
-                .filter(
-                    state ->
-                        state.inFlightCount == 0 || failures.containsKey(state.shard.getOrdinal()))
-                .toList());
+                .filter(state -> state.inFlightCount == 0 || failures.containsKey(state.shard.getOrdinal()));
+    dispatchShards(
+        Stream.concat(unansweredStates, reopenedStates.stream().filter(state -> state.inFlightCount == 0))
+            .distinct()
+            .toList());
+  }
+
+  /**
+   * Returns whether a late result for {@code states} should replace the answers that have some of
+   * them. It should if that saves asking its node again for a shard that no other node is asked
+   * for, and the nodes of those answers were faster.
+   */
+  private static boolean isWorthReplacingAnswers(List<ShardState> states, long latencyNanos) {
+    return states.stream().anyMatch(state -> !state.finished && state.inFlightCount == 0)
+        && states.stream()
+            .allMatch(
+                state ->
+                    !state.finished
+                        || (state.answer != null && state.answer.latencyNanos() < latencyNanos));
+  }
+
+  /** Removes {@code answer} from the outcome, and adds its shards to {@code reopenedStates}. */
+  private void dropAnswer(@Nullable Answer answer, List<ShardState> reopenedStates) {
+    if (answer == null) {
+      return;
+    }
+    for (Iterator<Part> parts = outcome.parts().iterator(); parts.hasNext(); ) {
+      Part part = parts.next();
+      if (part.shards().getFirst().getOrdinal() == answer.states().getFirst().shard.getOrdinal()) {
+        parts.remove();
+        budget.releaseBytes(part.estimateBytes());
+      }
+    }
+    for (ShardState state : answer.states()) {
+      state.finished = false;
+      state.answer = null;
+      state.triedPeers.remove(answer.peer());
+      unfinishedCount++;
+      reopenedStates.add(state);
+    }
   }
 
   private void scheduleHedge() {

@@ -351,8 +351,13 @@ public final class SearchCoordinator {
         callback,
         (state, done) -> {
           NodeInfo node = state.getNode(id.homeNodeId());
-          if (node == null || !node.online()) {
+          if (node == null) {
             throw SearchContexts.createMissingFailure(id);
+          } else if (!node.online()) {
+            // A node that was only paused or cut off still has the context when it returns.
+            throw SearchFailures.createNoCopy(
+                    "the node [" + node.name() + "], which keeps this scroll or point in time, is offline")
+                .toException();
           }
           SearchTask task = new SearchTask();
           Callback<SearchResponse> tracked =

@@ -338,8 +338,7 @@ public final class ShardSearchService {
             work.submitTask(
                 () ->
                     ScoreStatistics.sumStatistics(
-                        work.runIsolatingFailures(
-                            shards,
+                        work.runIsolatingFailures( shards, false,
                             subset ->
                                 searcher.collectStatistics(
                                     job.toJob(), subset, work::checkDeadline))),

@@ -46,6 +46,7 @@ final class ShardsWork {
   private final ResponseBudget budget = new ResponseBudget();
   private final AtomicLong runNanos = new AtomicLong();
   private final long pinningEndNanos;
+ private volatile boolean rejected;
   private volatile List<Shard> latestShards = List.of();
 
   /** The tasks count toward the queue of {@code index}. */
@@ -110,7 +111,8 @@ final class ShardsWork {
       throw SearchFailures.createAbandonment();
     } else if (scheduler.getNanos() > deadlineNanos) {
       throw SearchFailures.createTimeout().toException();
-    } else if (scheduler.getNanos() > pinningEndNanos && isPinningScarceMemory(latestShards)) {
+    } else if (rejected || (scheduler.getNanos() > pinningEndNanos && isPinningScarceMemory(latestShards))) {
+      rejected = true; // A caller that catches the failure checks again, and must get it again.
       throw new WulanException(
           429,
           "circuit_breaking_exception",
@@ -123,25 +125,28 @@ final class ShardsWork {
     }
   }
 
-  /** Runs {@code task} on all shards at once, or after a failure on each one by itself. */
-  <T> List<T> runIsolatingFailures(List<Shard> shards, Task<T> task) {
+  /**
+   * Runs {@code task} on all shards at once, or after a failure on each one by itself.
+   *
+   * @param isSmallerByShard whether one shard needs less memory, so that a 429 is worth that too
+   */
+  <T> List<T> runIsolatingFailures(List<Shard> shards, boolean isSmallerByShard, Task<T> task) {
     try {
       checkDeadline();
       return List.of(task.runTask(shards));
     } catch (IOException | RuntimeException exception) {
-      if (shards.size() == 1) {
+      Failure failure =
+          SearchFailures.truncateReasons(WulanException.convertException(exception).getFailure());
+      if (shards.size() == 1 || (failure.status() == 429 && !isSmallerByShard)) {
         if (!(exception instanceof WulanException)) {
           LOG.warn("searching shard {} failed", shards.getFirst().id(), exception);
         }
-        failures.put(
-            shards.getFirst().ordinal(),
-            SearchFailures.truncateReasons(
-                WulanException.convertException(exception).getFailure()));
+        shards.forEach(shard -> failures.put(shard.ordinal(), failure));
         return List.of();
       }
     }
     return shards.stream()
-        .flatMap(shard -> runIsolatingFailures(List.of(shard), task).stream())
+        .flatMap(shard -> runIsolatingFailures(List.of(shard), false, task).stream())
         .toList();
   }
 }

@@ -104,6 +104,16 @@ class ScrollRetryTest {
     assertThat(cluster.nodes).allSatisfy(node -> assertThat(node.readerReferenceCount).isZero());
   }
 
+  @Test
+  void answersWithARetryableStatusWhileTheNodeOfTheScrollIsOffline() {
+    ContextId id = openScroll();
+    cluster.markOffline(cluster.getClientNode());
+    assertThatThrownBy(() -> readPageAfter(id, 0))
+        .isInstanceOfSatisfying(
+            WulanException.class,
+            failure -> assertThat(failure.getFailure().status()).isEqualTo(503));
+  }
+
   private ContextId openScroll() {
     SearchResponse page =
         cluster

@@ -1,5 +1,6 @@
 package wulan.coordinator.search;
 
+import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.coordinator.search.SimulatedSearchCluster.createFacetRequest;
@@ -37,7 +38,15 @@ class SearchMemoryTest {
   }
 
   @Test
-  void failsTheWholeSearchIfTheResultsOfTheNodesExceedTheResponseSize() {
+  void doesNotRepeatARejectedSearchForHitsOnEachShard() {
+    cluster.maxSearchedShardCount = 0;
+    assertStatus(429, createPageRequest(5));
+    // Each of the two copies of a shard is tried once.
+    assertThat(cluster.nodes.stream().mapToInt(node -> node.mappingVersions.size()).sum())
+        .isEqualTo(2 * SHARD_COUNT);
+  }
+
+  @Test void failsTheWholeSearchIfTheResultsOfTheNodesExceedTheResponseSize() {
     Limit.RESPONSE_SIZE.setValue(MEBIBYTE);
     cluster.bucketKey = "x".repeat(MEBIBYTE * 3 / 4);
     assertThatThrownBy(() -> cluster.getClientNode().searchShards(createFacetRequest(0)))
@@ -57,9 +66,8 @@ class SearchMemoryTest {
       cluster.nodes.forEach(node -> node.readersPinMemory = true);
       assertThatThrownBy(check::run).hasMessageContaining("node.max_reserved_memory");
     } finally {
-      NodeMemory.addReservedBytes(-excessBytes);
-    }
-    check.run();
+      NodeMemory.addReservedBytes(-excessBytes); }
+ assertThatThrownBy(check::run).hasMessageContaining("node.max_reserved_memory");
   }
 
   @Test

@@ -1,5 +1,8 @@
 package wulan.coordinator.search;
 
+import wulan.coordinator.search.SimulatedSearchCluster.Node;
+import static wulan.coordinator.search.SimulatedSearchCluster.DOCUMENTS_PER_SHARD;
+import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
@@ -38,6 +41,24 @@ class SearchTimeoutTest {
         .isInstanceOfSatisfying(
             WulanException.class,
             failure -> assertThat(failure.getFailure().status()).isEqualTo(504));
+  }
+
+  @Test
+  void keepsATimelyAnswerOfWhichAHedgeHasAnsweredAPart() {
+    // The slow node has the only working copy of shard 0, and its other shards are hedged.
+    Node slowNode = cluster.listHolders(0).getFirst();
+    cluster.listHolders(0).getLast().failingShards.add(0);
+    slowNode.searchNanos = Nanos.ofMillis(700);
+    SearchRequest page = createPageRequest(20);
+    SearchResponse response =
+        slowNode.searchShards(
+            new SearchRequest(page.scope(), page.body(), Nanos.ofSeconds(1), true, false));
+
+    assertThat(response.failures()).isEmpty();
+    assertThat(response.hits().totalCount()).isEqualTo(SHARD_COUNT * DOCUMENTS_PER_SHARD);
+    assertThat(response.hits().hits())
+        .map(hit -> hit.content().id())
+        .isEqualTo(cluster.listExpectedIds(List.of(), 0, 20));
   }
 
   private SearchResponse searchGroups(boolean allowPartialResults) {

@@ -1,5 +1,6 @@
 package wulan.engine.aggregation;
 
+import wulan.runtime.NodeMemory;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -23,12 +24,15 @@ final class AggregationContext {
   private static final long RESERVATION_STEP_BYTES = 64 << 10;
   private static final long BYTES_PER_RESULT_BUCKET = 160;
 
-  final QueryCompiler compiler;
+  private static long countedCacheBytes;
+
+ final QueryCompiler compiler;
   final HitLoader.Factory hitLoaders;
   final Supplier<Query> globalQuery;
   final Cancellation cancellation = Cancellation.getCurrent();
   final Workspace workspace = Workspace.getCurrent();
   boolean needsScores;
+ boolean hasGrownHashes;
   private final Set<Vocabulary> grownVocabularies = new HashSet<>();
   private long usedBytes;
   private long allowedBytes = UNRESERVED_BYTES;
@@ -58,7 +62,17 @@ final class AggregationContext {
 
   void releaseMemory() {
     grownVocabularies.forEach(Vocabulary::updateWeight);
+    if (hasGrownHashes || !grownVocabularies.isEmpty()) {
+      countCaches();
+    }
     reservation.close();
+  }
+
+  /** The term caches outlast searches, so they leave less of the shared heap to requests. */
+  private static synchronized void countCaches() {
+    long cachedBytes = Vocabulary.getCachedBytes() + TermHashes.getCachedBytes();
+    NodeMemory.addReservedBytes(cachedBytes - countedCacheBytes);
+    countedCacheBytes = cachedBytes;
   }
 
   /** Returns a new capacity of at least {@code minLength}, after accounting for the growth. */

@@ -37,7 +37,12 @@ final class TermHashes implements TermValues {
     hashes = BY_TABLE.get(newTable, this::allocateHashes);
   }
 
+  static long getCachedBytes() {
+    return Long.BYTES * BY_TABLE.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
   private long[] allocateHashes(TermTable terms) {
+    context.hasGrownHashes = true;
     context.reserveBytes((long) Long.BYTES * Math.max(0, terms.getTermCount() - reservedLength));
     reservedLength = Math.max(reservedLength, terms.getTermCount());
     return new long[terms.getTermCount()];

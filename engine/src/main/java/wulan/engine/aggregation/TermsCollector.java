@@ -201,7 +201,7 @@ final class TermsCollector implements BucketCollector {
     if (isRequired == null && !type.requiredKeys().isEmpty()) {
       isRequired = reader.createKeyPredicate(type.requiredKeys());
     }
-    TermsSelection selection = new TermsSelection(type, reader);
+    TermsSelection selection = new TermsSelection(type, reader, !children.isEmpty());
     int[] countsById = counter == null || parent != 0 ? null : counter.findCountsById();
     if (countsById != null) {
       for (int id = 0; id < countsById.length; id++) {

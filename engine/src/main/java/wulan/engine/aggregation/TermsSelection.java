@@ -30,7 +30,8 @@ final class TermsSelection {
 
   private final AggregationType.Terms type;
   private final ValueReader reader;
-  private final int keySign;
+  private final boolean hasChildren;
+ private final int keySign;
   private final Comparator<Candidate> bestFirst;
 
   /** Is cut back to the best {@code nodeSize} whenever it has twice as many. */
@@ -51,8 +52,8 @@ final class TermsSelection {
   private long maxOmittedDocCount;
   private double bestOmittedRank = Double.NEGATIVE_INFINITY;
 
-  TermsSelection(AggregationType.Terms type, ValueReader reader) {
-    this.type = type;
+  TermsSelection(AggregationType.Terms type, ValueReader reader, boolean hasChildren) { this.type = type;
+ this.hasChildren = hasChildren;
     BucketOrder first = type.order().getFirst();
     BucketOrder keyOrder = first.path().equals(BucketOrder.KEY) ? first : type.order().getLast();
     this.reader = reader;
@@ -99,7 +100,8 @@ final class TermsSelection {
       cutBuffer();
     }
     omitRareBuckets();
-    List<Candidate> selected = new ArrayList<>(Arrays.asList(buffer).subList(0, bufferedCount));
+ omitEmptyBuckets();
+ List<Candidate> selected = new ArrayList<>(Arrays.asList(buffer).subList(0, bufferedCount));
     selected.addAll(required);
     selected.sort(this::compareKeys);
     return selected;
@@ -146,6 +148,26 @@ final class TermsSelection {
     double minCount = Math.min(entryCount / 2, entryCount - DEVIATIONS * Math.sqrt(entryCount));
     for (int i = bufferedCount - 1; i >= type.size(); i--) {
       if ((double) buffer[i].count() < minCount) {
+        omitCandidate(buffer[i]);
+        buffer[i] = buffer[--bufferedCount];
+      }
+    }
+  }
+
+  /**
+   * An empty bucket is in the response only if fewer than {@code size} keys precede it on all nodes
+   * together, and then also on this one. Children could list terms that only this node has.
+   */
+  private void omitEmptyBuckets() {
+    if (hasChildren
+        || type.minDocCount() > 0
+        || !TermsRefinement.isOrderedByCount(type)
+        || bufferedCount <= type.size()) {
+      return;
+    }
+    ArrayUtil.select(buffer, 0, bufferedCount, type.size() - 1, bestFirst);
+    for (int i = bufferedCount - 1; i >= type.size(); i--) {
+      if (buffer[i].count() == 0) {
         omitCandidate(buffer[i]);
         buffer[i] = buffer[--bufferedCount];
       }

@@ -102,6 +102,10 @@ final class Vocabulary {
     BY_FIELD.asMap().replace(key, this, this);
   }
 
+  static long getCachedBytes() {
+    return BY_FIELD.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+  }
+
   private int computeWeight() {
     return Math.clamp(byteCount.get(), 0, Integer.MAX_VALUE);
   }

@@ -245,8 +245,6 @@ public final class SchemaField {
    * Returns the term of a text (unanalyzed), keyword (normalized), boolean or ip value; else a 400.
    */
   public BytesRef toTerm(String text) {
-    // A query repeats its text for each field, and BytesRef allocates for the longest encoding.
-    TaskMemory.reserveBytes((long) UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR * text.length());
     return switch (getType().getFamily()) {
       case BOOLEAN -> new BytesRef(toSortableLong(text) == 1 ? "T" : "F");
       case IP -> encodeAddress(text);

@@ -51,10 +51,7 @@ class FieldMatch {
     try {
       return factory.get();
     } catch (WulanException | IllegalArgumentException exception) {
-      if (lenient) {
-        return Compilation.MATCH_NONE;
-      }
-      throw exception;
+      if (lenient && QueryCompiler.isInvalidQuery(exception)) { return Compilation.MATCH_NONE; } throw exception;
     }
   }
 

@@ -76,7 +76,7 @@ final class PatternQueries {
               + " in total");
     }
     return new SharedFuzzyQuery(
-        new Term(field.getPath(), field.toTerm(value)),
+        new Term(field.getPath(), ValueQueries.createTerm(field, value)),
         fuzziness.getMaxEdits(value),
         fuzziness,
         fuzziness.rewrite() == null && field.isIndexed()
@@ -100,7 +100,7 @@ final class PatternQueries {
   Query createPrefixQuery(SchemaField field, Prefix prefix) {
     checkType(field, "prefix");
     checkLength(prefix.value().length());
-    BytesRef term = field.toTerm(prefix.value());
+    BytesRef term = ValueQueries.createTerm(field, prefix.value());
     if (prefix.caseInsensitive()) {
       return createCaseInsensitiveQuery(
           field, escapeWildcard(term.utf8ToString()) + "*", prefix.rewrite());

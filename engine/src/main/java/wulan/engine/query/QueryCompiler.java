@@ -50,11 +50,10 @@ public final class QueryCompiler {
     try {
       return TaskMemory.runStep(() -> new Compilation(this, nestedPath).compileQuery(query));
     } catch (WulanException | IllegalArgumentException exception) {
-      // A rejection, a cancellation or a timeout is no fault of the query.
-      if (exception instanceof WulanException failure && failure.getFailure().status() >= 429) {
-        throw failure;
-      }
-      String reason =
+      if (!isInvalidQuery(exception)) {
+ throw exception;
+ }
+String reason =
           exception instanceof WulanException expected
               ? expected.getFailure().reason()
               : exception.getMessage();
@@ -62,6 +61,11 @@ public final class QueryCompiler {
     } catch (RuntimeException exception) {
       throw translateFailure(exception);
     }
+  }
+
+  /** Returns false for a rejection, a cancellation or a timeout, which no query is at fault for. */
+  static boolean isInvalidQuery(RuntimeException exception) {
+    return !(exception instanceof WulanException failure) || failure.getFailure().status() < 429;
   }
 
   /** Compiles a query on exactly the documents of {@code nestedPath}, and on no other level. */

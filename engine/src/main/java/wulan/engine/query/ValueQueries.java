@@ -1,5 +1,7 @@
 package wulan.engine.query;
 
+import org.apache.lucene.util.UnicodeUtil;
+import wulan.runtime.TaskMemory;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.apache.lucene.document.SortedSetDocValuesField;
@@ -41,7 +43,7 @@ final class ValueQueries {
     checkSearchable(field);
     String text = value.toString();
     return switch (field.getType().getFamily()) {
-      case STRING -> createTermQuery(field, field.toTerm(text));
+      case STRING -> createTermQuery(field, createTerm(field, text));
       case DATE -> createRangeQuery(field, new Range("", value, value, true, true, null, null));
       case IP -> createAddressQuery(field, text);
       case INTEGRAL, FLOATING_POINT, BOOLEAN -> createTermsQuery(field, List.of(value));
@@ -93,8 +95,8 @@ final class ValueQueries {
       case STRING, IP ->
           createTermRangeQuery(
               field,
-              range.lower() == null ? null : field.toTerm(range.lower().toString()),
-              range.upper() == null ? null : field.toTerm(range.upper().toString()),
+              range.lower() == null ? null : createTerm(field, range.lower().toString()),
+              range.upper() == null ? null : createTerm(field, range.upper().toString()),
               range.includeLower(),
               range.includeUpper());
       case DATE -> createDateRangeQuery(field, range);
@@ -172,5 +174,11 @@ final class ValueQueries {
             + "] does not support "
             + queryType
             + " queries");
+  }
+
+  /** A query can repeat {@code text} for each field, so its term counts in {@link TaskMemory}. */
+  static BytesRef createTerm(SchemaField field, String text) {
+    TaskMemory.reserveBytes((long) UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR * text.length());
+    return field.toTerm(text);
   }
 }

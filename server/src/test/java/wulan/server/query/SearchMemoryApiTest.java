@@ -128,7 +128,10 @@ class SearchMemoryApiTest {
             "{'query': {'multi_match': {'query': '%s', 'fields': ['*.keyword']}}}"
                 .formatted("x".repeat(60_000))),
         Arguments.of(
-            "similar text",
+            "a term for each field of a lenient query",
+            "/wide/_search",
+            "{'query': {'multi_match': {'query': '%s', 'fields': ['*.keyword'], 'lenient': true}}}".formatted("x".repeat(60_000))),
+        Arguments.of( "similar text",
             "/wide/_search",
             "{'query': {'more_like_this': {'like': '%s'}}}".formatted(words)),
         Arguments.of(
@@ -156,7 +159,23 @@ class SearchMemoryApiTest {
   }
 
   @Test
-  void addsUpTheHighlightsOfAllFields() {
+  void sendsOnlyTheEmptyBucketsThatCanBeInTheResponse() {
+    JsonNode response =
+        cluster.sendExpecting(
+            200,
+            "POST",
+            "/listings/_search",
+            """
+            {'size': 0, 'aggs': {'cities': {'terms': {'field': 'city', 'min_doc_count': 0},
+              'aggs': {'categories': {'terms': {'field': 'category', 'size': 2, 'min_doc_count': 0, 'include': ['c0', 'c1']},
+                'aggs': {'numbers': {'terms': {'field': 'number', 'size': 4, 'min_doc_count': 0}}}}}}}}
+            """);
+    assertThat(response.at("/aggregations/cities/buckets/0/categories/buckets/1/numbers/buckets"))
+        .map(bucket -> bucket.get("key") + ":" + bucket.get("doc_count"))
+        .containsExactly("50:1", "2550:1", "0:0", "1:0");
+  }
+
+  @Test void addsUpTheHighlightsOfAllFields() {
     String body =
         """
         {'query': {'match': {'f1': 'zz'}}, 'highlight': {'require_field_match': false,
@@ -168,7 +187,22 @@ class SearchMemoryApiTest {
   }
 
   @Test
-  void cutsOffTheReasonThatEachShardRepeats() {
+  void refusesMappingsThatExceedTheResponseSize() {
+    String properties =
+        IntStream.range(0, 900)
+            .mapToObj(i -> "'" + "f".repeat(1_000) + i + "': {'type': 'long'}")
+            .collect(joining(","));
+    for (int i = 0; i < 6; i++) {
+      cluster.sendExpecting(
+          200, "PUT", "/mapped-" + i,
+          "{'settings': {'number_of_shards': 1, 'number_of_replicas': 0}, 'mappings': {'properties': {%s}}}".formatted(properties));
+    }
+    cluster.sendExpecting(200, "GET", "/mapped-0/_mapping", null);
+    assertThat(cluster.sendExpecting(400, "GET", "/mapped-*/_mapping", null).toString())
+        .contains("http.max_response_size");
+  }
+
+  @Test void cutsOffTheReasonThatEachShardRepeats() {
     String body = "{'query': {'term': {'number': '%s'}}}".formatted("x".repeat(100_000));
     assertThat(cluster.sendExpecting(400, "POST", "/listings/_search", body).toString())
         .hasSizeLessThan(20_000);

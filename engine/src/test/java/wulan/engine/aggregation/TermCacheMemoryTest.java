@@ -1,0 +1,32 @@
+package wulan.engine.aggregation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.Test;
+import wulan.runtime.NodeMemory;
+
+class TermCacheMemoryTest {
+  @Test
+  void countsCachedTermsInTheNodeMemoryAfterTheirSearch() {
+    addTerms("first");
+    long uncachedBytes = NodeMemory.getReservedBytes() - getCachedBytes();
+    addTerms("second");
+    assertThat(NodeMemory.getReservedBytes() - getCachedBytes())
+        .isBetween(uncachedBytes - (4 << 20), uncachedBytes + (4 << 20));
+  }
+
+  private static long getCachedBytes() {
+    return Vocabulary.getCachedBytes() + TermHashes.getCachedBytes();
+  }
+
+  /** Adds 10 MB of terms, as an aggregation of {@code field} does. */
+  private static void addTerms(String field) {
+    AggregationContext context = new AggregationContext(null, null, null);
+    Vocabulary vocabulary = Vocabulary.getCurrent("term-cache-memory", field);
+    for (int i = 0; i < 10_000; i++) {
+      vocabulary.addTerm(context, new BytesRef("x".repeat(1_000) + i));
+    }
+    context.releaseMemory();
+  }
+}
