@@ -244,7 +244,9 @@ class LimitsTest {
         sendRequest(
             "PUT",
             "/cars/_mapping",
-            "{\"properties\":{" + joinItems(300, ",", i -> "\"k" + i + "\":{\"type\":\"keyword\"}") + "}}"));
+            "{\"properties\":{"
+                + joinItems(300, ",", i -> "\"k" + i + "\":{\"type\":\"keyword\"}")
+                + "}}"));
     String missing = "x".repeat(10_000);
     String words = joinItems(3_000, " ", i -> "w" + i);
     List<List<String>> requests =
@@ -253,22 +255,35 @@ class LimitsTest {
             List.of(
                 "/cars/_search",
                 "{'aggs':{'a':{'terms':{'field':'seller','size':5000},'aggs':{'b':{'terms':{'field':'k0','missing':'"
-                    + missing + "'}}}}}}"),
+                    + missing
+                    + "'}}}}}}"),
             List.of(
                 "/cars/_search",
                 "{'query':{'multi_match':{'fields':['k*'],'query':'" + missing.repeat(50) + "'}}}"),
             List.of(
                 "/cars/_search",
-                "{'query':{'more_like_this':{'fields':['k*'],'analyzer':'standard','like':'" + words + "'}}}"),
+                "{'query':{'more_like_this':{'fields':['k*'],'analyzer':'standard','like':'"
+                    + words
+                    + "'}}}"),
             List.of(
                 "/cars/_search?scroll=10m",
-                "{'query':{'terms':{'seller':[" + joinItems(60_000, ",", i -> "'s" + i + "'") + "]}}}"),
-            List.of("/_analyze", "{'tokenizer':'path_hierarchy','text':'" + "/abcd".repeat(8_000) + "'}"));
+                "{'query':{'terms':{'seller':["
+                    + joinItems(60_000, ",", i -> "'s" + i + "'")
+                    + "]}}}"),
+            List.of(
+                "/_analyze",
+                "{'tokenizer':'path_hierarchy','text':'" + "/abcd".repeat(8_000) + "'}"));
     for (int round = 0; round < 2; round++) {
       List<CompletableFuture<HttpResponse<String>>> responses =
           IntStream.range(0, 4 * requests.size())
               .mapToObj(i -> requests.get(i % requests.size()))
-              .map(request -> sendAsync("POST", request.getFirst(), request.getLast().replace('\'', '"').getBytes(UTF_8), "identity"))
+              .map(
+                  request ->
+                      sendAsync(
+                          "POST",
+                          request.getFirst(),
+                          request.getLast().replace('\'', '"').getBytes(UTF_8),
+                          "identity"))
               .toList();
       assertThat(responses).map(response -> response.join().statusCode()).isSubsetOf(200, 400, 429);
     }

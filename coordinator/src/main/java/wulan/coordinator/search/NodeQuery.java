@@ -108,7 +108,9 @@ final class NodeQuery {
 
   private List<PartialResult> searchShards(SearchJob fullJob, List<Shard> subset) {
     SearchJob job = applyQuota(fullJob);
-    return work.runIsolatingFailures( subset, !job.body().aggregations().isEmpty(),
+    return work.runIsolatingFailures(
+        subset,
+        !job.body().aggregations().isEmpty(),
         someShards -> {
           PartialResult result = searcher.searchShards(job, someShards, work::checkDeadline);
           if (someShards.size() < shards.size()) {

@@ -1,16 +1,16 @@
 package wulan.coordinator.search;
 
-import java.util.Iterator;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SearchMessages.IndexShards;
@@ -78,9 +78,9 @@ final class ScatterRound {
   }
 
   /** The node and the shards of a part of the outcome, and the time that its request took. */
- private record Answer(SearchPeer peer, List<ShardState> states, long latencyNanos) {}
+  private record Answer(SearchPeer peer, List<ShardState> states, long latencyNanos) {}
 
- private static final class ShardState {
+  private static final class ShardState {
     final SearchTargets.Shard shard;
 
     /** The nodes that have a request for this shard or have failed it in this pass. */
@@ -99,8 +99,8 @@ final class ScatterRound {
     boolean finished;
     @Nullable ShardFailure lastFailure;
 
- /** The answer that has finished this shard, if any. */
- @Nullable Answer answer;
+    /** The answer that has finished this shard, if any. */
+    @Nullable Answer answer;
 
     ShardState(SearchTargets.Shard shard) {
       this.shard = shard;
@@ -148,7 +148,7 @@ final class ScatterRound {
     final SearchPeer peer;
     final List<ShardState> states;
     final ShardsOperation operation;
- final long sendNanos;
+    final long sendNanos;
 
     /** When the request counts as stalled although its node answers others. */
     final long stallNanos;
@@ -158,7 +158,12 @@ final class ScatterRound {
     /** See {@link ShardsResponse#stateVersion}; 0 until the response. */
     long stateVersion;
 
-    Attempt(SearchPeer peer, List<ShardState> states, ShardsOperation operation, long sendNanos, long stallNanos) {
+    Attempt(
+        SearchPeer peer,
+        List<ShardState> states,
+        ShardsOperation operation,
+        long sendNanos,
+        long stallNanos) {
       this.sendNanos = sendNanos;
       this.operation = operation;
       this.peer = peer;
@@ -379,7 +384,8 @@ final class ScatterRound {
         new Attempt(
             peer,
             states,
-            operationFactory.createOperation(states.size()), nowNanos,
+            operationFactory.createOperation(states.size()),
+            nowNanos,
             nowNanos + Math.min(timeoutNanos / 2, MAX_HEDGE_DELAY_NANOS));
     attempts.add(attempt);
     ShardsRequest request =
@@ -509,9 +515,12 @@ final class ScatterRound {
         failures.isEmpty() && !overlaps
             ? Stream.empty()
             : attempt.states.stream()
-                .filter(state -> state.inFlightCount == 0 || failures.containsKey(state.shard.getOrdinal()));
+                .filter(
+                    state ->
+                        state.inFlightCount == 0 || failures.containsKey(state.shard.getOrdinal()));
     dispatchShards(
-        Stream.concat(unansweredStates, reopenedStates.stream().filter(state -> state.inFlightCount == 0))
+        Stream.concat(
+                unansweredStates, reopenedStates.stream().filter(state -> state.inFlightCount == 0))
             .distinct()
             .toList());
   }

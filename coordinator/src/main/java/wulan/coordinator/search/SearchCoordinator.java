@@ -356,7 +356,9 @@ public final class SearchCoordinator {
           } else if (!node.online()) {
             // A node that was only paused or cut off still has the context when it returns.
             throw SearchFailures.createNoCopy(
-                    "the node [" + node.name() + "], which keeps this scroll or point in time, is offline")
+                    "the node ["
+                        + node.name()
+                        + "], which keeps this scroll or point in time, is offline")
                 .toException();
           }
           SearchTask task = new SearchTask();

@@ -338,7 +338,9 @@ public final class ShardSearchService {
             work.submitTask(
                 () ->
                     ScoreStatistics.sumStatistics(
-                        work.runIsolatingFailures( shards, false,
+                        work.runIsolatingFailures(
+                            shards,
+                            false,
                             subset ->
                                 searcher.collectStatistics(
                                     job.toJob(), subset, work::checkDeadline))),

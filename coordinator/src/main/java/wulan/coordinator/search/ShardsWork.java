@@ -46,7 +46,7 @@ final class ShardsWork {
   private final ResponseBudget budget = new ResponseBudget();
   private final AtomicLong runNanos = new AtomicLong();
   private final long pinningEndNanos;
- private volatile boolean rejected;
+  private volatile boolean rejected;
   private volatile List<Shard> latestShards = List.of();
 
   /** The tasks count toward the queue of {@code index}. */
@@ -111,7 +111,8 @@ final class ShardsWork {
       throw SearchFailures.createAbandonment();
     } else if (scheduler.getNanos() > deadlineNanos) {
       throw SearchFailures.createTimeout().toException();
-    } else if (rejected || (scheduler.getNanos() > pinningEndNanos && isPinningScarceMemory(latestShards))) {
+    } else if (rejected
+        || (scheduler.getNanos() > pinningEndNanos && isPinningScarceMemory(latestShards))) {
       rejected = true; // A caller that catches the failure checks again, and must get it again.
       throw new WulanException(
           429,

@@ -1,8 +1,8 @@
 package wulan.coordinator.search;
 
-import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 import static wulan.coordinator.search.SimulatedSearchCluster.createFacetRequest;
 import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
@@ -46,7 +46,8 @@ class SearchMemoryTest {
         .isEqualTo(2 * SHARD_COUNT);
   }
 
-  @Test void failsTheWholeSearchIfTheResultsOfTheNodesExceedTheResponseSize() {
+  @Test
+  void failsTheWholeSearchIfTheResultsOfTheNodesExceedTheResponseSize() {
     Limit.RESPONSE_SIZE.setValue(MEBIBYTE);
     cluster.bucketKey = "x".repeat(MEBIBYTE * 3 / 4);
     assertThatThrownBy(() -> cluster.getClientNode().searchShards(createFacetRequest(0)))
@@ -66,8 +67,9 @@ class SearchMemoryTest {
       cluster.nodes.forEach(node -> node.readersPinMemory = true);
       assertThatThrownBy(check::run).hasMessageContaining("node.max_reserved_memory");
     } finally {
-      NodeMemory.addReservedBytes(-excessBytes); }
- assertThatThrownBy(check::run).hasMessageContaining("node.max_reserved_memory");
+      NodeMemory.addReservedBytes(-excessBytes);
+    }
+    assertThatThrownBy(check::run).hasMessageContaining("node.max_reserved_memory");
   }
 
   @Test

@@ -1,10 +1,9 @@
 package wulan.coordinator.search;
 
-import wulan.coordinator.search.SimulatedSearchCluster.Node;
-import static wulan.coordinator.search.SimulatedSearchCluster.DOCUMENTS_PER_SHARD;
-import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.coordinator.search.SimulatedSearchCluster.DOCUMENTS_PER_SHARD;
+import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
 import java.util.List;
@@ -18,6 +17,7 @@ import wulan.api.search.Collapse;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
+import wulan.coordinator.search.SimulatedSearchCluster.Node;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 

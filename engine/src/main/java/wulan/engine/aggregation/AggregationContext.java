@@ -1,6 +1,5 @@
 package wulan.engine.aggregation;
 
-import wulan.runtime.NodeMemory;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +13,7 @@ import wulan.engine.index.Cancellation;
 import wulan.engine.index.Workspace;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.MemoryPool;
+import wulan.runtime.NodeMemory;
 
 /** What the collectors of one {@link Aggregator} share: the schema and the memory account. */
 final class AggregationContext {
@@ -26,13 +26,13 @@ final class AggregationContext {
 
   private static long countedCacheBytes;
 
- final QueryCompiler compiler;
+  final QueryCompiler compiler;
   final HitLoader.Factory hitLoaders;
   final Supplier<Query> globalQuery;
   final Cancellation cancellation = Cancellation.getCurrent();
   final Workspace workspace = Workspace.getCurrent();
   boolean needsScores;
- boolean hasGrownHashes;
+  boolean hasGrownHashes;
   private final Set<Vocabulary> grownVocabularies = new HashSet<>();
   private long usedBytes;
   private long allowedBytes = UNRESERVED_BYTES;

@@ -31,7 +31,7 @@ final class TermsSelection {
   private final AggregationType.Terms type;
   private final ValueReader reader;
   private final boolean hasChildren;
- private final int keySign;
+  private final int keySign;
   private final Comparator<Candidate> bestFirst;
 
   /** Is cut back to the best {@code nodeSize} whenever it has twice as many. */
@@ -52,8 +52,9 @@ final class TermsSelection {
   private long maxOmittedDocCount;
   private double bestOmittedRank = Double.NEGATIVE_INFINITY;
 
-  TermsSelection(AggregationType.Terms type, ValueReader reader, boolean hasChildren) { this.type = type;
- this.hasChildren = hasChildren;
+  TermsSelection(AggregationType.Terms type, ValueReader reader, boolean hasChildren) {
+    this.type = type;
+    this.hasChildren = hasChildren;
     BucketOrder first = type.order().getFirst();
     BucketOrder keyOrder = first.path().equals(BucketOrder.KEY) ? first : type.order().getLast();
     this.reader = reader;
@@ -100,8 +101,8 @@ final class TermsSelection {
       cutBuffer();
     }
     omitRareBuckets();
- omitEmptyBuckets();
- List<Candidate> selected = new ArrayList<>(Arrays.asList(buffer).subList(0, bufferedCount));
+    omitEmptyBuckets();
+    List<Candidate> selected = new ArrayList<>(Arrays.asList(buffer).subList(0, bufferedCount));
     selected.addAll(required);
     selected.sort(this::compareKeys);
     return selected;

@@ -51,7 +51,10 @@ class FieldMatch {
     try {
       return factory.get();
     } catch (WulanException | IllegalArgumentException exception) {
-      if (lenient && QueryCompiler.isInvalidQuery(exception)) { return Compilation.MATCH_NONE; } throw exception;
+      if (lenient && QueryCompiler.isInvalidQuery(exception)) {
+        return Compilation.MATCH_NONE;
+      }
+      throw exception;
     }
   }
 

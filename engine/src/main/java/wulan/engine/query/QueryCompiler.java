@@ -51,9 +51,9 @@ public final class QueryCompiler {
       return TaskMemory.runStep(() -> new Compilation(this, nestedPath).compileQuery(query));
     } catch (WulanException | IllegalArgumentException exception) {
       if (!isInvalidQuery(exception)) {
- throw exception;
- }
-String reason =
+        throw exception;
+      }
+      String reason =
           exception instanceof WulanException expected
               ? expected.getFailure().reason()
               : exception.getMessage();

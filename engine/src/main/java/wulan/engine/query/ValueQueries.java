@@ -1,7 +1,5 @@
 package wulan.engine.query;
 
-import org.apache.lucene.util.UnicodeUtil;
-import wulan.runtime.TaskMemory;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.apache.lucene.document.SortedSetDocValuesField;
@@ -14,10 +12,12 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query.Range;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.document.SchemaField;
+import wulan.runtime.TaskMemory;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;

@@ -151,7 +151,8 @@ public final class HitsWriter {
           // JavaScript and Go would return -0.0 as an integer 0, which ranks after it.
           case Float number when number.equals(-0.0f) -> generator.writeString("-0.0");
           case Double number when number.equals(-0.0) -> generator.writeString("-0.0");
-          case Float number -> generator.writeNumber(number); case Double number -> generator.writeNumber(number);
+          case Float number -> generator.writeNumber(number);
+          case Double number -> generator.writeNumber(number);
           default -> generator.writeString(value.toString());
         }
       }

@@ -35,7 +35,8 @@ class QueryLoadKnownIssuesTest {
             .mapToObj(
                 number -> {
                   ObjectNode document = Json.createObject().put("id", "d" + number);
-                  IntStream.range(0, 1_000).forEach(i -> document.withArray("code").add(number + "-" + i));
+                  IntStream.range(0, 1_000)
+                      .forEach(i -> document.withArray("code").add(number + "-" + i));
                   return document;
                 })
             .toList());
@@ -54,7 +55,10 @@ class QueryLoadKnownIssuesTest {
       withExceptions = AssertionError.class)
   void aggregatesMoreDistinctTermsThanFitInMemory() {
     cluster.sendExpecting(
-        200, "POST", "/codes/_search", "{'size': 0, 'aggs': {'codes': {'terms': {'field': 'code'}}}}");
+        200,
+        "POST",
+        "/codes/_search",
+        "{'size': 0, 'aggs': {'codes': {'terms': {'field': 'code'}}}}");
   }
 
   @Test
@@ -67,7 +71,7 @@ class QueryLoadKnownIssuesTest {
             "titles",
             DEFINITION,
             List.of(createListing("1", "sepeda"), createListing("2", "sepeda")));
- cluster.sendOk("PUT", "/titles/_doc/2", createListing("2", "mobil").toString());
+    cluster.sendOk("PUT", "/titles/_doc/2", createListing("2", "mobil").toString());
     double score = getTopScore("titles");
     cluster.sendOk("POST", "/titles/_flush", null);
     cluster.sendOk("POST", "/titles/_refresh", null);
@@ -79,6 +83,9 @@ class QueryLoadKnownIssuesTest {
   }
 
   private static double getTopScore(String index) {
-    return cluster.sendOk("GET", "/" + index + "/_search?q=title:sepeda", null).at("/hits/max_score").asDouble();
+    return cluster
+        .sendOk("GET", "/" + index + "/_search?q=title:sepeda", null)
+        .at("/hits/max_score")
+        .asDouble();
   }
 }

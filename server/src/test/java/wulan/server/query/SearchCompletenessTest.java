@@ -132,15 +132,23 @@ class SearchCompletenessTest {
     loadIndex(
         "changes",
         "'change': {'type': 'float'}",
-        IntStream.range(0, 2).mapToObj(i -> Json.createObject().put("id", "d" + i).put("change", -0.0)).toList());
+        IntStream.range(0, 2)
+            .mapToObj(i -> Json.createObject().put("id", "d" + i).put("change", -0.0))
+            .toList());
     JsonNode position =
-        sendPost("/changes/_search", "{'size': 1, 'sort': ['change', '_id']}").at("/hits/hits/0/sort");
+        sendPost("/changes/_search", "{'size': 1, 'sort': ['change', '_id']}")
+            .at("/hits/hits/0/sort");
     assertThat(position.get(0).textValue()).isEqualTo("-0.0");
-    assertThat(listIds(sendPost("/changes/_search", "{'sort': ['change', '_id'], 'search_after': " + position + "}")))
+    assertThat(
+            listIds(
+                sendPost(
+                    "/changes/_search",
+                    "{'sort': ['change', '_id'], 'search_after': " + position + "}")))
         .containsExactly("d1");
   }
 
-  @Test void showsAFailedItemThatTheFilterPathWouldHide() {
+  @Test
+  void showsAFailedItemThatTheFilterPathWouldHide() {
     String searches = "{'index': 'absent'}\n{}\n{'index': 'sellers'}\n{}\n";
     JsonNode responses =
         sendPost("/_msearch?filter_path=responses.hits", searches).get("responses");

@@ -130,8 +130,10 @@ class SearchMemoryApiTest {
         Arguments.of(
             "a term for each field of a lenient query",
             "/wide/_search",
-            "{'query': {'multi_match': {'query': '%s', 'fields': ['*.keyword'], 'lenient': true}}}".formatted("x".repeat(60_000))),
-        Arguments.of( "similar text",
+            "{'query': {'multi_match': {'query': '%s', 'fields': ['*.keyword'], 'lenient': true}}}"
+                .formatted("x".repeat(60_000))),
+        Arguments.of(
+            "similar text",
             "/wide/_search",
             "{'query': {'more_like_this': {'like': '%s'}}}".formatted(words)),
         Arguments.of(
@@ -175,7 +177,8 @@ class SearchMemoryApiTest {
         .containsExactly("50:1", "2550:1", "0:0", "1:0");
   }
 
-  @Test void addsUpTheHighlightsOfAllFields() {
+  @Test
+  void addsUpTheHighlightsOfAllFields() {
     String body =
         """
         {'query': {'match': {'f1': 'zz'}}, 'highlight': {'require_field_match': false,
@@ -194,15 +197,19 @@ class SearchMemoryApiTest {
             .collect(joining(","));
     for (int i = 0; i < 6; i++) {
       cluster.sendExpecting(
-          200, "PUT", "/mapped-" + i,
-          "{'settings': {'number_of_shards': 1, 'number_of_replicas': 0}, 'mappings': {'properties': {%s}}}".formatted(properties));
+          200,
+          "PUT",
+          "/mapped-" + i,
+          "{'settings': {'number_of_shards': 1, 'number_of_replicas': 0}, 'mappings': {'properties': {%s}}}"
+              .formatted(properties));
     }
     cluster.sendExpecting(200, "GET", "/mapped-0/_mapping", null);
     assertThat(cluster.sendExpecting(400, "GET", "/mapped-*/_mapping", null).toString())
         .contains("http.max_response_size");
   }
 
-  @Test void cutsOffTheReasonThatEachShardRepeats() {
+  @Test
+  void cutsOffTheReasonThatEachShardRepeats() {
     String body = "{'query': {'term': {'number': '%s'}}}".formatted("x".repeat(100_000));
     assertThat(cluster.sendExpecting(400, "POST", "/listings/_search", body).toString())
         .hasSizeLessThan(20_000);
