@@ -1,6 +1,7 @@
 package wulan.engine.cases;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,14 @@ public final class SearchSummary {
               response.at("/error/reason").asText()
                   + " "
                   + response.at("/error/root_cause/0/reason").asText());
+    }
+    // OpenSearch writes this sort value as a number.
+    for (JsonNode values : response.findValues("sort")) {
+      for (int i = 0; values.isArray() && i < values.size(); i++) {
+        if ("-0.0".equals(values.get(i).textValue())) {
+          ((ArrayNode) values).set(i, -0.0);
+        }
+      }
     }
     summary.set("total", response.at("/hits/total/value"));
     summary.put("failed", response.at("/_shards/failed").asInt());
