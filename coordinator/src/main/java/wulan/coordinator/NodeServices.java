@@ -68,7 +68,8 @@ public final class NodeServices {
    * @param masters the transport addresses of all master-eligible nodes
    * @param entriesPerSnapshot the number of entries after which a master compacts its Raft log
    * @param filterParser converts the JSON of an alias filter
-   * @param maxInFlightBytes the size of the writes that the node coordinates at once
+   * @param maxInFlightBytes the size of the writes that the node coordinates at once, and also that
+   *     of the matches that it lists for jobs
    * @param storage null unless {@code localNode} is a data node
    */
   public record Dependencies(
@@ -181,7 +182,9 @@ public final class NodeServices {
             () -> cluster.getStats().masterAddress() != null,
             dependencies.filterParser,
             replication == null ? _ -> {} : replication::recordSearchLatency);
-    jobs = new JobService(runtime, view, masterClient, documents, searches);
+    jobs =
+        new JobService(
+            runtime, view, masterClient, documents, searches, dependencies.maxInFlightBytes);
     runtime
         .getLane(Lane.Kind.SEARCH)
         .rpc()

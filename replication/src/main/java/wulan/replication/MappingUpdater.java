@@ -110,10 +110,13 @@ final class MappingUpdater {
   }
 
   private void submitPatch(PendingWrite write, JsonNode patch, Callback<ClusterState> callback) {
+    // The items that need no new field must still have the time to be committed.
+    long deadlineNanos =
+        write.canFailItemsAlone() ? write.call.lastPartNanos : write.call.deadlineNanos;
     context.masterClient.submitRequest(
         new PutMappingRequest(List.of(indexUuid), patch, true),
         MasterClient.Completion.APPLIED_LOCALLY,
-        Math.max(1, write.call.deadlineNanos - context.scheduler.getNanos()),
+        Math.max(1, deadlineNanos - context.scheduler.getNanos()),
         callback);
   }
 

@@ -78,7 +78,12 @@ public record Operation(
 
   /** Returns about the size of this operation in a message. */
   public long estimateBytes() {
-    return HEADER_BYTES + (source == null ? 0 : source.length);
+    return HEADER_BYTES + countKeyLength() + (source == null ? 0 : source.length);
+  }
+
+  /** Returns the length of the ID and the routing. The routing of a job's cursors can be large. */
+  public int countKeyLength() {
+    return id.length() + (routing == null ? 0 : routing.length());
   }
 
   public boolean isPatch() {

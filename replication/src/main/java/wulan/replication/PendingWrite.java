@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.job.JobBatchResolver;
+import wulan.replication.log.LogEntry;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Failure;
 
 /** One attempt of one request on one shard, from its arrival until its outcome. */
@@ -45,6 +47,12 @@ final class PendingWrite {
    */
   final Map<String, List<Integer>> unwrittenItemIndices = new HashMap<>();
 
+  /** The result of every further item with a new field, once no master has answered for one. */
+  @Nullable Failure mappingFailure;
+
+  /** Read the logged operations of recognized updates that return their source, by item index. */
+  final Map<Integer, BlockingExecutor.Task<List<LogEntry>>> loggedOperationReads = new HashMap<>(0);
+
   private final Consumer<WriteResponse.Outcome> onOutcome;
 
   PendingWrite(
@@ -55,6 +63,13 @@ final class PendingWrite {
     this.bytes = estimateBytes(request);
     this.knownResults = new WriteResult[request.items().size()];
     this.onOutcome = onOutcome;
+  }
+
+  /**
+   * Returns whether other items go on if one gets a retryable failure. A job's cursor has no gaps.
+   */
+  boolean canFailItemsAlone() {
+    return jobId == 0 && knownResults.length > 1;
   }
 
   List<WriteItem> listRemainingItems() {

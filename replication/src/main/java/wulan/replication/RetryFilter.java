@@ -66,11 +66,25 @@ final class RetryFilter {
               0,
               0,
               null);
+      prepareSourceRead(write, match.itemIndex(), match.seqNo());
       for (UnwrittenItem unwritten : match.unwrittenItems()) {
         write.knownResults[unwritten.itemIndex()] = toResult(unwritten);
+        if (unwritten.failure() == null) {
+          prepareSourceRead(write, unwritten.itemIndex(), unwritten.seqNo());
+        }
       }
     }
     return null;
+  }
+
+  /**
+   * A later write can have replaced the source that an update returns, but the log still has it.
+   */
+  private void prepareSourceRead(PendingWrite write, int itemIndex, long seqNo) {
+    if (WriteResolver.getReturnedSource(write.request.items().get(itemIndex)).enabled()
+        && seqNo >= log.getFirstSeqNo()) {
+      write.loggedOperationReads.put(itemIndex, log.prepareRead(seqNo, seqNo));
+    }
   }
 
   /**

@@ -83,18 +83,23 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
   private ScanResponse readBatch(
       ShardStore shardStore, IndexMetadata index, long lastSeqNo, ScanRequest request)
       throws IOException {
+    long expiryMillis = ShardClock.computeExpiryMillis(index, shardStore.getElapsedMillis());
     return switch (request.selection()) {
-      case ScanRequest.Tombstones(long afterSeqNo) -> {
-        long expiryMillis = ShardClock.computeExpiryMillis(index, shardStore.getElapsedMillis());
-        yield readChanges(
-            shardStore.openScan(afterSeqNo, true),
-            request.maxCount(),
-            delete -> delete.elapsedMillis() >= expiryMillis,
-            SourceFilter.ALL);
-      }
-      case ScanRequest.Changes(long afterSeqNo, SourceFilter sourceFilter) ->
+      case ScanRequest.Tombstones(long afterSeqNo) ->
           readChanges(
-              shardStore.openScan(afterSeqNo, false), request.maxCount(), _ -> true, sourceFilter);
+              shardStore.openScan(afterSeqNo, true),
+              request.maxCount(),
+              delete -> delete.elapsedMillis() >= expiryMillis,
+              SourceFilter.ALL);
+      case ScanRequest.Changes(long afterSeqNo, SourceFilter sourceFilter, long startSeqNo) ->
+          readChanges(
+              shardStore.openScan(afterSeqNo, false),
+              request.maxCount(),
+              operation ->
+                  !operation.isDelete()
+                      || operation.seqNo() > startSeqNo
+                      || operation.elapsedMillis() >= expiryMillis,
+              sourceFilter);
       case ScanRequest.Documents documents ->
           readDocuments(shardStore, index, lastSeqNo, documents);
     };

@@ -63,7 +63,7 @@ final class StoreFailures {
     return failure.hasType(CORRUPT_STORE) || failure.hasType(CORRUPT_RECORD);
   }
 
-  private static WulanException convertThrowable(Throwable thrown) {
+  static WulanException convertThrowable(Throwable thrown) {
     String reason = String.valueOf(thrown.getMessage());
     return switch (thrown) {
       case UncheckedIOException unchecked when unchecked.getCause() != null ->

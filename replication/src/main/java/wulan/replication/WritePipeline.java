@@ -24,6 +24,7 @@ import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexState;
 import wulan.state.NodeInfo;
+import wulan.state.ShardRouting;
 import wulan.state.job.IndexSwap;
 
 /**
@@ -231,6 +232,7 @@ final class WritePipeline {
     long nextSeqNo = log.getLastSeqNo() + 1;
     long nowNanos = context.scheduler.getNanos();
     long wallMillis = context.scheduler.getWallMillis();
+    boolean lastCopy = isLastActiveCopy(state);
     MemoryPool.Reservation rewrittenBytes = MemoryPool.UPDATES.createReservation();
     long maxBytes =
         Math.min(
@@ -257,7 +259,8 @@ final class WritePipeline {
                         shardStore,
                         latestOperations,
                         state,
-                        terms),
+                        terms,
+                        lastCopy),
                     nextSeqNo,
                     maxBytes,
                     rewrittenBytes)
@@ -283,6 +286,11 @@ final class WritePipeline {
               refuseBatch(batch, failure.getFailure());
               continueAfterBatch(false);
             }));
+  }
+
+  private boolean isLastActiveCopy(ClusterState state) {
+    ShardRouting routing = state.getShard(group.shardId);
+    return routing != null && routing.listActiveCopies(state).size() <= 1;
   }
 
   private void shedLoad(WriteQueue queue) {
@@ -462,20 +470,29 @@ final class WritePipeline {
 
   private void updateMapping(
       PendingWrite write, WriteResolver.MappingNeeded needed, long mappingVersion) {
+    Runnable resume =
+        () -> {
+          if (group.isClosed()) {
+            refuseAsNotPrimary(write, "the term has ended on this node");
+          } else {
+            getQueue(write).addFirst(write);
+            resolveNextBatch();
+          }
+        };
     mappingUpdater.updateMapping(
         write,
         needed,
         mappingVersion,
         Callback.createCallback(
-            _ -> {
-              if (group.isClosed()) {
-                refuseAsNotPrimary(write, "the term has ended on this node");
+            _ -> resume.run(),
+            failure -> {
+              if (write.canFailItemsAlone() && failure.getFailure().isRetryable()) {
+                write.mappingFailure = failure.getFailure();
+                resume.run();
               } else {
-                getQueue(write).addFirst(write);
-                resolveNextBatch();
+                refuseWrite(write, failure.getFailure());
               }
-            },
-            failure -> refuseWrite(write, failure.getFailure())));
+            }));
   }
 
   private void refuseAsNotPrimary(PendingWrite write, String reason) {

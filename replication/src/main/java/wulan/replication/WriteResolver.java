@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ import wulan.replication.log.LogEntry;
 import wulan.replication.log.TermHistory;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueSelector;
+import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Failure;
 import wulan.runtime.Limit;
 import wulan.runtime.MemoryPool;
@@ -45,6 +48,8 @@ final class WriteResolver {
    * @param wallMillis the value of {@code now} in a filter, read after every write of the batch and
    *     of the log had arrived
    * @param unappliedOperations the latest operation of each ID that the store may not have yet
+   * @param lastCopy whether no other copy is active, so that an unreadable record fails only its
+   *     item instead of the copy
    */
   record ShardView(
       ShardId shardId,
@@ -55,7 +60,8 @@ final class WriteResolver {
       ShardStore store,
       Map<String, Operation> unappliedOperations,
       ClusterState state,
-      TermHistory terms) {}
+      TermHistory terms,
+      boolean lastCopy) {}
 
   /** What a request needs next. */
   sealed interface Resolution {}
@@ -159,6 +165,7 @@ final class WriteResolver {
     private final List<LogEntry> entries = new ArrayList<>();
     private final Map<String, Operation> operations = new HashMap<>();
     private final SortedMap<Integer, JsonNode> patches = new TreeMap<>();
+    private final Set<String> unmappedIds = new HashSet<>(0);
     private long responseBytes;
     private FilterCompiler.@Nullable Matcher matcher;
 
@@ -253,11 +260,14 @@ final class WriteResolver {
     private @Nullable WriteResult computeResult(WriteItem item, int itemIndex) throws IOException {
       WriteResult known = write.knownResults[itemIndex];
       if (known != null) {
-        return rejection == null ? restoreSource(item, known) : known;
+        return rejection == null ? restoreSource(item, itemIndex, known) : known;
       }
       // Every later item is rejected too, so that a client's retry keeps their order.
       if (rejection != null) {
         return new WriteResult.Failed(rejection);
+      }
+      if (followsMappingFailure(item.id())) {
+        return new WriteResult.Failed(requireNonNull(write.mappingFailure));
       }
       WriteFilter filter = write.request.filter();
       try {
@@ -270,8 +280,33 @@ final class WriteResolver {
         }
         return new WriteResult.Failed(failure.getFailure());
       } catch (UncheckedIOException exception) {
-        throw exception.getCause();
+        return failUnreadableItem(requireNonNull(exception.getCause()));
+      } catch (IOException exception) {
+        return failUnreadableItem(exception);
       }
+    }
+
+    /**
+     * Throws {@code exception} if it has to fail the batch. A job repeats a read that has failed.
+     */
+    private WriteResult failUnreadableItem(IOException exception) throws IOException {
+      if (shard.lastCopy()
+          && (exception instanceof CorruptRecordException
+              || (exception instanceof ReadFailedException && write.jobId == 0))) {
+        return new WriteResult.Failed(StoreFailures.convertThrowable(exception).getFailure());
+      }
+      throw exception;
+    }
+
+    /** A client sends the item with the new field again, which must not undo a later one. */
+    private boolean followsMappingFailure(String id) {
+      return write.mappingFailure != null
+          && (unmappedIds.contains(id)
+              || write.unwrittenItemIndices.getOrDefault(id, List.of()).stream()
+                  .anyMatch(
+                      earlier ->
+                          write.knownResults[earlier] instanceof WriteResult.Failed(Failure failure)
+                              && failure.isRetryable()));
     }
 
     /**
@@ -357,15 +392,44 @@ final class WriteResolver {
       return matcher.matchesDocument(live.toOperation(id));
     }
 
-    /** Adds the source to the result of a recognized retry, if the document still has it. */
-    private WriteResult restoreSource(WriteItem item, WriteResult known) throws IOException {
+    /**
+     * Adds the source to the result of a recognized retry, if the store or the log still has it.
+     */
+    private WriteResult restoreSource(WriteItem item, int itemIndex, WriteResult known)
+        throws IOException {
       if (getReturnedSource(item).enabled() && known instanceof WriteResult.Success success) {
         StoredDocument latest = findLatest(item.id(), true);
         if (latest != null && latest.seqNo() == success.seqNo()) {
           return createSuccess(item, success.kind(), latest);
         }
+        Operation logged =
+            readLoggedOperation(itemIndex, getReturnedSource(item)::maySelectValue, latest);
+        if (logged != null) {
+          return createSuccess(item, success.kind(), StoredDocument.fromOperation(logged, true));
+        }
       }
       return known;
+    }
+
+    /** Returns null if the WAL has released the operation, or a selected large value is gone. */
+    private @Nullable Operation readLoggedOperation(
+        int itemIndex, ValueSelector selector, @Nullable StoredDocument latest) throws IOException {
+      BlockingExecutor.Task<List<LogEntry>> read = write.loggedOperationReads.get(itemIndex);
+      if (read == null) {
+        return null;
+      }
+      Operation logged;
+      try {
+        logged = read.runTask().getFirst().operation();
+      } catch (IOException | WulanException _) {
+        return null;
+      }
+      countReadBytes(logged);
+      PartialSource source = logged.getPartialSource();
+      if (logged.isPatch() && latest != null && latest.source() != null) {
+        source = source.restoreValuesFrom(selector, PartialSource.wrapWhole(latest.source()));
+      }
+      return source.selectValues(selector).isEmpty() ? logged.withSource(source) : null;
     }
 
     /** Reads only the large values that the update changes or returns, or that are indexed. */
@@ -467,6 +531,10 @@ final class WriteResolver {
               : documents.validateDocument(
                   patchedIndex, item.id(), source.json(), () -> findLiveSource(item.id()));
       checkCondition(item, latest);
+      if (patch != null && write.mappingFailure != null) {
+        unmappedIds.add(item.id());
+        return new WriteResult.Failed(write.mappingFailure);
+      }
 
       Operation operation =
           new Operation(
@@ -561,7 +629,7 @@ final class WriteResolver {
     }
   }
 
-  private static SourceFilter getReturnedSource(WriteItem item) {
+  static SourceFilter getReturnedSource(WriteItem item) {
     return item.action() instanceof WriteItem.Update update
         ? update.returnedSource()
         : SourceFilter.NONE;

@@ -54,4 +54,19 @@ final class DynamicMappingTest {
         .singleElement()
         .isInstanceOfSatisfying(PutMappingRequest.class, put -> assertThat(put.dynamic()).isTrue());
   }
+
+  @Test
+  void withoutAMasterOnlyItemsWithANewFieldAndLaterOnesOfTheirDocumentsFail() {
+    fixture.nodes.getFirst().link.sendsRequests = false;
+
+    assertThat(
+            WriteTestBase.describeResults(
+                fixture.writeItems(
+                    createIndexItem("a", "{'value':'1'}"),
+                    createIndexItem("b", "{'size':42}"),
+                    createIndexItem("c", "{'value':'1'}"),
+                    createIndexItem("d", "{'size':43}"),
+                    createItem("b", new WriteItem.Delete()))))
+        .containsExactly("CREATED 1", "503", "CREATED 1", "503", "503");
+  }
 }

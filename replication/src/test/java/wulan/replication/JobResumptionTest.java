@@ -86,7 +86,8 @@ class JobResumptionTest {
             null,
             log,
             createState(),
-            TermHistory.EMPTY.extendHistory(1, 0));
+            TermHistory.EMPTY.extendHistory(1, 0),
+            false);
 
     WriteResolver.BatchResult result;
     try (MemoryPool.Reservation memory = MemoryPool.UPDATES.createReservation()) {

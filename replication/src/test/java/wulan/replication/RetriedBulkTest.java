@@ -8,6 +8,7 @@ import static wulan.replication.ShardFixture.toBytes;
 import static wulan.replication.ShardFixture.toSource;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,5 +83,30 @@ final class RetriedBulkTest extends WriteTestBase {
     assertThat(awaitResults(startAttempt(replica, requestId, 2, items)))
         .containsExactly("NOOP 1", "UPDATED 2", "UPDATED 2");
     assertThat(fixture.getDocument("a")).isEqualTo("sold");
+  }
+
+  @Test
+  void retriedUpdatesReturnTheirOwnSourcesAfterLaterWrites() {
+    fixture.nodes.forEach(node -> node.stores.separateValues());
+    String text = "x".repeat(10_000);
+    writeItems(createItem("a", new WriteItem.Index(toBytes("{'text':'" + text + "'}"))));
+    fixture.refreshShard();
+    WriteItem[] items =
+        Stream.of("1", "1", "2")
+            .map(value -> createItem("a", new WriteItem.Update(toSource(value), null, true, true)))
+            .toArray(WriteItem[]::new);
+    awaitResults(startAttempt(primary, requestId, 1, items));
+    writeItems(createUpdate("a", "3"));
+    primary.crashNode();
+
+    List<WriteResult> retried =
+        getResults(fixture.awaitReply(startAttempt(replica, requestId, 2, items)));
+
+    assertThat(retried)
+        .extracting(result -> ((WriteResult.Success) result).source())
+        .containsExactlyElementsOf(
+            Stream.of("1", "1", "2")
+                .map(value -> toBytes("{'text':'%s','value':'%s'}".formatted(text, value)))
+                .toList());
   }
 }

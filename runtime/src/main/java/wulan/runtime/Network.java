@@ -21,6 +21,14 @@ public interface Network {
    */
   boolean isWritable(NodeAddress destination);
 
+  /**
+   * Returns whether a message from {@code source} has partly arrived, and has advanced within the
+   * last second. Later messages from there can then be queued behind it.
+   */
+  default boolean isReceivingMessage(NodeAddress source) {
+    return false;
+  }
+
   /** Adds a listener for refused, reset and closed connections. Silence is not reported. */
   void addDisconnectListener(Consumer<NodeAddress> listener);
 }

@@ -95,6 +95,14 @@ final class RelayRouter {
     }
   }
 
+  /**
+   * Returns whether a message that came through {@code relay} can have overtaken earlier ones of
+   * {@code sender}, because the direct connection is still delivering.
+   */
+  boolean mayHaveOvertaken(NodeAddress sender, @Nullable NodeAddress relay) {
+    return relay != null && network.isReceivingMessage(sender);
+  }
+
   void addSuspect(NodeAddress destination) {
     suspects.computeIfAbsent(destination, _ -> new Suspect()).unusedTicks = 0;
   }

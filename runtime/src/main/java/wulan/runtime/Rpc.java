@@ -22,7 +22,8 @@ import wulan.runtime.codec.TypeId;
  *
  * <p>A call or its reply can be lost without a disconnect on the caller's side. So the destination
  * of an overdue call is asked whether it is still handling it, and if not, the call fails as
- * disconnected. The same probes find a route around a partial partition: see {@link RelayRouter}.
+ * disconnected. The same probes find a route around a partial partition: see {@link RelayRouter}. A
+ * relayed probe or answer is ignored while the direct connection is delivering a large message.
  */
 public final class Rpc {
   public static final String TIMEOUT = "receive_timeout_transport_exception";
@@ -253,6 +254,7 @@ public final class Rpc {
         handleReply(reply);
         router.recordAnswer(sender.address(), relay);
       }
+      case Probe _, ProbeReply _ when router.mayHaveOvertaken(sender.address(), relay) -> {}
       case Probe(List<Long> callIds) -> handleProbe(sender, relay, callIds);
       case ProbeReply(List<Long> lostCallIds) -> {
         router.recordAnswer(sender.address(), relay);

@@ -21,6 +21,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
+import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.state.ClusterState;
 import wulan.state.MarkShuttingDownRequest;
@@ -46,6 +47,9 @@ record GracefulStop(
    */
   private static final long QUIET_NANOS = Nanos.ofSeconds(1);
 
+  /** The end of the wait for client requests, in which the responses of waiting ones are sent. */
+  private static final long RELEASE_NANOS = Nanos.ofSeconds(2);
+
   private static final long PUBLICATION_NANOS = Nanos.ofMillis(200);
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(10);
 
@@ -69,7 +73,7 @@ record GracefulStop(
       masterService.transferMastership(() -> steppedDown.complete(Unit.INSTANCE));
       awaitStep("handing over mastership", steppedDown);
     }
-    awaitStep("finishing client requests", requests.closeConnections());
+    finishClientRequests();
     awaitStep(
         "recording the clean shutdown",
         startOnDataLoop(done -> services.recordCleanShutdown(SHUTDOWN_RECORD_TIMEOUT_NANOS, done)));
@@ -93,6 +97,23 @@ record GracefulStop(
         () -> requests.hasConnections() && requests.getIdleNanos() < QUIET_NANOS,
         STEP_TIMEOUT_NANOS);
     var _ = requests.closeConnections();
+  }
+
+  /** A client repeats a request whose connection closes, so those that only wait are answered. */
+  private void finishClientRequests() {
+    Scheduler dataLoop = services.getRuntime().getLane(Lane.Kind.DATA).scheduler();
+    Future<?> closed = requests.closeConnections();
+    dataLoop.executeTask(services.getDocumentCoordinator()::refreshWaitingWrites);
+    waitWhile(() -> !closed.isDone(), STEP_TIMEOUT_NANOS - RELEASE_NANOS);
+    dataLoop.executeTask(
+        () -> {
+          services.getDocumentCoordinator().refreshWaitingWrites();
+          services.getJobService().releaseWaitingClients();
+        });
+    waitWhile(() -> !closed.isDone(), RELEASE_NANOS);
+    if (!closed.isDone()) {
+      LOG.warn("finishing client requests did not complete");
+    }
   }
 
   /** Returns whether most of {@code voters} are online, and are not stopping. */

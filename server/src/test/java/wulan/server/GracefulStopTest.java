@@ -86,4 +86,35 @@ class GracefulStopTest {
       cluster.sendOk("PUT", "/listings/_doc/2?refresh=true", "{}");
     }
   }
+
+  @Test
+  void answersClientsThatWaitForAJobOrARefresh() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 2);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      cluster.sendOk("PUT", "/_cluster/drain/node-1", null);
+      for (String path : List.of("/expired/_doc/1", "/expired/_doc/2")) {
+        cluster.sendOk("PUT", path, "{}");
+      }
+      cluster.sendExpecting(200, "PUT", "/listings", "{'settings':{'refresh_interval':'1h'}}");
+      String deletion = "/expired/_delete_by_query?scroll_size=1&requests_per_second=0.001";
+      var job =
+          executor.submit(
+              () -> cluster.sendRequest(1, "POST", deletion, "{\"query\":{\"match_all\":{}}}"));
+      TestCluster.waitUntil(
+          () -> cluster.sendOk("GET", "/expired/_count", null).path("count").asInt() == 1);
+      var write =
+          executor.submit(
+              () ->
+                  cluster.sendRequest(
+                      1, "PUT", "/listings/_doc/1?refresh=wait_for&timeout=10m", "{}"));
+      TestCluster.waitUntil(
+          () -> cluster.sendRequest("GET", "/listings/_doc/1", null).status() == 200);
+
+      cluster.stopNodeGracefully(1);
+
+      assertThat(write.get().status()).isEqualTo(201);
+      assertThat(job.get().status()).isEqualTo(408);
+      cluster.sendOk("GET", "/_tasks/" + job.get().parseJson().at("/error/task").asText(), null);
+    }
+  }
 }

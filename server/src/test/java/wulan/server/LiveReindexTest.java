@@ -141,6 +141,56 @@ class LiveReindexTest {
   }
 
   @Test
+  void followsADeleteWithoutTheRoutingOfItsDocument() throws Exception {
+    createIndices("unrouted", 1, "{'settings':{'number_of_shards':2}}");
+    cluster.sendExpecting(201, "PUT", "/unrouted/_doc/0?routing=" + findOtherRouting(), "{}");
+    cluster.sendExpecting(201, "PUT", "/unrouted/_doc/kept?routing=0", "{}");
+    String task = startPausedSwap("unrouted");
+
+    cluster.sendExpecting(200, "DELETE", "/unrouted/_doc/0", null);
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
+    assertThat(cluster.sendOk("GET", "/unrouted/_search", null).findValuesAsText("_id"))
+        .containsExactly("kept");
+  }
+
+  /**
+   * The job has read the first shard to its end, so it copies the new version before the delete.
+   */
+  @Test
+  void followsADocumentThatMovesToAnotherSourceShard() throws Exception {
+    createIndices("relisted", 2, "{'settings':{'number_of_shards':1}}");
+    String oldRouting = findRouting(0);
+    String newRouting = findRouting(1);
+    cluster.sendExpecting(201, "PUT", "/relisted/_doc/kept?routing=" + oldRouting, "{}");
+    cluster.sendExpecting(201, "PUT", "/relisted/_doc/moved?routing=" + oldRouting, "{}");
+    String task = startPausedSwap("relisted");
+
+    cluster.sendExpecting(200, "DELETE", "/relisted/_doc/moved?routing=" + oldRouting, null);
+    cluster.sendExpecting(201, "PUT", "/relisted/_doc/moved?routing=" + newRouting, "{}");
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
+    assertThat(cluster.sendOk("GET", "/relisted/_doc/moved", null).path("_routing").asText())
+        .isEqualTo(newRouting);
+  }
+
+  @Test
+  void copiesNoExpiredTombstone() throws Exception {
+    createIndices("expired", 1, "{}");
+    cluster.sendExpecting(200, "PUT", "/expired-1/_settings", "{'gc_deletes':'0s'}");
+    cluster.sendExpecting(404, "DELETE", "/expired/_doc/1?version=9&version_type=external", null);
+    // The shard's clock has a resolution of one millisecond.
+    Thread.sleep(2);
+    cluster.sendExpecting(201, "PUT", "/expired/_doc/2", "{}");
+
+    swapAlias(200, "expired", "");
+
+    cluster.sendExpecting(201, "PUT", "/expired/_doc/1?version=1&version_type=external", "{}");
+  }
+
+  @Test
   void movesAWriteBlockWithTheAliasAndRefusesALateCancellation() throws Exception {
     createIndices("blocked", 1, "{}");
     new ListingFeed(10).loadListings(cluster, "blocked");
@@ -238,17 +288,22 @@ class LiveReindexTest {
 
   /** Returns a routing that an index of two shards maps to another shard than the routing 0. */
   private static String findOtherRouting() {
-    IndexMetadata index =
-        new IndexMetadata(
-            new IndexUuid(1), "index", 2, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>());
+    return findRouting(1 - computeShardOfTwo("0"));
+  }
+
+  private static String findRouting(int shardNumber) {
     return IntStream.range(1, 100)
         .mapToObj(Integer::toString)
-        .filter(
-            other ->
-                DocumentRouting.computeShardNumber(index, other)
-                    != DocumentRouting.computeShardNumber(index, "0"))
+        .filter(routing -> computeShardOfTwo(routing) == shardNumber)
         .findFirst()
         .orElseThrow();
+  }
+
+  private static int computeShardOfTwo(String routing) {
+    return DocumentRouting.computeShardNumber(
+        new IndexMetadata(
+            new IndexUuid(1), "index", 2, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>()),
+        routing);
   }
 
   private static int countMatches(String index, String query) {

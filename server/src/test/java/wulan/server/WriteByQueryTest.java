@@ -53,8 +53,7 @@ class WriteByQueryTest {
   @ValueSource(
       strings = {
         "{'match_phrase':{'title':'sepeda lipat'}}",
-        "{'match':{'title':{'query':'motr','fuzziness':1}}}",
-        "{'match_phrase_prefix':{'title':'sepeda li'}}",
+        "{'match_bool_prefix':{'title':'bek'}}",
         "{'query_string':{'query':'city:bo* OR bekas'}}",
         "{'range':{'price':{'lt':1000}}}",
         "{'range':{'posted':{'lt':'now-30d'}}}",
@@ -81,6 +80,11 @@ class WriteByQueryTest {
   @ValueSource(
       strings = {
         "{'function_score':{'query':{'match':{'title':'sepeda'}},'min_score':0.01}}",
+        "{'match':{'title':{'query':'sepda','fuzziness':1}}}",
+        "{'fuzzy':{'title':'sepda'}}",
+        "{'match_phrase_prefix':{'title':'sep'}}",
+        "{'query_string':{'query':'title:sepda~1'}}",
+        "{'prefix':{'title':{'value':'sep','rewrite':'top_terms_1'}}}",
         "{'more_like_this':{'like':'sepeda','fields':['title'],'min_term_freq':1,'min_doc_freq':2}}"
       })
   void queryThatNeedsStatisticsRequiresTheSearchedVersion(String query) throws Exception {
@@ -154,6 +158,28 @@ class WriteByQueryTest {
     cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion=true", null);
 
     assertThat(listIds("active-copy")).containsExactly("1", "2", "3", "4");
+  }
+
+  @Test
+  void reindexFailsIfItsDestinationAliasLeavesTheIndex() throws Exception {
+    createListings("imported", "{}");
+    cluster.sendExpecting(200, "PUT", "/cars-1", "{'aliases':{'cars':{}}}");
+    String task =
+        cluster
+            .sendExpecting(
+                200,
+                "POST",
+                "/_reindex?wait_for_completion=false&requests_per_second=0.001",
+                "{'source':{'index':'imported','size':1},'dest':{'index':'cars'}}")
+            .path("task")
+            .asText();
+    cluster.sendExpecting(200, "DELETE", "/cars-1/_alias/cars", null);
+
+    cluster.sendRequest("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(
+            cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion=true", null).toString())
+        .contains("alias [cars] was removed from [cars-1]");
   }
 
   private static void renewListing(String index) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,7 @@ import wulan.replication.StoredDocument;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Json;
+import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
@@ -190,7 +192,7 @@ class JobScenarioTest {
                     getClient()
                         .services()
                         .getDocumentCoordinator()
-                        .writeJobBatch(batch, TIMEOUT_NANOS, done));
+                        .writeJobBatch(batch, TIMEOUT_NANOS, TIMEOUT_NANOS, done));
 
     sendBatch.run();
     assertThat(readVersion("new", "a")).isOne();
@@ -262,6 +264,7 @@ class JobScenarioTest {
         startJob(
             new JobAction.Delete(),
             sorts ? List.of(new SortKey.Doc(false)) : List.of(),
+            2,
             3,
             Double.POSITIVE_INFINITY);
     simulation.runFor(Nanos.ofMillis(300));
@@ -300,29 +303,214 @@ class JobScenarioTest {
     assertThat(outcome.abortCause().reason()).contains("data loss", "[" + index + "]");
   }
 
+  @Test
+  void swapWaitsForAReindexThatReadsTheSource() {
+    Job export = startPausedJob(createCopy("export"));
+    Job swap = startJob(SWAP, Double.POSITIVE_INFINITY);
+    simulation.runFor(Nanos.ofSeconds(10));
+    assertThat(IndexSwap.hasPhase(getState().getIndex("old").metadata(), Phase.FOLLOWED)).isTrue();
+
+    assertThat(resumeJob(export).abortCause()).isNull();
+
+    assertThat(waitForOutcome(swap).swapped()).isTrue();
+  }
+
+  /** After a lost batch, each edit also goes to the other shards, as a routed one always does. */
+  @Test
+  void throttleOfASwapCountsAnEditOnceForAllShards() {
+    submitRequest(checked.admin.describeIndex("wide", 12, 0, Settings.EMPTY));
+    checked.waitUntilGreen(_ -> true);
+    Cancellable loss = dropMessages("BatchResult", getClient().getIdentity().address());
+    Job job =
+        startJob(
+            new JobAction.Mirror("wide", SourceFilter.ALL, "listings"),
+            List.of(),
+            1000,
+            Long.MAX_VALUE,
+            1);
+    simulation.runFor(Nanos.ofMillis(500));
+    loss.cancelTask();
+    writeDocument("a");
+    long startNanos = simulation.getNanos();
+
+    assertThat(waitForOutcome(job).swapped()).isTrue();
+
+    assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(IDS.size() + 7));
+  }
+
+  /** The batch runs after the new owner has read the cursors, and leaves nothing for its search. */
+  @Test
+  void countsIncludeALateBatchOfTheFormerOwner() {
+    Job job = startPausedJob(new JobAction.Delete());
+    getPrimary().getMachine().losePower();
+    simulation.runFor(Nanos.ofSeconds(10));
+    SimulatedNode primary = getPrimary();
+    primary.getMachine().setLoopStalled(Lane.Kind.SEARCH, true);
+    getClient().node().getMachine().losePower();
+    simulation.runUntil(
+        () -> getState().jobs().findJob(job.getId()).startCount() > 1, TIMEOUT_NANOS);
+    simulation.runFor(Nanos.ofMillis(500));
+    List<JobWrite.Item> items =
+        IDS.stream()
+            .map(id -> new WriteItem(id, null, new WriteItem.Delete(), WriteItem.Condition.NONE))
+            .map(item -> new JobWrite.Item(0, -1, item))
+            .toList();
+    JobWrite batch =
+        new JobWrite(
+            getState().getIndex("old").metadata(),
+            job.getId(),
+            0,
+            JobPosition.START,
+            items,
+            null,
+            1);
+    NodeProcess worker = primary.getProcess();
+    this.<JobWrite.Result>awaitResult(
+        worker,
+        done ->
+            worker
+                .services()
+                .getDocumentCoordinator()
+                .writeJobBatch(batch, TIMEOUT_NANOS, TIMEOUT_NANOS, done));
+    primary.getMachine().setLoopStalled(Lane.Kind.SEARCH, false);
+
+    assertThat(resumeJob(job).slices()).containsExactly(new JobCounts(0, 0, IDS.size(), 0, 0, 0));
+  }
+
+  @Test
+  void reindexIntoAnUnavailableShardFailsAtItsTimeoutWithTheOtherShardsCounts() {
+    submitRequest(checked.admin.describeIndex("partial", 2, 0, Settings.EMPTY));
+    checked.waitUntilGreen(_ -> true);
+    IndexState partial = getState().getIndex("partial");
+    SimulatedNode lost =
+        checked.cluster.getNode(
+            getState()
+                .getNode(partial.shards().getFirst().copies().getFirst().nodeId())
+                .getAddress());
+    checked.supervisor.holdNode(lost);
+    lost.getMachine().losePower();
+    simulation.runFor(Nanos.ofSeconds(15));
+    long startNanos = simulation.getNanos();
+
+    JobSummary outcome =
+        waitForOutcome(
+            startJob(
+                createParameters(
+                    createCopy("partial"), List.of(), 1000, Long.MAX_VALUE, Nanos.ofSeconds(2)),
+                Double.POSITIVE_INFINITY));
+
+    assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(10));
+    assertThat(outcome.abortCause().status()).isEqualTo(503);
+    assertThat(outcome.slices().getFirst().createdCount())
+        .isPositive()
+        .isEqualTo(
+            IDS.stream()
+                .filter(id -> DocumentRouting.computeShardNumber(partial.metadata(), id) == 1)
+                .count());
+  }
+
+  @Test
+  void everyWaitingClientGetsItsOutcomeIfAllJobsEndInOneVersion() {
+    List<Job> outcomes = new ArrayList<>();
+    JobParameters parameters =
+        createParameters(new JobAction.Update(), List.of(), 2, 3, Long.MAX_VALUE);
+    NodeProcess owner = getPrimary().getProcess();
+    for (int i = 0; i < 150; i++) {
+      owner.executeTask(
+          () ->
+              owner
+                  .services()
+                  .getJobService()
+                  .startJob(
+                      parameters,
+                      PAUSED_RATE,
+                      false,
+                      Callback.createCallback(outcomes::add, _ -> {})));
+    }
+    simulation.runUntil(() -> getState().jobs().running().size() == 150, TIMEOUT_NANOS);
+    NodeProcess master = getClient();
+    master.executeTask(
+        () ->
+            getState()
+                .jobs()
+                .running()
+                .values()
+                .forEach(
+                    job ->
+                        master
+                            .getMasterClient()
+                            .submitRequest(
+                                new JobRequest.Finish(
+                                    job.getId(), job.startCount(), job.definition()),
+                                MasterClient.Completion.APPLIED_LOCALLY,
+                                TIMEOUT_NANOS,
+                                Callback.createCallback(_ -> {}, _ -> {}))));
+    simulation.runFor(Nanos.ofSeconds(5));
+
+    assertThat(outcomes).hasSize(150);
+  }
+
+  /** A list keeps 512 KB in this cluster, which is a fifth of these matches. */
+  @Test
+  void listsOfMatchesStayWithinTheirBytes() {
+    int longIdCount = 300;
+    for (int i = 0; i < longIdCount; i++) {
+      writeDocument(i + "x".repeat(4000));
+    }
+    AtomicInteger searchCount = new AtomicInteger();
+    getPrimary().getProcess().searcher().setReadListener(_ -> searchCount.incrementAndGet());
+
+    JobSummary outcome =
+        waitForOutcome(
+            startJob(
+                new JobAction.Update(), List.of(), 50, Long.MAX_VALUE, Double.POSITIVE_INFINITY));
+
+    assertThat(outcome.slices())
+        .containsExactly(new JobCounts(0, longIdCount + IDS.size(), 0, 0, 0, 0));
+    assertThat(searchCount.get()).isGreaterThanOrEqualTo(5);
+  }
+
+  private static JobAction createCopy(String destination) {
+    return new JobAction.Copy(
+        destination, SourceFilter.ALL, false, JobAction.VersionType.UNSET, "keep", false);
+  }
+
   private List<String> listLiveIds() {
     return IDS.stream().filter(id -> readDocument(getClient(), "old", id) != null).toList();
   }
 
   private Job startJob(JobAction action, double rate) {
-    return startJob(action, List.of(), Long.MAX_VALUE, rate);
+    return startJob(action, List.of(), 2, Long.MAX_VALUE, rate);
   }
 
-  private Job startJob(JobAction action, List<SortKey> sort, long maxDocumentCount, double rate) {
-    JobParameters parameters =
-        new JobParameters(
-            action,
-            SearchScope.createScope(List.of("listings")),
-            Query.MATCH_ALL,
-            sort,
-            2,
-            maxDocumentCount,
-            1,
-            false,
-            false,
-            1,
-            Long.MAX_VALUE,
-            Nanos.ofSeconds(10));
+  private Job startJob(
+      JobAction action, List<SortKey> sort, int batchSize, long maxDocumentCount, double rate) {
+    return startJob(
+        createParameters(action, sort, batchSize, maxDocumentCount, Long.MAX_VALUE), rate);
+  }
+
+  private static JobParameters createParameters(
+      JobAction action,
+      List<SortKey> sort,
+      int batchSize,
+      long maxDocumentCount,
+      long timeoutNanos) {
+    return new JobParameters(
+        action,
+        SearchScope.createScope(List.of("listings")),
+        Query.MATCH_ALL,
+        sort,
+        batchSize,
+        maxDocumentCount,
+        1,
+        false,
+        false,
+        1,
+        timeoutNanos,
+        Nanos.ofSeconds(10));
+  }
+
+  private Job startJob(JobParameters parameters, double rate) {
     return awaitResult(
         getClient(),
         done -> getClient().services().getJobService().startJob(parameters, rate, true, done));

@@ -1,12 +1,15 @@
 package wulan.state;
 
+import java.util.HashSet;
+import java.util.Set;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 
 /**
  * The highest state version that this node knows to be acknowledged: no node serves clients from an
- * earlier one. At most one request to the master is in flight. Data loop only.
+ * earlier one. At most one request to the master is in flight for the highest version. Data loop
+ * only.
  */
 public final class AcknowledgedVersion {
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(10);
@@ -15,6 +18,7 @@ public final class AcknowledgedVersion {
   private final Scheduler scheduler;
   private final MasterClient masterClient;
   private final Runnable onAdvanced;
+  private final Set<Long> earlierVersionsInFlight = new HashSet<>();
   private long acknowledgedVersion;
   private long requestedVersion;
   private boolean requestInFlight;
@@ -45,6 +49,29 @@ public final class AcknowledgedVersion {
     }
   }
 
+  /**
+   * Asks the master once for {@code version}, which can be acknowledged while the highest is not.
+   * {@code onAdvanced} also runs after a failure, so that a caller that still waits asks again.
+   */
+  public void requestEarlierVersion(long version) {
+    if (version < requestedVersion && earlierVersionsInFlight.add(version)) {
+      Runnable complete =
+          () -> {
+            earlierVersionsInFlight.remove(version);
+            onAdvanced.run();
+          };
+      masterClient.awaitAcknowledgement(
+          version,
+          REQUEST_TIMEOUT_NANOS,
+          Callback.createCallback(
+              _ -> {
+                acknowledgedVersion = Math.max(acknowledgedVersion, version);
+                complete.run();
+              },
+              _ -> scheduler.scheduleTask(RETRY_NANOS, complete)));
+    }
+  }
+
   private void sendRequest() {
     long version = requestedVersion;
     requestInFlight = !isAcknowledged(version);
@@ -54,7 +81,7 @@ public final class AcknowledgedVersion {
           REQUEST_TIMEOUT_NANOS,
           Callback.createCallback(
               _ -> {
-                acknowledgedVersion = version;
+                acknowledgedVersion = Math.max(acknowledgedVersion, version);
                 sendRequest();
                 onAdvanced.run();
               },

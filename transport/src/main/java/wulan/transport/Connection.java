@@ -145,6 +145,13 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
+    decodeMessages(input);
+    if (peer != null && address != null) {
+      network.recordRead(address, input.isReadable() || incomingChunk != null);
+    }
+  }
+
+  private void decodeMessages(ByteBuf input) {
     while (readChunk(input) && input.readableBytes() >= Integer.BYTES) {
       int length = input.getInt(input.readerIndex());
       if (length < 0 && peer != null) {

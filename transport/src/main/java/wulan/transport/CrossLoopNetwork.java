@@ -51,6 +51,11 @@ public final class CrossLoopNetwork implements Network {
   }
 
   @Override
+  public boolean isReceivingMessage(NodeAddress source) {
+    return network.isReceivingMessage(source);
+  }
+
+  @Override
   public void addDisconnectListener(Consumer<NodeAddress> listener) {
     network.addDisconnectListener(
         address -> callerLoop.executeTask(() -> listener.accept(address)));

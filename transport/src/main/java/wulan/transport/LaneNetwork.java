@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ import wulan.runtime.Invariants;
 import wulan.runtime.Lane;
 import wulan.runtime.Limit;
 import wulan.runtime.Message;
+import wulan.runtime.Nanos;
 import wulan.runtime.Network;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeFormat;
@@ -37,6 +39,8 @@ public final class LaneNetwork implements Network {
 
   private static final int MAX_RECEIVE_BUFFER_BYTES = 512 << 10;
 
+  private static final long MAX_READ_GAP_NANOS = Nanos.ofSeconds(1);
+
   final NodeIdentity identity;
   final NodeFormat format;
   final LoopScheduler scheduler;
@@ -49,6 +53,7 @@ public final class LaneNetwork implements Network {
   private final Map<NodeAddress, Connection> connections = new HashMap<>();
   private final Map<Class<?>, BiConsumer<NodeIdentity, Message>> handlers = new HashMap<>();
   private final List<Consumer<NodeAddress>> disconnectListeners = new ArrayList<>();
+  private final Map<NodeAddress, Long> partialArrivalNanos = new ConcurrentHashMap<>();
   private final AtomicLong sentBytes = new AtomicLong();
   private byte[] receiveBuffer = new byte[0];
 
@@ -92,6 +97,22 @@ public final class LaneNetwork implements Network {
   public boolean isWritable(NodeAddress destination) {
     Connection connection = connections.get(destination);
     return connection == null || connection.isWritable();
+  }
+
+  /** Thread-safe. */
+  @Override
+  public boolean isReceivingMessage(NodeAddress source) {
+    Long arrivalNanos = partialArrivalNanos.get(source);
+    return arrivalNanos != null && scheduler.getNanos() - arrivalNanos < MAX_READ_GAP_NANOS;
+  }
+
+  /** Records that bytes from {@code source} have arrived, and whether they end inside a message. */
+  void recordRead(NodeAddress source, boolean partial) {
+    if (partial) {
+      partialArrivalNanos.put(source, scheduler.getNanos());
+    } else if (!partialArrivalNanos.isEmpty()) {
+      partialArrivalNanos.remove(source);
+    }
   }
 
   @Override
@@ -151,6 +172,7 @@ public final class LaneNetwork implements Network {
   }
 
   void removeConnection(NodeAddress address, Connection connection) {
+    partialArrivalNanos.remove(address);
     if (connections.remove(address, connection)) {
       scheduler.executeTask(
           () -> disconnectListeners.forEach(listener -> listener.accept(address)));

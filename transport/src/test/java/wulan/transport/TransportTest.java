@@ -238,6 +238,48 @@ class TransportTest {
         .isEqualTo("a");
   }
 
+  /** The third node relays a probe after 2.5 s, which overtakes a call that needs over 4 s. */
+  @Test
+  void callOnASlowConnectionIsNotReportedAsLost() throws Exception {
+    Node caller = startNode(findFreeAddress());
+    Node callee = startNode(findFreeAddress());
+    Node relay = startNode(findFreeAddress());
+    caller.data.executeTask(
+        () -> caller.lane.rpc().setRelayCandidates(() -> List.of(relay.address)));
+    try (ServerSocket proxy = new ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
+      NodeAddress proxyAddress = new NodeAddress("127.0.0.1", proxy.getLocalPort());
+      CompletableFuture<Echo> echo =
+          sendEcho(caller, proxyAddress, new Echo("slow", new byte[200 * 1024]));
+      try (Socket _ = forwardConnection(proxy, callee.address, 20);
+          Socket _ = forwardConnection(proxy, callee.address, 0)) {
+        assertThat(echo.join().text()).isEqualTo("slow");
+      }
+    }
+  }
+
+  /** Accepts one connection, and forwards its bytes with a pause after each kilobyte. */
+  private static Socket forwardConnection(ServerSocket proxy, NodeAddress target, long pauseMillis)
+      throws IOException {
+    proxy.setSoTimeout(30_000);
+    Socket client = proxy.accept();
+    Socket server = new Socket(target.host(), target.port());
+    Thread.ofVirtual().start(() -> copyBytes(client, server, pauseMillis));
+    Thread.ofVirtual().start(() -> copyBytes(server, client, 0));
+    return client;
+  }
+
+  private static void copyBytes(Socket source, Socket destination, long pauseMillis) {
+    byte[] buffer = new byte[1024];
+    try (destination) {
+      for (int length; (length = source.getInputStream().read(buffer)) > 0; ) {
+        destination.getOutputStream().write(buffer, 0, length);
+        Thread.sleep(pauseMillis);
+      }
+    } catch (IOException | InterruptedException _) {
+      // The test has closed the connection.
+    }
+  }
+
   @Test
   void servesOtherNodesWhileHostNameLookupBlocks() throws Exception {
     Node first = startNode(findFreeAddress());

@@ -1,6 +1,8 @@
 package wulan.api.write;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.MatchOptions;
 import wulan.api.query.Query;
 
 /**
@@ -13,7 +15,8 @@ import wulan.api.query.Query;
 public record WriteFilter(Query query, long nowMillis) {
   /**
    * Returns whether a document alone decides if it matches {@code query}. That is not so if the
-   * matches depend on the statistics of the index, through selected terms or through scores.
+   * matches depend on the other documents of the index: through scores, through selected terms, or
+   * through an expansion that keeps only some of the index's terms.
    */
   public static boolean isDecidable(Query query) {
     return switch (query) {
@@ -30,8 +33,30 @@ public record WriteFilter(Query query, long nowMillis) {
               && areDecidable(bool.filter())
               && areDecidable(bool.should())
               && areDecidable(bool.mustNot());
+      case Query.Fuzzy _ -> false;
+      case Query.Prefix prefix -> keepsAllTerms(prefix.rewrite());
+      case Query.Wildcard wildcard -> keepsAllTerms(wildcard.rewrite());
+      case Query.Regexp regexp -> keepsAllTerms(regexp.rewrite());
+      case Query.Match match -> keepsAllTerms(match.type(), match.options());
+      case Query.MultiMatch match -> keepsAllTerms(match.type().matchType, match.options());
+      case Query.QueryString string ->
+          keepsAllTerms(string.rewrite()) && isDecidableText(string.match());
+      case Query.SimpleQueryString string -> isDecidableText(string.match());
       default -> true;
     };
+  }
+
+  private static boolean keepsAllTerms(@Nullable String rewrite) {
+    return rewrite == null || !rewrite.startsWith("top_terms");
+  }
+
+  private static boolean keepsAllTerms(Query.MatchType type, MatchOptions options) {
+    return type != Query.MatchType.PHRASE_PREFIX && options.fuzziness() == null;
+  }
+
+  /** In both query syntaxes, only a {@code ~} can make a term fuzzy. */
+  private static boolean isDecidableText(Query.MultiMatch match) {
+    return isDecidable(match) && !match.text().contains("~");
   }
 
   private static boolean areDecidable(List<Query> queries) {

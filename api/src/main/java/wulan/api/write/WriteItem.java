@@ -139,10 +139,17 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
     MIRROR,
     /** Like {@link #MIRROR}, for a delete of the copy that an earlier routing put in this shard. */
     @TypeId(4)
-    EVICT;
+    EVICT,
+    /**
+     * Like {@link #MIRROR}, for a write since the start of the job. It also replaces the document
+     * of another source shard, whose delete can still be on its way.
+     */
+    @TypeId(5)
+    @Since(3)
+    REPLACE;
 
     public boolean isExact() {
-      return this == MIRROR || this == EVICT;
+      return this == MIRROR || this == EVICT || this == REPLACE;
     }
   }
 }

@@ -3,14 +3,13 @@ package wulan.coordinator.document;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.WriteItem;
 import wulan.replication.protocol.MaintenanceRequest;
-import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
@@ -36,9 +35,6 @@ public final class DocumentCoordinator {
   private static final long DEFAULT_MAX_IN_FLIGHT_BYTES = 256L << 20;
   private static final long READ_TIMEOUT_NANOS = Nanos.ofSeconds(15);
 
-  /** An estimate of the heap that an item holds, besides its source, while it is in flight. */
-  private static final int ITEM_OVERHEAD_BYTES = 512;
-
   /** A request of several items with this many items or bytes of sources is an import. */
   public static final int MIN_IMPORT_ITEM_COUNT = 64;
 
@@ -49,16 +45,17 @@ public final class DocumentCoordinator {
   private final IndexAutoCreator autoCreator;
   private final NewIndexGate newIndexGate;
   private final ImportLimiter importLimiter;
-  private final long maxInFlightBytes;
-  private long inFlightBytes;
-  private long importBytes;
+  private final RequestAdmission admission;
 
   public DocumentCoordinator(
       NodeRuntime runtime, ClusterView clusterView, MasterClient masterClient) {
     this(runtime, clusterView, masterClient, DEFAULT_MAX_IN_FLIGHT_BYTES);
   }
 
-  /** A request that would exceed {@code maxInFlightBytes} is a 429, unless it is the only one. */
+  /**
+   * A request that would exceed {@code maxInFlightBytes} waits or is a 429, unless it is the only
+   * one.
+   */
   public DocumentCoordinator(
       NodeRuntime runtime,
       ClusterView clusterView,
@@ -66,7 +63,7 @@ public final class DocumentCoordinator {
       long maxInFlightBytes) {
     Lane lane = runtime.getLane(Lane.Kind.DATA);
     this.clusterView = clusterView;
-    this.maxInFlightBytes = maxInFlightBytes;
+    admission = new RequestAdmission(lane.scheduler(), maxInFlightBytes);
     context =
         new DispatchContext(
             lane.scheduler(),
@@ -115,19 +112,21 @@ public final class DocumentCoordinator {
       callback.onFailure(rejection);
       return;
     }
-    Callback<List<WriteOutcome>> admitted =
-        admitRequest(sourceBytes + (long) ITEM_OVERHEAD_BYTES * writes.size(), imported, limited);
-    if (admitted == null) {
-      return;
-    }
     long deadlineNanos = context.scheduler().getNanos() + options.timeoutNanos();
-    prepareIndices(
-        writes,
-        options.timeoutNanos(),
-        admitted.onResult(
-            creationFailures ->
-                new WriteDispatch(context, deadlineNanos, options, imported, admitted)
-                    .startWrites(writes, creationFailures)));
+    admission.admitRequest(
+        sourceBytes,
+        writes.size(),
+        imported,
+        options.timeoutNanos() / 2,
+        limited,
+        admitted ->
+            prepareIndices(
+                writes,
+                Math.max(0, deadlineNanos - context.scheduler().getNanos()),
+                admitted.onResult(
+                    creationFailures ->
+                        new WriteDispatch(context, deadlineNanos, options, imported, admitted)
+                            .startWrites(writes, creationFailures))));
   }
 
   /** Calls back with the failure of each index that is missing and could not be created. */
@@ -151,15 +150,18 @@ public final class DocumentCoordinator {
 
   /** Reads the latest acknowledged value of each document. */
   public void readDocuments(List<DocumentRead> reads, Callback<List<ReadOutcome>> callback) {
-    Callback<List<ReadOutcome>> admitted =
-        admitRequest((long) reads.size() * ITEM_OVERHEAD_BYTES, false, callback);
-    if (admitted != null) {
-      long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
-      clusterView.awaitLease(
-          READ_TIMEOUT_NANOS,
-          admitted.onResult(
-              _ -> new ReadDispatch(context, deadlineNanos, admitted).startReads(reads)));
-    }
+    long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
+    admission.admitRequest(
+        0,
+        reads.size(),
+        false,
+        0,
+        callback,
+        admitted ->
+            clusterView.awaitLease(
+                READ_TIMEOUT_NANOS,
+                admitted.onResult(
+                    _ -> new ReadDispatch(context, deadlineNanos, admitted).startReads(reads))));
   }
 
   /** Creates a request for the current attempt of a call. */
@@ -175,12 +177,21 @@ public final class DocumentCoordinator {
         .startCall(shardId);
   }
 
-  /** Succeeds once every shard has executed its items. After a failure, some can have. */
-  public void writeJobBatch(JobWrite write, long timeoutNanos, Callback<JobWrite.Result> callback) {
+  /**
+   * Succeeds once every shard has executed its items. After a failure, some can have.
+   *
+   * @param primaryWaitNanos the part of {@code timeoutNanos} for which a shard can lack a primary
+   */
+  public void writeJobBatch(
+      JobWrite write,
+      long timeoutNanos,
+      long primaryWaitNanos,
+      Callback<JobWrite.Result> callback) {
     long sourceBytes =
         write.items().stream().mapToLong(item -> item.write().action().countSourceBytes()).sum();
     new JobWriteDispatch(
             context,
+            context.scheduler().getNanos() + Math.min(timeoutNanos, primaryWaitNanos),
             context.scheduler().getNanos() + timeoutNanos,
             write,
             isImport(write.items().size(), sourceBytes),
@@ -252,40 +263,16 @@ public final class DocumentCoordinator {
         .startForIndices(indices);
   }
 
-  /**
-   * Returns a callback that releases the bytes, or null after failing {@code callback} with a 429.
-   */
-  private <T> @Nullable Callback<T> admitRequest(
-      long byteCount, boolean imported, Callback<T> callback) {
-    long usedBytes =
-        inFlightBytes
-            - (imported ? 0 : WriteRequest.computeExcessImportBytes(importBytes, maxInFlightBytes));
-    if (usedBytes > 0 && usedBytes + byteCount > maxInFlightBytes) {
-      callback.onFailure(
-          WulanException.createRejection(
-              "rejected execution of coordinating operation [in_flight_bytes="
-                  + inFlightBytes
-                  + ", operation_bytes="
-                  + byteCount
-                  + ", max_in_flight_bytes="
-                  + maxInFlightBytes
-                  + "]"));
-      return null;
-    }
-    addBytes(byteCount, imported);
-    return Callback.createCallback(
-        result -> {
-          addBytes(-byteCount, imported);
-          callback.onSuccess(result);
-        },
-        failure -> {
-          addBytes(-byteCount, imported);
-          callback.onFailure(failure);
-        });
-  }
-
-  private void addBytes(long byteCount, boolean imported) {
-    inFlightBytes += byteCount;
-    importBytes += imported ? byteCount : 0;
+  /** Refreshes the shards of the unanswered writes with {@code refresh=wait_for}. */
+  public void refreshWaitingWrites() {
+    refreshShardsById(
+        context.activeDispatches().stream()
+            .flatMap(
+                dispatch ->
+                    dispatch instanceof WriteDispatch write
+                        ? write.listShardsAwaitingRefresh().stream()
+                        : Stream.empty())
+            .toList(),
+        Callback.createCallback(_ -> {}, _ -> {}));
   }
 }

@@ -22,6 +22,7 @@ import wulan.runtime.Failure;
  * request, and no outcome stays unknown. A refusal fails the batch, which the job's owner repeats.
  */
 final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteResponse> {
+  private final long executionDeadlineNanos;
   private final JobWrite write;
   private final boolean imported;
   private final Callback<JobWrite.Result> callback;
@@ -32,10 +33,12 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
   JobWriteDispatch(
       DispatchContext context,
       long deadlineNanos,
+      long executionDeadlineNanos,
       JobWrite write,
       boolean imported,
       Callback<JobWrite.Result> callback) {
     super(context, deadlineNanos);
+    this.executionDeadlineNanos = executionDeadlineNanos;
     this.write = write;
     this.imported = imported;
     this.callback = callback;
@@ -44,6 +47,11 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
   void startWrites() {
     write.items().forEach(item -> addShard(write.index(), item.shardNumber()).items.add(item));
     startDelivery();
+  }
+
+  @Override
+  protected long getExecutionDeadlineNanos() {
+    return executionDeadlineNanos;
   }
 
   @Override

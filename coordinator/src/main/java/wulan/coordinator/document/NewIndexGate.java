@@ -54,7 +54,10 @@ final class NewIndexGate {
     DocumentWrite blocked =
         acknowledgedVersion.isCurrent()
             ? null
-            : writes.stream().filter(this::addressesNewIndex).findFirst().orElse(null);
+            : writes.stream()
+                .filter(write -> !acknowledgedVersion.isAcknowledged(findCreatedVersion(write)))
+                .findFirst()
+                .orElse(null);
     if (blocked == null) {
       callback.onSuccess(Unit.INSTANCE);
       return;
@@ -74,13 +77,16 @@ final class NewIndexGate {
                           + blocked.index()
                           + "] was not acknowledged within the timeout; nothing was written"));
             }));
+    // A restarted node knows of no acknowledgement, and that of a newer index can be far off.
+    acknowledgedVersion.requestEarlierVersion(findCreatedVersion(blocked));
   }
 
-  private boolean addressesNewIndex(DocumentWrite write) {
+  /** Returns the state version that created the newest index that {@code write} names, or 0. */
+  private long findCreatedVersion(DocumentWrite write) {
     ClusterState state = clusterView.getState();
     IndexState index = state.getIndex(write.index());
     return (index != null ? List.of(index) : state.getAliasedIndices(write.index()))
-        .stream().anyMatch(target -> !acknowledgedVersion.isAcknowledged(target.createdVersion()));
+        .stream().mapToLong(IndexState::createdVersion).max().orElse(0);
   }
 
   private void checkWaiters() {

@@ -85,6 +85,11 @@ abstract class PrimaryDispatch<I, R extends Message> {
     return failure.getFailure().status() < 500;
   }
 
+  /** Returns when an attempt that was sent before the deadline must have been executed. */
+  protected long getExecutionDeadlineNanos() {
+    return deadlineNanos;
+  }
+
   /** Returns how much longer than its timeout a healthy node can take to answer. */
   protected long getExtraWaitNanos() {
     return 0;
@@ -119,6 +124,13 @@ abstract class PrimaryDispatch<I, R extends Message> {
   protected final void startDelivery() {
     context.activeDispatches().add(this);
     sendWaitingBatches();
+  }
+
+  protected final List<ShardId> listUnfinishedShards() {
+    return batches.values().stream()
+        .filter(batch -> !batch.finished)
+        .map(batch -> batch.shardId)
+        .toList();
   }
 
   protected final void finishBatch(ShardBatch<I> batch) {
@@ -173,9 +185,10 @@ abstract class PrimaryDispatch<I, R extends Message> {
         batchesByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>(1)).add(batch);
       }
     }
+    long executionNanos = getExecutionDeadlineNanos() - context.scheduler().getNanos();
     batchesByNode.forEach(
         (nodeId, nodeBatches) ->
-            sendCall(state, nodeId, nodeBatches, Math.max(remainingNanos, MIN_EXECUTION_NANOS)));
+            sendCall(state, nodeId, nodeBatches, Math.max(executionNanos, MIN_EXECUTION_NANOS)));
     completeOrScheduleRetry();
   }
 

@@ -21,6 +21,7 @@ import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexBlock;
@@ -123,6 +124,11 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       throw block.toException();
     }
     return target;
+  }
+
+  /** Returns the shards whose results can be waiting for a periodic refresh. */
+  List<ShardId> listShardsAwaitingRefresh() {
+    return options.refresh() == RefreshPolicy.WAIT_FOR ? listUnfinishedShards() : List.of();
   }
 
   private String generateId() {

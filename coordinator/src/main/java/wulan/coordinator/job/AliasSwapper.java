@@ -36,6 +36,7 @@ final class AliasSwapper {
   private static final long PASS_MARGIN_NANOS = Nanos.ofMillis(10);
   private static final long MAX_SHORT_PASS_NANOS = Nanos.ofSeconds(2);
   private static final long RETRY_DELAY_NANOS = Nanos.ofSeconds(1);
+  private static final long COUNT_TIMEOUT_NANOS = Nanos.ofSeconds(1);
 
   private final JobContext context;
   private final Job job;
@@ -84,9 +85,10 @@ final class AliasSwapper {
                 .awaitAcknowledgement(version, JobContext.CALL_TIMEOUT_NANOS, reply),
         () -> false,
         Callback.createCallback(
-            // A resumed job still has to read its counts, but writes wait, so it tries only once.
+            // A resumed job still has to read its counts, but writes wait, so it tries briefly.
             _ ->
                 streams.loadCursors(
+                    COUNT_TIMEOUT_NANOS,
                     Callback.createCallback(
                         callback::onSuccess, _ -> callback.onSuccess(Unit.INSTANCE))),
             _ -> scheduleRetry(() -> continueAfterAttempt(callback))));
@@ -149,12 +151,12 @@ final class AliasSwapper {
 
   private void prepareHold(Callback<Unit> callback) {
     ClusterState state = context.clusterView().getState();
-    Job writer = state.jobs().findWriter(swap.source());
+    Job user = findUserOfSource(state);
     if (streams.isEnded()) {
       callback.onSuccess(Unit.INSTANCE);
-    } else if (writer != null) {
+    } else if (user != null) {
       throw WulanException.createRejection(
-          "task [" + writer.formatTaskId() + "] still writes to the source");
+          "task [" + user.formatTaskId() + "] still reads or writes the source");
     } else {
       context
           .masterClient()
@@ -163,6 +165,21 @@ final class AliasSwapper {
               JobContext.CALL_TIMEOUT_NANOS,
               callback.onResult(_ -> refreshIndices(callback)));
     }
+  }
+
+  /** A reindex from the source would go on copying an index that gets no more edits. */
+  private @Nullable Job findUserOfSource(ClusterState state) {
+    Job writer = state.jobs().findWriter(swap.source());
+    return writer != null
+        ? writer
+        : state.jobs().running().values().stream()
+            .filter(other -> other.header().swap() == null)
+            .filter(
+                other ->
+                    context.getDefinition(other).streams().stream()
+                        .anyMatch(stream -> stream.shardId().index().equals(swap.source())))
+            .findFirst()
+            .orElse(null);
   }
 
   private void attemptSwap(Callback<Unit> callback) {
@@ -238,7 +255,7 @@ final class AliasSwapper {
                     JobContext.continueWith(
                         callback,
                         summaries -> {
-                          streams.checkHistories();
+                          streams.checkIndices();
                           compareCounts.accept(
                               countDocuments(summaries, swap.source()),
                               countDocuments(summaries, swap.destination()));

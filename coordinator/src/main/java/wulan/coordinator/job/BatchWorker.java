@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,16 +36,14 @@ final class BatchWorker {
 
   private final JobContext context;
   private final MatchLists matchLists;
-  private final Map<Long, DocumentJob> definitions = new HashMap<>();
   private int batchCount;
 
-  BatchWorker(JobContext context) {
+  BatchWorker(JobContext context, long maxMatchBytes) {
     this.context = context;
-    this.matchLists = new MatchLists(context);
+    this.matchLists = new MatchLists(context, maxMatchBytes);
   }
 
   void dropEndedJobs(ClusterState state) {
-    definitions.keySet().retainAll(state.jobs().running().keySet());
     matchLists.dropEndedJobs(state);
   }
 
@@ -85,8 +82,7 @@ final class BatchWorker {
     if (job == null) {
       throw JobService.createMissingFailure(Long.toString(jobId));
     }
-    return definitions.computeIfAbsent(
-        jobId, _ -> requireNonNull(job.definition()).decodeMessage(DocumentJob.class));
+    return context.getDefinition(job);
   }
 
   /** One request, from its read until every shard has executed its writes. */
@@ -96,6 +92,8 @@ final class BatchWorker {
     private final Callback<BatchResult> callback;
     private final DocumentJob.JobStream stream;
     private final List<JobWrite.Item> items = new ArrayList<>();
+    private int evictionCount;
+    private boolean routed;
 
     Batch(DocumentJob job, RunBatch request, Callback<BatchResult> callback) {
       this.job = job;
@@ -108,7 +106,8 @@ final class BatchWorker {
       IndexBlock.checkReadable(context.requireIndex(stream.shardId().index()));
       long afterSeqNo = request.after().seqNo();
       if (job.parameters().action() instanceof JobAction.Mirror mirror) {
-        copyOperations(new ScanRequest.Changes(afterSeqNo, mirror.sourceFilter()), true);
+        copyOperations(
+            new ScanRequest.Changes(afterSeqNo, mirror.sourceFilter(), stream.startSeqNo()), true);
       } else if (request.tombstones()) {
         copyOperations(new ScanRequest.Tombstones(afterSeqNo), true);
       } else {
@@ -123,7 +122,12 @@ final class BatchWorker {
       if (cursor != null) {
         callback.onSuccess(
             new BatchResult(
-                cursor.position(), false, 0, Map.of(stream.shardId().number(), cursor), List.of()));
+                cursor.position(),
+                false,
+                0,
+                Map.of(stream.shardId().number(), cursor),
+                List.of(),
+                false));
       } else if (page.matches().isEmpty()) {
         writeItems(request.after(), page.complete(), null);
       } else if (job.parameters().action() instanceof JobAction.Copy copy) {
@@ -176,7 +180,12 @@ final class BatchWorker {
     }
 
     private void addOperation(IndexMetadata destination, Operation operation, long seqNo) {
-      WriteItem item = JobItems.convertOperation(job, operation);
+      WriteItem item =
+          JobItems.convertOperation(
+              job,
+              operation,
+              operation.seqNo() > stream.startSeqNo()
+                  && context.clusterView().getState().formatVersion() >= 3);
       if (item == null) {
         return;
       }
@@ -188,7 +197,8 @@ final class BatchWorker {
           DocumentRouting.computeShardNumber(destination, requireNonNullElse(routing, item.id()));
       items.add(new JobWrite.Item(shardNumber, seqNo, item));
       // A later operation can have replaced a copied version whose routing leads to another shard.
-      if (routing != null
+      routed |= routing != null;
+      if ((routing != null || request.evictsUnrouted())
           && operation.seqNo() > stream.startSeqNo()
           && job.parameters().action() instanceof JobAction.Mirror) {
         IndexMetadata source = context.requireIndex(stream.shardId().index());
@@ -199,6 +209,7 @@ final class BatchWorker {
         for (int number = 0; splits && number < destination.shardCount(); number++) {
           if (number != shardNumber) {
             items.add(new JobWrite.Item(number, seqNo, JobItems.createEviction(operation)));
+            evictionCount++;
           }
         }
       }
@@ -218,11 +229,17 @@ final class BatchWorker {
                   filter,
                   job.parameters().requiredCopyCount()),
               JobContext.CALL_TIMEOUT_NANOS * 2 / 3,
+              job.parameters().timeoutNanos(),
               callback.onResult(
                   result ->
                       callback.onSuccess(
                           new BatchResult(
-                              end, complete, items.size(), result.cursors(), result.failures()))));
+                              end,
+                              complete,
+                              items.size() - evictionCount,
+                              result.cursors(),
+                              result.failures(),
+                              routed))));
     }
   }
 }

@@ -1,5 +1,8 @@
 package wulan.coordinator.job;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
 import java.util.function.Consumer;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.search.SearchCoordinator;
@@ -15,6 +18,7 @@ import wulan.state.IndexMetadata;
 import wulan.state.IndexResolver;
 import wulan.state.IndexState;
 import wulan.state.MasterClient;
+import wulan.state.job.Job;
 
 /** What the parts of the job service share. Data loop only. */
 record JobContext(
@@ -24,7 +28,8 @@ record JobContext(
     ClusterView clusterView,
     MasterClient masterClient,
     DocumentCoordinator documents,
-    SearchCoordinator searches) {
+    SearchCoordinator searches,
+    Map<Long, DocumentJob> definitions) {
   /** The timeout of one call to a primary or the master. A job repeats a call that times out. */
   static final long CALL_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
@@ -38,6 +43,12 @@ record JobContext(
             callback.onFailure(failure);
           }
         });
+  }
+
+  /** Returns the definition of a running job, which this node decodes once. */
+  DocumentJob getDefinition(Job job) {
+    return definitions.computeIfAbsent(
+        job.getId(), _ -> requireNonNull(job.definition()).decodeMessage(DocumentJob.class));
   }
 
   /** Returns an index of the applied state, or throws a 404. */

@@ -29,15 +29,23 @@ final class JobItems {
         new WriteItem.IfSeqNo(match.seqNo(), match.primaryTerm()));
   }
 
-  /** Returns the write that copies a document or a tombstone, or null if it needs no copy. */
-  static @Nullable WriteItem convertOperation(DocumentJob job, Operation operation) {
+  /**
+   * Returns the write that copies a document or a tombstone, or null if it needs no copy.
+   *
+   * @param replaces whether a live reindex writes a document with {@link
+   *     WriteItem.CopyMode#REPLACE}
+   */
+  static @Nullable WriteItem convertOperation(
+      DocumentJob job, Operation operation, boolean replaces) {
     byte[] source = operation.source();
     if (!(job.parameters().action() instanceof JobAction.Copy copy)) {
       return new WriteItem(
           operation.id(),
           operation.routing(),
           source == null ? new WriteItem.Delete() : new WriteItem.Index(source),
-          copyVersions(operation, WriteItem.CopyMode.MIRROR));
+          copyVersions(
+              operation,
+              replaces && source != null ? WriteItem.CopyMode.REPLACE : WriteItem.CopyMode.MIRROR));
     }
     String routing =
         switch (copy.routing()) {

@@ -7,6 +7,7 @@ import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
 import wulan.runtime.Message;
 import wulan.runtime.Request;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /** The messages between the nodes that take part in a job. Sent over the data lane. */
@@ -23,6 +24,8 @@ final class JobMessages {
    * @param after every shard has executed the stream's writes up to here
    * @param quota the quota of the stream, less its deletes. Only nodes of release 0.2.0 read it
    * @param tombstones whether a reindex has copied its documents, and continues with tombstones
+   * @param evictsUnrouted whether a live reindex can have copied a document with a routing, which
+   *     an operation without one can replace
    */
   @TypeId(7362)
   record RunBatch(
@@ -32,7 +35,8 @@ final class JobMessages {
       JobPosition after,
       int maxCount,
       long quota,
-      boolean tombstones)
+      boolean tombstones,
+      @Since(value = 3, droppable = true) boolean evictsUnrouted)
       implements Request<BatchResult> {}
 
   /**
@@ -40,6 +44,7 @@ final class JobMessages {
    *
    * @param complete whether the stream had no more to read
    * @param cursors of the shards that the batch wrote to, by shard number
+   * @param routed whether the batch has copied an operation with a routing
    */
   @TypeId(7363)
   record BatchResult(
@@ -47,6 +52,7 @@ final class JobMessages {
       boolean complete,
       int itemCount,
       Map<Integer, JobCursor> cursors,
-      List<ItemFailure> failures)
+      List<ItemFailure> failures,
+      @Since(value = 3, droppable = true) boolean routed)
       implements Message {}
 }

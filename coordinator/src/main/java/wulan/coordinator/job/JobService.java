@@ -3,6 +3,7 @@ package wulan.coordinator.job;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,17 +53,20 @@ public final class JobService {
   private final NodeIdentity identity;
   private final BatchWorker worker;
   private final JobStarter starter;
+  private final OutcomeWaiters waiters = new OutcomeWaiters();
   private final Map<Long, OwnedJob> ownedJobs = new LinkedHashMap<>();
 
   /** {@code startCount} tells this assignment from an earlier one to the same process. */
   private record OwnedJob(int startCount, JobDriver driver) {}
 
+  /** {@code maxMatchBytes} limits the matches that the node has listed for all jobs. */
   public JobService(
       NodeRuntime runtime,
       ClusterView clusterView,
       MasterClient masterClient,
       DocumentCoordinator documents,
-      SearchCoordinator searches) {
+      SearchCoordinator searches,
+      long maxMatchBytes) {
     lane = runtime.getLane(Lane.Kind.DATA);
     identity = runtime.getIdentity();
     context =
@@ -73,9 +77,10 @@ public final class JobService {
             clusterView,
             masterClient,
             documents,
-            searches);
-    worker = new BatchWorker(context);
-    starter = new JobStarter(context);
+            searches,
+            new HashMap<>());
+    worker = new BatchWorker(context, maxMatchBytes);
+    starter = new JobStarter(context, waiters);
     MessageTypes.registerTypes(JobSummary.class);
     MessageTypes.registerTypes(DocumentJob.class);
     lane.rpc()
@@ -85,8 +90,12 @@ public final class JobService {
         .registerHandler(
             JobMessages.GetProgress.class, (_, request, reply) -> reportProgress(request, reply));
     clusterView.addListener(
-        (previous, current, _) -> {
+        (previous, current, changes) -> {
+          if (previous.jobs() != current.jobs()) {
+            waiters.handleState(current, changes);
+          }
           if (previous.jobs().running() != current.jobs().running()) {
+            context.definitions().keySet().retainAll(current.jobs().running().keySet());
             worker.dropEndedJobs(current);
             reconcileDrivers(current);
           }
@@ -107,6 +116,11 @@ public final class JobService {
   public void startJob(
       JobParameters parameters, double rate, boolean detached, Callback<Job> callback) {
     starter.startJob(parameters, rate, detached, callback);
+  }
+
+  /** Answers the clients that wait for a job with a 408 that names its task. The jobs continue. */
+  public void releaseWaitingClients() {
+    waiters.releaseWaiters();
   }
 
   /** Has no effect on a job that has ended. */
@@ -184,8 +198,8 @@ public final class JobService {
     }
     for (Job job : state.jobs().running().values()) {
       if (identity.equals(job.owner()) && !ownedJobs.containsKey(job.getId())) {
-        DocumentJob definition = requireNonNull(job.definition()).decodeMessage(DocumentJob.class);
-        OwnedJob owned = new OwnedJob(job.startCount(), new JobDriver(context, job, definition));
+        OwnedJob owned =
+            new OwnedJob(job.startCount(), new JobDriver(context, job, context.getDefinition(job)));
         ownedJobs.put(job.getId(), owned);
         owned
             .driver()

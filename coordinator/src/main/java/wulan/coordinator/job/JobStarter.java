@@ -11,7 +11,6 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
-import wulan.runtime.Units;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.FormatVersions;
@@ -21,7 +20,7 @@ import wulan.state.job.Job;
 import wulan.state.job.JobRequest;
 
 /** Plans the job of a client's request and submits it to the master. Data loop only. */
-record JobStarter(JobContext context) {
+record JobStarter(JobContext context, OutcomeWaiters waiters) {
   /** Every node receives the definition, with its query. */
   private static final int MAX_QUERY_BYTES = 4 << 20;
 
@@ -93,15 +92,16 @@ record JobStarter(JobContext context) {
 
   private void submitJob(Job job, Callback<Job> callback) {
     boolean detached = job.header().detached();
-    Callback<Object> started =
-        callback.onResult(
-            _ -> {
-              if (detached) {
-                callback.onSuccess(job);
-              } else {
-                awaitOutcome(job, callback);
-              }
-            });
+    Callback<Object> started;
+    if (detached) {
+      started = callback.onResult(_ -> callback.onSuccess(job));
+    } else {
+      waiters.addWaiter(job, callback);
+      started =
+          Callback.createCallback(
+              _ -> waiters.markStarted(job, context.clusterView().getState()),
+              failure -> waiters.failWaiter(job, failure));
+    }
     context
         .masterClient()
         .submitRequest(
@@ -117,7 +117,7 @@ record JobStarter(JobContext context) {
                     started.onSuccess(job);
                   } else if (failure.getFailure().status() == 503
                       && !failure.hasType(JobRequest.INDEX_REPLACED)) {
-                    callback.onFailure(
+                    started.onFailure(
                         new Failure(
                                 503,
                                 ShardFailures.UNKNOWN_OUTCOME,
@@ -127,24 +127,7 @@ record JobStarter(JobContext context) {
                             .withCause(failure.getFailure())
                             .toException());
                   } else {
-                    callback.onFailure(failure);
-                  }
-                }));
-  }
-
-  private void awaitOutcome(Job job, Callback<Job> callback) {
-    context
-        .clusterView()
-        .awaitState(
-            state -> !state.jobs().running().containsKey(job.getId()),
-            Units.MAX_NANOS / 2,
-            callback.onResult(
-                state -> {
-                  Job ended = state.jobs().findJob(job.getId());
-                  if (ended == null) {
-                    callback.onFailure(JobService.createMissingFailure(job.formatTaskId()));
-                  } else {
-                    callback.onSuccess(ended);
+                    started.onFailure(failure);
                   }
                 }));
   }

@@ -7,12 +7,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
@@ -37,11 +37,10 @@ import wulan.state.IndexResolver;
  * It is only a cache: a list that is lost is searched again. Data loop only.
  */
 final class MatchLists {
-  /** A stream with more matches is searched again for the next ones. */
-  private static final int MAX_LIST_SIZE = 200_000;
+  /** A stream whose matches exceed this part of the limit is searched again for the next ones. */
+  private static final int LIST_SIZE_DIVISOR = 8;
 
-  /** Beyond this many matches in all lists, about 100 MB, further streams wait. */
-  private static final int MAX_MATCH_COUNT = 1_000_000;
+  private static final int MATCH_OVERHEAD_BYTES = 96;
 
   private static final int MAX_SEARCH_COUNT = 4;
   private static final long IDLE_NANOS = Nanos.ofSeconds(30);
@@ -57,7 +56,7 @@ final class MatchLists {
 
   private record Key(long jobId, int streamIndex) {}
 
-  /** All matches above {@code afterId}, or only the first ones if {@code truncated}. */
+  /** All matches above {@code afterId}, up to {@code maxId}. */
   private static final class MatchList {
     final String afterId;
     final List<Callback<Unit>> waiters = new ArrayList<>();
@@ -66,7 +65,10 @@ final class MatchLists {
     /** The cursor at which {@link #loadList} has searched, if it has read one. */
     @Nullable JobCursor cursor;
 
-    boolean truncated;
+    /** The last ID of a list that has omitted later matches, or null. */
+    @Nullable String maxId;
+
+    long byteCount;
     boolean loaded;
     long usedNanos;
 
@@ -75,16 +77,19 @@ final class MatchLists {
     }
 
     boolean coversNext(String id) {
-      return afterId.compareTo(id) <= 0 && (!truncated || id.compareTo(matches.getLast().id()) < 0);
+      return afterId.compareTo(id) <= 0 && (maxId == null || id.compareTo(maxId) < 0);
     }
   }
 
   private final JobContext context;
+  private final long maxBytes;
   private final Map<Key, MatchList> lists = new LinkedHashMap<>();
   private final Deque<Runnable> queuedSearches = new ArrayDeque<>();
   private int searchCount;
 
-  MatchLists(JobContext context) {
+  /** No search starts while the lists hold {@code maxBytes}. */
+  MatchLists(JobContext context, long maxBytes) {
+    this.maxBytes = maxBytes;
     this.context = context;
   }
 
@@ -115,13 +120,12 @@ final class MatchLists {
       callback.onSuccess(
           new Page(
               list.matches.subList(start, end),
-              end == list.matches.size() && !list.truncated,
+              end == list.matches.size() && list.maxId == null,
               null));
     } else if (!context.clusterView().getState().jobs().running().containsKey(request.jobId())) {
       throw WulanException.createRejection("job [" + request.jobId() + "] has ended");
     } else {
       lists.remove(key);
-      checkCapacity();
       MatchList newList = new MatchList(afterId);
       newList.waiters.add(readAgain);
       lists.put(key, newList);
@@ -131,18 +135,26 @@ final class MatchLists {
   }
 
   private void checkCapacity() {
-    if (countMatches() >= MAX_MATCH_COUNT) {
+    if (countBytes() >= maxBytes) {
       long nowNanos = context.scheduler().getNanos();
       lists.values().removeIf(list -> list.loaded && nowNanos - list.usedNanos > IDLE_NANOS);
     }
-    if (countMatches() >= MAX_MATCH_COUNT) {
+    if (countBytes() >= maxBytes) {
       throw WulanException.createRejection(
-          "this node holds " + MAX_MATCH_COUNT + " matches of other jobs and shards");
+          "this node holds " + maxBytes + " bytes of the matches of other jobs and shards");
     }
   }
 
-  private long countMatches() {
-    return lists.values().stream().mapToLong(list -> list.matches.size()).sum();
+  private long countBytes() {
+    return lists.values().stream().mapToLong(list -> list.byteCount).sum();
+  }
+
+  /** A string takes one or two bytes for each character. */
+  private static long estimateBytes(Match match) {
+    String routing = match.routing();
+    return MATCH_OVERHEAD_BYTES
+        + 2L * match.id().length()
+        + (routing == null ? 0 : MATCH_OVERHEAD_BYTES / 2 + 2L * routing.length());
   }
 
   private void startQueuedSearch() {
@@ -219,14 +231,15 @@ final class MatchLists {
 
   private void readCursor(
       Key key, DocumentJob.JobStream stream, Callback<Optional<JobCursor>> callback) {
-    ShardCalls.summarizeShards(
+    ShardCalls.summarizeShard(
         context,
-        List.of(stream.shardId()),
+        stream.shardId(),
         key.jobId(),
+        JobContext.CALL_TIMEOUT_NANOS,
         callback.onResult(
-            summaries ->
+            summary ->
                 callback.onSuccess(
-                    requireNonNull(summaries.get(stream.shardId())).cursors().stream()
+                    summary.cursors().stream()
                         .filter(cursor -> cursor.streamIndex() == key.streamIndex())
                         .findFirst())));
   }
@@ -259,6 +272,7 @@ final class MatchLists {
             JobContext.continueWith(
                 callback,
                 _ -> {
+                  checkCapacity();
                   IndexMetadata index = context.requireIndex(shardId.index());
                   scroller.scrollHits(
                       new SearchScope(
@@ -281,12 +295,14 @@ final class MatchLists {
   private void addHits(MatchList list, List<Hit> hits, Callback<Unit> callback) {
     for (Hit hit : hits) {
       HitContent content = requireNonNull(hit.content());
-      if (content.id().compareTo(list.afterId) > 0) {
+      if (content.id().compareTo(list.afterId) > 0
+          && (list.maxId == null || content.id().compareTo(list.maxId) < 0)) {
         list.matches.add(
             new Match(content.id(), content.routing(), hit.seqNo(), content.primaryTerm()));
+        list.byteCount += estimateBytes(list.matches.getLast());
       }
     }
-    if (list.matches.size() > MAX_LIST_SIZE * 3 / 2) {
+    if (list.byteCount > maxBytes / LIST_SIZE_DIVISOR * 3 / 2) {
       sortMatches(list, callback);
     } else {
       callback.onSuccess(Unit.INSTANCE);
@@ -298,16 +314,23 @@ final class MatchLists {
     context
         .executor()
         .submitTask(
-            () ->
-                unsorted.stream()
-                    .sorted(ID_ORDER)
-                    .limit(MAX_LIST_SIZE)
-                    .collect(Collectors.toCollection(ArrayList::new)),
+            () -> selectFirstMatches(unsorted),
             callback.onResult(
                 sorted -> {
-                  list.truncated |= sorted.size() < unsorted.size();
+                  list.maxId = sorted.size() < unsorted.size() ? sorted.getLast().id() : list.maxId;
                   list.matches = sorted;
+                  list.byteCount = sorted.stream().mapToLong(MatchLists::estimateBytes).sum();
                   callback.onSuccess(Unit.INSTANCE);
                 }));
+  }
+
+  private List<Match> selectFirstMatches(List<Match> unsorted) {
+    List<Match> selected = new ArrayList<>();
+    Iterator<Match> matches = unsorted.stream().sorted(ID_ORDER).iterator();
+    for (long byteCount = 0; matches.hasNext() && byteCount <= maxBytes / LIST_SIZE_DIVISOR; ) {
+      selected.add(matches.next());
+      byteCount += estimateBytes(selected.getLast());
+    }
+    return selected;
   }
 }

@@ -10,13 +10,12 @@ import wulan.replication.protocol.ScanResponse;
 import wulan.replication.protocol.SummaryRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Message;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.IndexState;
 
 /** Reads from the primaries of several shards. Data loop only. */
-final class ShardCalls<R extends Message> {
+final class ShardCalls<R> {
   private static final int MAX_CONCURRENT_CALL_COUNT = 256;
 
   private final List<ShardId> shards;
@@ -51,15 +50,24 @@ final class ShardCalls<R extends Message> {
     callShards(
         shards,
         (shardId, reply) ->
-            context
-                .documents()
-                .callPrimary(
-                    shardId,
-                    JobContext.CALL_TIMEOUT_NANOS,
-                    (version, timeoutNanos) ->
-                        new SummaryRequest(version, timeoutNanos, shardId, jobId),
-                    reply),
+            summarizeShard(context, shardId, jobId, JobContext.CALL_TIMEOUT_NANOS, reply),
         callback);
+  }
+
+  static void summarizeShard(
+      JobContext context,
+      ShardId shardId,
+      long jobId,
+      long timeoutNanos,
+      Callback<SummaryRequest.Summary> callback) {
+    context
+        .documents()
+        .callPrimary(
+            shardId,
+            timeoutNanos,
+            (version, remainingNanos) ->
+                new SummaryRequest(version, remainingNanos, shardId, jobId),
+            callback);
   }
 
   static void scanShard(
@@ -79,7 +87,7 @@ final class ShardCalls<R extends Message> {
   }
 
   /** Runs {@code call} for each of the distinct {@code shards}. Fails with the first that fails. */
-  static <R extends Message> void callShards(
+  static <R> void callShards(
       List<ShardId> shards,
       BiConsumer<ShardId, Callback<R>> call,
       Callback<Map<ShardId, R>> callback) {

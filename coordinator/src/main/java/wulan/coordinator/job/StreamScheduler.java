@@ -1,11 +1,9 @@
 package wulan.coordinator.job;
 
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +14,13 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexState;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.job.Job;
 
 /**
@@ -47,6 +44,11 @@ final class StreamScheduler {
     }
   }
 
+  /**
+   * A short {@code timeout} limits the wait for a shard, but leaves a busy one the time to answer.
+   */
+  private static final long MIN_CURSOR_TIMEOUT_NANOS = Nanos.ofSeconds(5);
+
   final JobLedger ledger;
   final Throttle throttle;
   final Retrier retrier;
@@ -54,9 +56,7 @@ final class StreamScheduler {
   private final long jobId;
   private final DocumentJob job;
 
-  /** The streams that have more to read and no running batch. */
-  private final TreeSet<Integer> readyStreams = new TreeSet<>();
-
+  private final ReadyStreams readyStreams;
   private final Map<Optional<NodeId>, Integer> batchCounts = new HashMap<>();
   private Pass pass = Pass.DOCUMENTS;
   private @Nullable Callback<Unit> passCallback;
@@ -68,6 +68,12 @@ final class StreamScheduler {
   /** Whether a shard can have executed writes that the ledger lacks. */
   private boolean ledgerStale;
 
+  /** Whether a batch whose result was lost can still write after the cursors have been read. */
+  private boolean hasLostBatch;
+
+  /** See {@link JobMessages.RunBatch#evictsUnrouted}. */
+  private boolean hasCopiedRouting;
+
   /** See {@link DocumentJob#historySums}. */
   private final Map<IndexUuid, Long> historySums;
 
@@ -77,11 +83,14 @@ final class StreamScheduler {
     this.context = context;
     this.jobId = record.getId();
     this.job = job;
+    readyStreams = new ReadyStreams(context.clusterView(), job);
     ledger = new JobLedger(job);
     throttle = new Throttle(context.scheduler(), record.rate());
     retrier = new Retrier(context.scheduler(), job.parameters().timeoutNanos());
     cancelled = record.cancelled();
-    ledgerStale = record.startCount() > 1;
+    if (record.startCount() > 1) {
+      markBatchLost();
+    }
     historySums =
         job.historySums().isEmpty()
             ? DocumentJob.readHistorySums(
@@ -90,13 +99,25 @@ final class StreamScheduler {
   }
 
   /**
-   * Throws a 409 if an operator has accepted data loss in a shard of the job. Such a shard assigns
-   * sequence numbers again that a stream has passed, and lacks writes that the ledger has counted.
+   * Throws a 409 if the alias that the job writes to has left its index, or if an operator has
+   * accepted data loss in a shard of the job. Such a shard assigns sequence numbers again that a
+   * stream has passed, and lacks writes that the ledger has counted.
    */
-  void checkHistories() {
+  void checkIndices() {
     ClusterState state = context.clusterView().getState();
     if (state.version() == checkedStateVersion) {
       return;
+    }
+    IndexState destination = job.destination() == null ? null : state.getIndex(job.destination());
+    if (destination != null
+        && job.parameters().action() instanceof JobAction.Copy copy
+        && !destination.metadata().name().equals(copy.destination())
+        && !destination.metadata().aliases().containsKey(copy.destination())) {
+      throw new WulanException(
+          409,
+          "illegal_state_exception",
+          "alias [%s] was removed from [%s] while the job wrote to it; start the job again"
+              .formatted(copy.destination(), destination.metadata().name()));
     }
     historySums.forEach(
         (uuid, sum) -> {
@@ -145,7 +166,7 @@ final class StreamScheduler {
               readyStreams.clear();
               IntStream.range(0, job.streams().size())
                   .filter(this::belongsToPass)
-                  .forEach(readyStreams::add);
+                  .forEach(readyStreams::addStream);
               passCallback = callback;
               advancePass();
             }));
@@ -172,12 +193,13 @@ final class StreamScheduler {
     if (runningCount == 0 && (ends || readyStreams.isEmpty())) {
       passCallback = null;
       WulanException failure = passFailure;
+      ledgerStale |= hasLostBatch && (pass == Pass.DOCUMENTS || pass == Pass.TOMBSTONES);
       if (failure == null) {
         syncLedger(
             JobContext.continueWith(
                 callback,
                 done -> {
-                  checkHistories();
+                  checkIndices();
                   callback.onSuccess(done);
                 }));
       } else if (pass == Pass.DRAIN) {
@@ -190,23 +212,19 @@ final class StreamScheduler {
     }
   }
 
-  /** Earlier streams go first, so that nodes hold the matches of only a few. */
   private void startBatches() {
-    for (Iterator<Integer> streams = readyStreams.iterator(); streams.hasNext(); ) {
-      int streamIndex = streams.next();
-      // A limit needs the exact count of the previous batch.
-      if (runningCount > 0 && job.parameters().isLimited()) {
-        return;
-      }
+    // A limit needs the exact count of the previous batch.
+    while (!readyStreams.isEmpty() && (runningCount == 0 || !job.parameters().isLimited())) {
       if (pass != Pass.DRAIN && throttle.getDelayNanos() > 0) {
         timer = context.scheduler().scheduleTask(throttle.getDelayNanos(), this::advancePass);
         return;
       }
-      Optional<NodeId> node = findPrimaryNode(streamIndex);
-      if (batchCounts.getOrDefault(node, 0) < pass.nodeBatchCount) {
-        streams.remove();
-        startBatch(streamIndex, node);
+      ReadyStreams.Selection next =
+          readyStreams.takeFirst(node -> batchCounts.getOrDefault(node, 0) < pass.nodeBatchCount);
+      if (next == null) {
+        return;
       }
+      startBatch(next.streamIndex(), next.node());
     }
   }
 
@@ -236,8 +254,9 @@ final class StreamScheduler {
         Callback.createCallback(
             result -> {
               ledger.recordBatch(streamIndex, result);
+              hasCopiedRouting |= result.routed();
               if (!result.complete()) {
-                readyStreams.add(streamIndex);
+                readyStreams.addStream(streamIndex);
               }
               finishBatch.accept(result.itemCount());
             },
@@ -250,8 +269,8 @@ final class StreamScheduler {
   private void requestBatch(int streamIndex, Callback<BatchResult> callback) {
     DocumentJob.JobStream stream = job.streams().get(streamIndex);
     IndexMetadata index = context.requireIndex(stream.shardId().index());
-    checkHistories();
-    if (findPrimaryNode(streamIndex).isEmpty()) {
+    checkIndices();
+    if (readyStreams.findPrimaryNode(streamIndex).isEmpty()) {
       throw new WulanException(
           503,
           ShardFailures.NOT_PRIMARY,
@@ -266,7 +285,7 @@ final class StreamScheduler {
             countRemainingWrites(),
             tombstones ? Long.MAX_VALUE : stream.quota() - counts.countProcessed());
     if (remainingCount <= 0) {
-      callback.onSuccess(new BatchResult(after, true, 0, Map.of(), List.of()));
+      callback.onSuccess(new BatchResult(after, true, 0, Map.of(), List.of(), false));
       return;
     }
     int maxCount = (int) Math.min(job.parameters().batchSize(), remainingCount);
@@ -277,15 +296,24 @@ final class StreamScheduler {
             stream.shardId(),
             JobContext.CALL_TIMEOUT_NANOS,
             (version, _) -> {
-              ledgerStale |= attemptCount[0]++ > 0;
+              if (attemptCount[0]++ > 0) {
+                markBatchLost();
+              }
               long quota = stream.quota() - (job.destination() == null ? counts.deletedCount() : 0);
               return new JobMessages.RunBatch(
-                  version, jobId, streamIndex, after, maxCount, quota, tombstones);
+                  version,
+                  jobId,
+                  streamIndex,
+                  after,
+                  maxCount,
+                  quota,
+                  tombstones,
+                  hasCopiedRouting || hasLostBatch);
             },
             Callback.createCallback(
                 callback::onSuccess,
                 failure -> {
-                  ledgerStale = true;
+                  markBatchLost();
                   callback.onFailure(failure);
                 }));
   }
@@ -295,36 +323,57 @@ final class StreamScheduler {
     retrier.runStep(this::loadCursors, () -> cancelled || pass == Pass.DRAIN, callback);
   }
 
-  /** One attempt of {@link #syncLedger}. */
-  void loadCursors(Callback<Unit> callback) {
+  private void loadCursors(Callback<Unit> callback) {
+    loadCursors(
+        Math.clamp(
+            job.parameters().timeoutNanos(),
+            MIN_CURSOR_TIMEOUT_NANOS,
+            JobContext.CALL_TIMEOUT_NANOS),
+        callback);
+  }
+
+  /** One attempt of {@link #syncLedger}. If it fails, the ledger has the shards that answered. */
+  void loadCursors(long timeoutNanos, Callback<Unit> callback) {
     if (!ledgerStale) {
       callback.onSuccess(Unit.INSTANCE);
       return;
     }
-    ShardCalls.summarizeShards(
-        context,
+    long deadlineNanos = context.scheduler().getNanos() + timeoutNanos;
+    ShardCalls.<Optional<WulanException>>callShards(
         job.listWrittenShards(context.clusterView().getState()),
-        jobId,
-        callback.onResult(
-            summaries -> {
-              summaries.forEach(
-                  (shardId, summary) ->
+        (shardId, reply) ->
+            ShardCalls.summarizeShard(
+                context,
+                shardId,
+                jobId,
+                deadlineNanos - context.scheduler().getNanos(),
+                Callback.createCallback(
+                    summary -> {
                       summary
                           .cursors()
-                          .forEach(cursor -> ledger.recordCursor(shardId.number(), cursor)));
-              ledgerStale = false;
-              callback.onSuccess(Unit.INSTANCE);
+                          .forEach(cursor -> ledger.recordCursor(shardId.number(), cursor));
+                      reply.onSuccess(Optional.empty());
+                    },
+                    // An inline failure would nest the calls of all remaining shards.
+                    failure ->
+                        context
+                            .scheduler()
+                            .executeTask(() -> reply.onSuccess(Optional.of(failure))))),
+        callback.onResult(
+            failures -> {
+              Optional<WulanException> failure =
+                  failures.values().stream().flatMap(Optional::stream).findFirst();
+              ledgerStale = failure.isPresent();
+              failure.ifPresentOrElse(callback::onFailure, () -> callback.onSuccess(Unit.INSTANCE));
             }));
+  }
+
+  private void markBatchLost() {
+    ledgerStale = true;
+    hasLostBatch = true;
   }
 
   private long countRemainingWrites() {
     return job.parameters().maxDocumentCount() - ledger.getTotalCounts().countWritten();
-  }
-
-  private Optional<NodeId> findPrimaryNode(int streamIndex) {
-    ClusterState state = context.clusterView().getState();
-    ShardRouting shard = state.getShard(job.streams().get(streamIndex).shardId());
-    return Optional.ofNullable(shard == null ? null : shard.findActivePrimary(state))
-        .map(ShardCopy::nodeId);
   }
 }

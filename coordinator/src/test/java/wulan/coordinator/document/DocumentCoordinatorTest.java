@@ -44,6 +44,7 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.StateDelta;
 import wulan.state.mapping.Mapping;
 
 /** Drives the coordinator against primaries whose answers the test scripts. */
@@ -65,7 +66,7 @@ class DocumentCoordinatorTest {
   }
 
   private static final class FixedView implements ClusterView {
-    final StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+    StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     final List<Listener> listeners = new ArrayList<>();
 
     @Override
@@ -94,6 +95,11 @@ class DocumentCoordinatorTest {
       callback.onSuccess(getState());
     }
 
+    void startNextVersion() {
+      StateDelta delta = new StateDelta(1, getState().version() + 1, getState().hash(), List.of());
+      builder = new StateBuilder(getState().applyDelta(delta, delta.toBytes()));
+    }
+
     void applyChange(StateChange change) {
       ClusterState previous = getState();
       builder.applyChange(change);
@@ -105,6 +111,7 @@ class DocumentCoordinatorTest {
   private static final class ManualMaster implements MasterClient {
     final List<Callback<ClusterState>> callbacks = new ArrayList<>();
     boolean holdsAcknowledgements;
+    long acknowledgedVersion;
 
     @Override
     public void submitRequest(
@@ -118,7 +125,7 @@ class DocumentCoordinatorTest {
     @Override
     public void awaitAcknowledgement(
         long version, long timeoutNanos, Callback<ClusterState> callback) {
-      if (holdsAcknowledgements) {
+      if (holdsAcknowledgements && version > acknowledgedVersion) {
         callbacks.add(callback);
       } else {
         callback.onSuccess(ClusterState.EMPTY);
@@ -364,6 +371,45 @@ class DocumentCoordinatorTest {
         .extracting(attempt -> attempt.request().imported())
         .containsExactly(true, false);
     assertThat(refusals).isEmpty();
+  }
+
+  @Test
+  void importsWaitForMemoryInABoundedQueue() {
+    coordinator =
+        new DocumentCoordinator(
+            simulation.addMachine("larger").startProcess(), view, master, 40_000);
+    promoteCopy(0, 1);
+    int itemCount = DocumentCoordinator.MIN_IMPORT_ITEM_COUNT;
+    for (int count = 0; count < 5; count++) {
+      submitWrites(itemCount);
+    }
+    assertThat(attempts).hasSize(1);
+    assertThat(refusals).extracting(Failure::status).containsExactly(429);
+
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(Collections.nCopies(itemCount, CREATED)));
+    assertThat(awaitAttempt(1).getShard().items()).hasSize(itemCount);
+
+    simulation.runFor(Nanos.ofSeconds(6));
+    assertThat(attempts).hasSize(2);
+    assertThat(refusals).extracting(Failure::status).containsExactly(429, 429, 429);
+  }
+
+  @Test
+  void writesToAnOldIndexWhileOnlyANewerOneIsUnacknowledged() {
+    long oldVersion = view.getState().getIndex(SHARD_ID.index()).createdVersion();
+    master.holdsAcknowledgements = true;
+    master.acknowledgedVersion = oldVersion;
+    view.startNextVersion();
+    view.applyChange(
+        new StateChange.PutIndex(
+            new IndexMetadata(
+                new IndexUuid(2), "other", 1, 1, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>())));
+    promoteCopy(0, 1);
+
+    submitWrite();
+
+    assertThat(master.callbacks).hasSize(1);
+    assertThat(attempts).hasSize(1);
   }
 
   @Test

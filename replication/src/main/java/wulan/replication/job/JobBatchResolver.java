@@ -201,7 +201,8 @@ public final class JobBatchResolver {
               && copied.externalVersion() > latest.externalVersion();
       return needed ? null : SKIPPED;
     }
-    return !live
+    // If the other document stays, the counts differ, and the alias does not move.
+    return !live || copied.mode() == WriteItem.CopyMode.REPLACE
         ? null
         : new WriteResult.Failed(
             WulanException.createIllegalArgument(

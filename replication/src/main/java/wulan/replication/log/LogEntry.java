@@ -29,6 +29,7 @@ public record LogEntry(
     byte[] source = operation.source();
     return OVERHEAD_BYTES
         + (source == null ? 0 : source.length)
+        + operation.countKeyLength()
         + OMITTED_VALUE_BYTES * operation.omittedValues().size()
         + UNWRITTEN_ITEM_BYTES * unwrittenItems.size();
   }

@@ -6,6 +6,7 @@ import wulan.api.document.SourceFilter;
 import wulan.api.write.WriteFilter;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -26,9 +27,18 @@ public record ScanRequest(
   @TypeId(1)
   public record Tombstones(long afterSeqNo) implements Selection {}
 
-  /** The latest version or the tombstone of each ID above {@code afterSeqNo}, in the same order. */
+  /**
+   * The latest version or the tombstone of each ID above {@code afterSeqNo}, in the same order.
+   *
+   * @param startSeqNo the expired tombstones up to here are omitted. A later one can still have to
+   *     delete a version that an earlier request has read
+   */
   @TypeId(2)
-  public record Changes(long afterSeqNo, SourceFilter sourceFilter) implements Selection {}
+  public record Changes(
+      long afterSeqNo,
+      SourceFilter sourceFilter,
+      @Since(value = 3, defaultValue = "-1", droppable = true) long startSeqNo)
+      implements Selection {}
 
   /**
    * The current versions of {@code matches}, in their order, without those that have been deleted

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -60,6 +61,14 @@ final class LogIndexTest {
     }
 
     assertThat(horizons).hasSizeBetween(10, 100);
+  }
+
+  @Example
+  void sizeOfAnEntryIncludesItsRouting() {
+    Operation cursors = new Operation(1, 0, "", "x".repeat(100_000), 1, null, 0, -1, 0);
+
+    assertThat(cursors.estimateBytes()).isGreaterThan(100_000);
+    assertThat(new LogEntry(cursors, 0, 0, false).estimateBytes()).isGreaterThan(100_000);
   }
 
   @Property(tries = 300)

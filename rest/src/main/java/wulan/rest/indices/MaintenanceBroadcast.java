@@ -6,9 +6,11 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.MaintenanceResponse;
@@ -21,6 +23,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.IndexResolver;
@@ -39,11 +42,14 @@ final class MaintenanceBroadcast {
   /** How long a shard can have no node to send to: enough for an election and a promotion. */
   private static final long FAILOVER_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
-  /** The action on one shard's primary, whichever that is, or on one replica. */
+  /** The action on one shard's primary, whichever that is, or on one of its copies. */
   private static final class Task {
     final CopyView view;
     final int copyCount;
     long firstFailureNanos;
+
+    /** The node of the copy that an action on every copy is sent to; null before it has one. */
+    @Nullable NodeId nodeId;
 
     Task(CopyView view, int copyCount) {
       this.view = view;
@@ -61,6 +67,7 @@ final class MaintenanceBroadcast {
   private final List<Task> waitingTasks = new ArrayList<>();
   private final Map<NodeInfo, Call> callsByNode = new LinkedHashMap<>();
   private final List<Map.Entry<CopyView, Failure>> failures = new ArrayList<>();
+  private final Set<Map.Entry<ShardId, NodeId>> assignedCopies = new HashSet<>();
   private @Nullable Cancellable retryTimer;
   private int totalCount;
   private int successfulCount;
@@ -80,7 +87,12 @@ final class MaintenanceBroadcast {
       if (view.primary() || !plan.primaryOnly()) {
         totalCount++;
         if (view.primary() || (!refresh && view.isActive())) {
-          waitingTasks.add(new Task(view, refresh ? 1 + view.index().replicaCount() : 1));
+          Task task = new Task(view, refresh ? 1 + view.index().replicaCount() : 1);
+          if (view.isActive()) {
+            task.nodeId = requireNonNull(view.node()).getId();
+            assignedCopies.add(Map.entry(view.getShardId(), task.nodeId));
+          }
+          waitingTasks.add(task);
         }
       }
     }
@@ -98,9 +110,12 @@ final class MaintenanceBroadcast {
       if (state.getIndex(task.view.index().uuid()) == null) {
         failTask(task, IndexResolver.createIndexNotFound(task.view.index().name()).getFailure());
       } else if (node == null) {
-        retryTask(
-            task,
-            ShardFailures.createNotPrimary(task.view.getShardId(), "no active copy to send to"));
+        // A lost replica counts like one that was inactive from the start.
+        if (task.view.primary()) {
+          retryTask(
+              task,
+              ShardFailures.createNotPrimary(task.view.getShardId(), "no active copy to send to"));
+        }
       } else if (callsByNode.containsKey(node)) {
         waitingTasks.add(task);
       } else {
@@ -130,10 +145,28 @@ final class MaintenanceBroadcast {
       return null;
     }
     ShardCopy copy =
-        task.view.primary()
+        refresh || plan.primaryOnly()
             ? routing.findActivePrimary(state)
-            : routing.findCopy(requireNonNull(task.view.node()).getId());
-    return copy != null && copy.isActive(state) ? state.getNode(copy.nodeId()) : null;
+            : assignCopy(state, routing, task);
+    return copy == null ? null : state.getNode(copy.nodeId());
+  }
+
+  /**
+   * A task stays with its copy through a hand-over, and follows a copy that has left to one that no
+   * other task has. The primary's task falls back to whichever copy is the primary.
+   */
+  private @Nullable ShardCopy assignCopy(ClusterState state, ShardRouting routing, Task task) {
+    ShardCopy copy = task.nodeId == null ? null : routing.findCopy(task.nodeId);
+    if (copy != null && copy.isActive(state)) {
+      return copy;
+    }
+    for (ShardCopy candidate : routing.listActiveCopies(state)) {
+      if (assignedCopies.add(Map.entry(task.view.getShardId(), candidate.nodeId()))) {
+        task.nodeId = candidate.nodeId();
+        return candidate;
+      }
+    }
+    return task.view.primary() ? routing.findActivePrimary(state) : null;
   }
 
   private void sendCall(ClusterState state, NodeInfo node, List<Task> tasks) {
