@@ -89,7 +89,7 @@ class QueryLoadKnownIssuesTest {
         "/photos",
         """
         {"settings": {"number_of_shards": 8, "number_of_replicas": 0}, "mappings": {"dynamic": false}}""");
-    for (int i = 0; i < 16; i++) {
+    for (int i = 0; i < 48; i++) {
       cluster.sendOk("PUT", "/photos/_doc/" + i, "{\"data\": \"" + "x".repeat(600_000) + "\"}");
       updates.append(
           "{'update': {'_id': '%d'}}\n{'doc': {'sold': true}, '_source': true}\n".formatted(i));
