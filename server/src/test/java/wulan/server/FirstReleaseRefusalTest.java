@@ -24,6 +24,19 @@ class FirstReleaseRefusalTest {
   @TempDir Path directory;
 
   @Test
+  void probesNoNodeForADirectoryThatItCannotOpen() throws IOException {
+    Files.writeString(directory.resolve("node"), "no record of any release");
+    NodeOptions options = new NodeOptions();
+    options.dataDirectory = directory;
+    options.masterAddresses = List.of(new NodeAddress("127.0.0.1", 1));
+    Set<NodeAddress> probed = ConcurrentHashMap.newKeySet();
+
+    FirstReleaseCheck.checkNoNodeRuns(options, (address, _) -> probed.add(address));
+
+    assertThat(probed).isEmpty();
+  }
+
+  @Test
   void masterProbesTheDataNodesInItsLog() throws IOException {
     FixtureCluster.extractArchive(
         Path.of("src/test/resources/data-directories/0.1.0-cluster-killed.zip"), directory);

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
@@ -39,7 +40,9 @@ public record DataDirectory(FileDisk disk, NodeFormat format, FileChannel lockCh
     try {
       return NodeFormat.isConverted(new FileDisk(path));
     } catch (IOException _) {
-      return false; // If the directory exists, openDirectory reports the failure.
+      // A marker that is corrupt or of a newer format needs no conversion, since openDirectory
+      // refuses it.
+      return Files.exists(path.resolve("node"));
     }
   }
 
