@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import wulan.faults.check.HistoryChecker;
 import wulan.faults.check.Violation;
 import wulan.faults.history.Event;
 import wulan.faults.history.Event.Write;
@@ -74,9 +73,6 @@ final class Report {
             + countBy(
                 history.events().stream().filter(Event::succeeded).toList(),
                 event -> event.getClass().getSimpleName()));
-    output.println(
-        "searches that had to see every acknowledged write: "
-            + HistoryChecker.countSearchesOutsideRemovals(history));
     output.println("write outcomes: " + countBy(history.selectEvents(Write.class), Write::outcome));
     output.printf(
         "requests: %d, failed: %d, longest write: %d ms, search p99: %d ms%n",

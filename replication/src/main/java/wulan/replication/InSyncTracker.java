@@ -55,9 +55,6 @@ final class InSyncTracker {
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private boolean requestInFlight;
 
-  /** A state version in which every copy that has left the in-sync set is out of it, or 0. */
-  private long removalVersion;
-
   /** {@code onRequestCompleted} runs after the outcome of a request to the master is applied. */
   InSyncTracker(ReplicationContext context, TermState term, Runnable onRequestCompleted) {
     this.context = context;
@@ -68,11 +65,6 @@ final class InSyncTracker {
   /** Returns the other copies that the primary streams to, required or not. */
   List<ReplicaProgress> getReplicas() {
     return replicas;
-  }
-
-  /** Returns whether no copy that has left the in-sync set can still answer a search. */
-  boolean areRemovalsAcknowledged() {
-    return context.acknowledgedVersion.isAcknowledged(removalVersion);
   }
 
   /**
@@ -113,9 +105,6 @@ final class InSyncTracker {
 
   /** Follows an applied state. */
   void applyRouting(ClusterState state, ShardRouting newRouting) {
-    if (routing.primaryTerm() == 0 && term.primaryTerm > 1) {
-      recordRemoval(state); // An earlier term may have removed a copy just before it ended.
-    }
     List<ReplicaProgress> currentReplicas = new ArrayList<>();
     unverifiedCopies.clear();
     removableCopies.clear();
@@ -147,7 +136,6 @@ final class InSyncTracker {
         replica.enterInSyncSet(term.getRequiredSeqNo());
       } else if (!additionPending && replica.mayBeInSync()) {
         replica.leaveInSyncSet(newRouting.epoch());
-        recordRemoval(state);
       }
       currentReplicas.add(replica);
     }
@@ -155,9 +143,6 @@ final class InSyncTracker {
     for (ReplicaProgress replica : replicas) {
       if (!currentReplicas.contains(replica)) {
         replica.close();
-        if (replica.mayBeInSync()) {
-          recordRemoval(state);
-        }
       }
     }
     replicas = currentReplicas;
@@ -332,11 +317,5 @@ final class InSyncTracker {
             _ ->
                 context.scheduler.scheduleTask(
                     ReplicationContext.TICK_NANOS, () -> requestInFlight = false)));
-  }
-
-  /** Asks now rather than at the next refresh, which then succeeds even without a master. */
-  private void recordRemoval(ClusterState state) {
-    removalVersion = state.version();
-    context.acknowledgedVersion.requestVersion(removalVersion);
   }
 }

@@ -45,6 +45,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     this.capacityReporter = new CapacityReporter(context, this);
     context.stores.listShards().forEach(this::addCopy);
     context.nodeLog.listShards().forEach(this::addCopy);
+    context.removalAcknowledgements.setListener(this::handleRemovalAcknowledgement);
   }
 
   @Nullable LocalCopy findCopy(ShardId shardId) {
@@ -71,10 +72,16 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
           addIfAssigned(new ShardId(index.metadata().uuid(), number), index.shards().get(number));
         }
       }
+      for (LocalCopy copy : copies.values()) {
+        ShardRouting routing = state.getShard(copy.shardId);
+        if (routing != null) {
+          copy.removedCopies.applySnapshot(routing, state.version());
+        }
+      }
     } else {
       for (StateChange change : changes) {
         if (change instanceof StateChange.PutShard(ShardId shardId, ShardRouting routing)) {
-          addIfAssigned(shardId, routing);
+          applyShardChange(shardId, routing, state.version());
         }
       }
     }
@@ -141,6 +148,30 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
       callback.onFailure(SearchGate.createNoCopyFailure(shardId));
     } else {
       copy.searchGate.awaitReadable(context.scheduler.getNanos() + timeoutNanos, callback);
+    }
+  }
+
+  /** Each change is observed, because one state can add a copy and remove it again. */
+  private void applyShardChange(ShardId shardId, ShardRouting routing, long stateVersion) {
+    boolean tracked = copies.containsKey(shardId);
+    addIfAssigned(shardId, routing);
+    LocalCopy copy = copies.get(shardId);
+    if (copy == null) {
+      return;
+    }
+    if (tracked) {
+      copy.removedCopies.applyChange(routing, stateVersion);
+    } else {
+      copy.removedCopies.applySnapshot(routing, stateVersion);
+    }
+  }
+
+  private void handleRemovalAcknowledgement() {
+    for (LocalCopy copy : listCopies()) {
+      Primary primary = copy.getPrimary();
+      if (primary != null) {
+        primary.group.updateProgress();
+      }
     }
   }
 

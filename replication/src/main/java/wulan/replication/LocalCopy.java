@@ -48,6 +48,7 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
   final ShardId shardId;
   final ShardLog log;
   final SearchGate searchGate;
+  final RemovedCopies removedCopies;
 
   private final ReplicationContext context;
   private final Owner owner;
@@ -68,6 +69,7 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
     this.shardId = shardId;
     this.log = context.nodeLog.getLog(shardId);
     this.searchGate = new SearchGate(shardId, this, waiters);
+    this.removedCopies = new RemovedCopies(context.removalAcknowledgements);
     this.lifecycle = new StoreLifecycle(context, shardId, log, failures, this);
     this.retention = new FileRetention(context, shardId, log, this::reconcileState);
   }
@@ -440,7 +442,13 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
           new Primary(
               context,
               new ReplicationGroup(
-                  context, shardId, routing.primaryTerm(), log, driver, waiters::completeSatisfied),
+                  context,
+                  shardId,
+                  routing.primaryTerm(),
+                  log,
+                  driver,
+                  removedCopies,
+                  waiters::completeSatisfied),
               driver);
     }
     ShardCopy primaryCopy = routing.findAllocation(routing.primaryAllocationId());

@@ -10,7 +10,6 @@ import wulan.runtime.Network;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
-import wulan.state.AcknowledgedVersion;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 
@@ -48,7 +47,7 @@ final class ReplicationContext {
 
   final AttemptTable attempts;
   final WritePacer pacer;
-  final AcknowledgedVersion acknowledgedVersion;
+  final RemovalAcknowledgements removalAcknowledgements;
   final AlignedTimer refreshTimer;
   final RecoveryThrottle throttle;
   final FileCopyAdmission fileCopies;
@@ -94,7 +93,7 @@ final class ReplicationContext {
     this.attempts = new AttemptTable(options.requestTableSize());
     this.pacer = new WritePacer(scheduler);
     this.peerProber = new PeerProber(runtime);
-    this.acknowledgedVersion = new AcknowledgedVersion(scheduler, masterClient, () -> {});
+    this.removalAcknowledgements = new RemovalAcknowledgements(scheduler, masterClient);
     this.refreshTimer = new AlignedTimer(scheduler);
     this.throttle = new RecoveryThrottle(scheduler);
     this.fileCopies = new FileCopyAdmission(clusterView);

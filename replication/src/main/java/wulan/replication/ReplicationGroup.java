@@ -33,7 +33,11 @@ final class ReplicationGroup {
   private final TermState term;
   private final StoreDriver store;
   private final Runnable onEstablished;
+  private final RemovedCopies removedCopies;
   private final Waiters waiters = new Waiters();
+
+  /** Thousands of writes can wait for one removal, so these are not evaluated at each progress. */
+  private final Waiters fencingWaiters = new Waiters();
 
   /** One stream for each of {@link InSyncTracker#getReplicas}. */
   private List<ReplicaStream> streams = List.of();
@@ -48,12 +52,14 @@ final class ReplicationGroup {
       long primaryTerm,
       ShardLog log,
       StoreDriver store,
+      RemovedCopies removedCopies,
       Runnable onEstablished) {
     this.context = context;
     this.shardId = shardId;
     this.primaryTerm = primaryTerm;
     this.log = log;
     this.store = store;
+    this.removedCopies = removedCopies;
     this.onEstablished = onEstablished;
     this.term = new TermState(context.scheduler, shardId, primaryTerm, log);
     this.inSync = new InSyncTracker(context, term, this::updateProgress);
@@ -70,12 +76,37 @@ final class ReplicationGroup {
   }
 
   /**
-   * Returns whether a write at {@code seqNo}, or a result that depends on it, may be sent to the
-   * client: it is committed, and every required copy has made it visible to later searches.
+   * Returns whether {@code seqNo} is committed, and every required copy has made it visible to
+   * later searches. A result that depends on it must then pass {@link #awaitFencing}.
    */
   boolean isAcknowledged(long seqNo) {
     return store.applier.getVisibleSeqNo() >= seqNo
         && inSync.matchesAllRequired(replica -> replica.getVisibleSeqNo() >= seqNo);
+  }
+
+  /**
+   * Returns whether a removed copy may still answer searches that must see every acknowledged
+   * write. The searches of an index with a refresh interval need not.
+   */
+  boolean needsFencing() {
+    return !removedCopies.areFenced() && !store.applier.hasRefreshInterval();
+  }
+
+  /** Calls back once {@link #needsFencing} is false. Fails as {@link #awaitCondition} does. */
+  void awaitFencing(long deadlineNanos, Callback<Unit> callback) {
+    if (closed && needsFencing()) {
+      callback.onFailure(createTermEndedFailure().toException());
+    } else {
+      fencingWaiters.awaitCondition(() -> !needsFencing(), deadlineNanos, callback);
+    }
+  }
+
+  /** Calls back once a result that proves the operations up to {@code seqNo} may be sent. */
+  void awaitVisibility(long seqNo, long deadlineNanos, Callback<Unit> callback) {
+    awaitCondition(
+        () -> isActive() && isAcknowledged(seqNo),
+        deadlineNanos,
+        callback.onResult(_ -> awaitFencing(deadlineNanos, callback)));
   }
 
   /** Returns whether a required or a recovering copy is too far behind for more writes. */
@@ -183,7 +214,7 @@ final class ReplicationGroup {
         () ->
             store.applier.getRefreshedSeqNo() >= seqNo
                 && inSync.matchesAllRequired(replica -> replica.getRefreshedSeqNo() >= seqNo)
-                && inSync.areRemovalsAcknowledged(),
+                && removedCopies.areFenced(),
         Math.min(deadlineNanos, context.scheduler.getNanos() + MAX_REFRESH_WAIT_NANOS),
         callback);
   }
@@ -194,6 +225,7 @@ final class ReplicationGroup {
       streams.forEach(ReplicaStream::handleTick);
     }
     waiters.failExpired(context.scheduler.getNanos(), this::createTimeoutFailure);
+    fencingWaiters.failExpired(context.scheduler.getNanos(), this::createTimeoutFailure);
   }
 
   /**
@@ -206,6 +238,9 @@ final class ReplicationGroup {
     }
     advanceCommitPoint();
     waiters.completeSatisfied();
+    if (!fencingWaiters.isEmpty() && !needsFencing()) {
+      fencingWaiters.completeSatisfied();
+    }
     if (!closed) {
       inSync.requestChanges(hasBlockedRequests());
       streams.forEach(ReplicaStream::sendUpdates);
@@ -216,6 +251,7 @@ final class ReplicationGroup {
     closed = true;
     inSync.getReplicas().forEach(ReplicaProgress::close);
     waiters.failAll(this::createTermEndedFailure);
+    fencingWaiters.failAll(this::createTermEndedFailure);
   }
 
   private @Nullable ReplicaStream findStream(long allocationId, long bootId) {
@@ -269,10 +305,9 @@ final class ReplicationGroup {
   private Failure createTimeoutFailure() {
     return ShardFailures.createNotPrimary(
         shardId,
-        inSync.areRemovalsAcknowledged()
+        removedCopies.areFenced()
             ? "timed out waiting for the in-sync copies"
-            : "timed out waiting for the in-sync copies, or for half of the data nodes to apply the"
-                + " removal of a copy");
+            : "timed out while " + removedCopies.describeWait(context.clusterView.getState()));
   }
 
   private Failure createTermEndedFailure() {

@@ -40,6 +40,19 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
   void summarizeShard(long jobId, long deadlineNanos, Callback<SummaryRequest.Summary> callback) {
     long lastSeqNo = group.log.getLastSeqNo();
     record Reading(@Nullable StoredDocument record, long documentCount) {}
+    // A cursor acknowledges the job's batches in place of a response that was lost.
+    Callback<SummaryRequest.Summary> acknowledge =
+        callback.onResult(
+            summary -> {
+              if (summary.cursors().isEmpty()) {
+                callback.onSuccess(summary);
+              } else {
+                group.awaitVisibility(
+                    group.log.getCommitPoint(),
+                    deadlineNanos,
+                    callback.onResult(_ -> callback.onSuccess(summary)));
+              }
+            });
     Callback<Reading> summarize =
         callback.onResult(
             reading -> {
@@ -54,7 +67,7 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
                               .toList(),
                           lastSeqNo,
                           reading.documentCount),
-                  callback);
+                  acknowledge);
             });
     awaitAppliedLog(
         deadlineNanos,

@@ -14,8 +14,9 @@ import wulan.runtime.Callback;
 import wulan.runtime.Unit;
 
 /**
- * Holds back the results of a primary's writes until they are committed, refreshed if the client
- * asked for that, and on as many copies as it requires. Data loop only.
+ * Holds back the results of a primary's writes until they are committed, visible to every later
+ * search, refreshed if the client asked for that, and on as many copies as it requires. Data loop
+ * only.
  */
 final class WriteAcknowledger {
   private final ReplicationContext context;
@@ -66,14 +67,22 @@ final class WriteAcknowledger {
         new WriteResponse.Unknown(ShardFailures.createUnknownOutcome(group.shardId, reason)));
   }
 
-  /** A {@code wait_for} that reaches its deadline, as with refreshes disabled, forces a refresh. */
+  /**
+   * Waits for the removed copies, and for a requested refresh. A {@code wait_for} that reaches its
+   * deadline, as with refreshes disabled, forces a refresh.
+   */
   private void awaitRefresh(PendingWrite write, long seqNo) {
-    if (write.call.refresh == RefreshPolicy.NONE) {
+    if (write.call.refresh == RefreshPolicy.NONE && !group.needsFencing()) {
       awaitRequiredCopies(write);
       return;
     }
     // The wait can take seconds, in which only the results take memory.
     admission.releaseBytes(write, write.releaseItems());
+    if (write.call.refresh == RefreshPolicy.NONE) {
+      group.awaitFencing(
+          write.call.deadlineNanos, continueWith(write, () -> awaitRequiredCopies(write)));
+      return;
+    }
     Runnable forceRefresh =
         () ->
             group.awaitRefresh(

@@ -123,9 +123,7 @@ final class WritePipeline {
    * state, so its primary has applied the block too.
    */
   void awaitDrain(long deadlineNanos, Callback<Unit> callback) {
-    long seqNo = log.getLastSeqNo();
-    group.awaitCondition(
-        () -> group.isActive() && group.isAcknowledged(seqNo), deadlineNanos, callback);
+    group.awaitVisibility(log.getLastSeqNo(), deadlineNanos, callback);
   }
 
   void handleStoreProgress() {

@@ -83,9 +83,10 @@ final class ReadSafetyTest {
     assertThat(fixture.getDocument("a")).isEqualTo("1");
   }
 
-  /** Scenario 27, and: after a removal, a refresh waits for the removed copy's lease. */
+  /** Scenario 27, and: with a refresh interval, only a refresh waits for a removed copy's lease. */
   @Test
   void removedReplicaIsUnreadableWhenRefreshCompletes() {
+    setRefreshInterval();
     second.link.setConnected(false);
     fixture.partitionNodes(first, second);
     second.markOnline(false);
@@ -107,6 +108,7 @@ final class ReadSafetyTest {
     second.crashNode();
     second.startNode();
     fixture.assertConverges(List.of(first, second));
+    setRefreshInterval();
     isolateFirstNode();
     fixture.putDocument("a", "2");
     assertThat(first.isReadable()).isTrue();
@@ -153,6 +155,11 @@ final class ReadSafetyTest {
       fixture.runForMillis(50);
       assertThat(second.isReadable()).isTrue();
     }
+  }
+
+  private void setRefreshInterval() {
+    fixture.putIndexSetting("index.refresh_interval", "1s");
+    fixture.runForMillis(100);
   }
 
   private void isolateFirstNode() {

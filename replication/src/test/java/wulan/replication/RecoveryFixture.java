@@ -103,12 +103,14 @@ final class RecoveryFixture {
     long deadlineNanos = fixture.simulation.getNanos() + Nanos.ofSeconds(timeoutSeconds);
     while (!condition.getAsBoolean()) {
       assertThat(fixture.simulation.getNanos()).as("time under writes").isLessThan(deadlineNanos);
-      fixture.putDocument("load-" + loadWriteCount++ % LOAD_ID_COUNT, "x".repeat(LOAD_VALUE_BYTES));
+      writeLoadDocument();
       fixture.runForMillis(LOAD_INTERVAL_MILLIS);
     }
   }
 
+  /** The duration excludes the first write, which can wait for the lease of a removed copy. */
   void writeForSeconds(int seconds) {
+    writeLoadDocument();
     long endNanos = fixture.simulation.getNanos() + Nanos.ofSeconds(seconds);
     writeUntil(() -> fixture.simulation.getNanos() >= endNanos, seconds + 1);
   }
@@ -165,6 +167,10 @@ final class RecoveryFixture {
     fixture.waitUntil(() -> !responses.isEmpty());
     // A connection to an earlier process of the node is reset at its first use.
     return responses.getFirst() == null ? listFiles(node) : responses.getFirst().copies();
+  }
+
+  private void writeLoadDocument() {
+    fixture.putDocument("load-" + loadWriteCount++ % LOAD_ID_COUNT, "x".repeat(LOAD_VALUE_BYTES));
   }
 
   private static Settings createSettings(String key, String value) {

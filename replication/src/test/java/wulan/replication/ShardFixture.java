@@ -351,7 +351,7 @@ final class ShardFixture {
     return node.link.receivesStates ? master.getState() : node.link.getState();
   }
 
-  private <R extends Message, T> Reply<T> callNode(
+  <R extends Message, T> Reply<T> callNode(
       DataNode node, Request<R> request, Function<R, T> extractor) {
     Reply<T> reply = new Reply<>();
     sendRequest(node, request, extractor, reply);

@@ -180,6 +180,7 @@ final class WriteSemanticsTest {
   /** After a promotion, a refresh waits for the state lease of the former primary. */
   @Test
   void committedWriteThatAwaitsItsRefreshCausesNoRejection() {
+    fixture.putIndexSetting("index.refresh_interval", "1s");
     primary.crashNode();
     fixture.putDocument("a", "1");
     WriteItem large =

@@ -73,7 +73,7 @@ final class CheckedCluster {
 
   CheckedCluster(Simulation simulation, ClusterShape shape) {
     this.simulation = simulation;
-    checker = new GuaranteeChecker(simulation);
+    checker = new GuaranteeChecker();
     cluster = new SimulatedCluster(simulation, shape, checker);
     health = new ClusterHealth(cluster);
     supervisor = new NodeSupervisor(cluster);

@@ -156,7 +156,9 @@ class SlowNodeScenarioTest {
     runSeconds(15);
 
     assertThat(describeDamage()).isEqualTo("1 evictions, 0 red shards");
-    assertThat(load.takeMaxWriteMillis()).isLessThan(7000);
+    assertThat(load.takeMaxWriteMillis())
+        .as("7 s for the failover, and 5.6 s for the state lease of the removed copies")
+        .isLessThan(7000 + 5600);
   }
 
   /** The limit on slow nodes must not apply to nodes that their peers cannot reach. */

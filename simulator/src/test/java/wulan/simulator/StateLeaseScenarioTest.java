@@ -8,13 +8,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.WriteOptions;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchResponse;
 import wulan.api.write.WriteResult;
 import wulan.coordinator.search.Preference;
 import wulan.runtime.Cancellable;
+import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedNetwork;
 import wulan.simulation.Simulation;
@@ -25,7 +29,9 @@ import wulan.simulator.fault.MessageKinds;
 import wulan.simulator.history.SearchCall;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
+import wulan.state.ForgetNodeRequest;
 import wulan.state.IndexMetadata;
+import wulan.state.IndexSettings;
 import wulan.state.Settings;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
@@ -36,6 +42,9 @@ import wulan.state.ShardRouting;
  */
 class StateLeaseScenarioTest {
   private static final List<String> IDS = List.of("a");
+
+  /** The documented wait for a state lease, with clock drift. */
+  private static final long LEASE_WAIT_NANOS = Nanos.ofMillis(5600);
 
   private final CheckedCluster checked =
       new CheckedCluster(new Simulation(1), ClusterShape.createShape(5, 1));
@@ -110,6 +119,7 @@ class StateLeaseScenarioTest {
   /** A timer on the primary would complete the refresh while the replica still answers. */
   @Test
   void refreshWaitsWhileTheRemovedCopyRenewsItsLeaseFromNodesThatLackTheRemoval() {
+    setRefreshInterval();
     isolateNodes(List.of(replica, otherNodes.get(0), otherNodes.get(1)));
     assertThat(writeDocument(primary)).isOne();
     AtomicBoolean refreshed = startRefresh();
@@ -125,6 +135,7 @@ class StateLeaseScenarioTest {
   /** A firewall refuses connections as a killed process does, while the node answers on. */
   @Test
   void refreshAfterARefusedConnectionWaitsForTheLeaseOfTheRemovedCopy() {
+    setRefreshInterval();
     replica.getMachine().resetConnections();
     isolateNodes(List.of(replica));
     assertThat(writeDocument(primary)).isOne();
@@ -137,6 +148,92 @@ class StateLeaseScenarioTest {
     simulation.runUntil(refreshed::get, Nanos.ofSeconds(6));
     assertThat(replica.getProcess().services().getClusterService().getStats().leaseValid())
         .isFalse();
+  }
+
+  /** A timer on the primary would acknowledge the write while the replica still answers. */
+  @Test
+  void writeWaitsWhileTheRemovedCopyRenewsItsLeaseFromNodesThatLackTheRemoval() {
+    isolateNodes(List.of(replica, otherNodes.get(0), otherNodes.get(1)));
+    WriteCall write = startWrite(primary);
+
+    simulation.runFor(Nanos.ofSeconds(40));
+    assertThat(searchCopy(replica, replica)).containsExactly(0L);
+    assertThat(write.getResult()).isNull();
+
+    network.healPartitions();
+    assertThat(awaitSeqNo(write, Nanos.ofSeconds(4))).isOne();
+  }
+
+  @Test
+  void writeWithMostDataNodesOfflineNamesTheRemovedCopyUntilItsNodeIsForgotten() {
+    NodeId replicaId = replica.getProcess().getIdentity().id();
+    List.of(replica, otherNodes.get(0), otherNodes.get(1)).forEach(this::stopNode);
+    startWrite(primary);
+    checked.waitUntilAnswered();
+
+    Failure failure = checked.documents.takeFailures().getFirst();
+    assertThat(failure.type()).isEqualTo("unknown_write_outcome_exception");
+    assertThat(failure.reason())
+        .contains("a removed copy on node [" + replica.getName() + "]", "half of the data nodes");
+
+    checked.admin.submitRequest(
+        primary.getProcess(), new ForgetNodeRequest(List.of(replicaId), false), _ -> {});
+    assertThat(awaitSeqNo(startWrite(primary), Nanos.ofSeconds(1))).isEqualTo(2);
+  }
+
+  /** A firewall refuses connections as a killed process does, while the node answers on. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeAfterARefusedConnectionWaitsForOneLease(boolean isolatesPrimary) {
+    SimulatedNode isolated = isolatesPrimary ? primary : replica;
+    isolated.getMachine().resetConnections();
+    isolateNodes(List.of(isolated));
+    WriteCall write = startWrite(otherNodes.getFirst());
+
+    simulation.runFor(Nanos.ofSeconds(2));
+    assertThat(searchCopy(isolated, isolated)).containsExactly(0L);
+    assertThat(write.getResult()).isNull();
+
+    assertThat(awaitSeqNo(write, LEASE_WAIT_NANOS)).isOne();
+    assertThat(isolated.getProcess().getClusterView().hasLease()).isFalse();
+  }
+
+  /** With the other nodes offline, no state version is acknowledged by the whole cluster. */
+  @Test
+  void writeWaitsOnlyUntilTheNodeOfTheRemovedCopyHasAppliedTheRemoval() {
+    otherNodes.forEach(this::stopNode);
+    checked.admin.updateIndexSetting(
+        primary.getProcess(), indices.getFirst().uuid(), IndexSettings.REPLICA_COUNT.key(), 0);
+    simulation.runUntil(() -> getRouting().copies().size() == 1, Nanos.ofSeconds(1));
+
+    assertThat(awaitSeqNo(startWrite(primary), Nanos.ofMillis(300))).isOne();
+  }
+
+  @Test
+  void writeWaitsOnlyUntilTheNodeOfTheRemovedCopyHasRestarted() {
+    Runnable restart = checked.supervisor.holdNode(replica);
+    replica.getMachine().killProcess();
+    otherNodes.forEach(this::stopNode);
+    WriteCall write = startWrite(primary);
+    simulation.runFor(Nanos.ofSeconds(15));
+    assertThat(write.getResult()).isNull();
+
+    restart.run();
+
+    assertThat(awaitSeqNo(write, Nanos.ofSeconds(3))).isOne();
+  }
+
+  @Test
+  void writeDoesNotWaitForACopyWhoseLeaseEndedWhileTheShardWasIdle() {
+    checked.admin.updateClusterSetting(
+        primary.getProcess(), "cluster.routing.allocation.enable", "none");
+    checked.waitUntilAnswered();
+    stopNode(replica);
+    simulation.runFor(Nanos.ofSeconds(8));
+    stopNode(otherNodes.getFirst());
+    assertThat(getRouting().copies()).hasSize(2).allMatch(ShardCopy::isInSync);
+
+    assertThat(awaitSeqNo(startWrite(primary), Nanos.ofMillis(300))).isOne();
   }
 
   /** The replica cannot tell that no master exists that could have removed it. */
@@ -162,13 +259,24 @@ class StateLeaseScenarioTest {
   }
 
   @Test
-  void refreshAfterAnAcknowledgedRemovalNeedsNoMaster() {
+  void writeAndRefreshAfterAnAcknowledgedRemovalNeedNoMaster() {
     stopNode(replica);
     assertThat(writeDocument(primary)).isOne();
     simulation.runFor(Nanos.ofSeconds(7));
     cluster.listMasters().forEach(this::stopNode);
 
     simulation.runUntil(startRefresh()::get, Nanos.ofMillis(100));
+    assertThat(awaitSeqNo(startWrite(primary), Nanos.ofMillis(300))).isEqualTo(2);
+  }
+
+  /** With an interval, only refreshes wait for a removed copy. */
+  private void setRefreshInterval() {
+    checked.admin.updateIndexSetting(
+        primary.getProcess(),
+        indices.getFirst().uuid(),
+        IndexSettings.REFRESH_INTERVAL.key(),
+        "1s");
+    simulation.runFor(Nanos.ofSeconds(2));
   }
 
   private void stopNode(SimulatedNode node) {
@@ -187,12 +295,18 @@ class StateLeaseScenarioTest {
 
   /** Returns the sequence number of the acknowledged write. */
   private long writeDocument(SimulatedNode coordinator) {
-    WriteCall write =
-        checked
-            .documents
-            .indexDocuments(coordinator.getProcess(), indices.getFirst(), IDS, WriteOptions.DEFAULT)
-            .getFirst();
-    simulation.runUntil(() -> write.getResult() != null, Nanos.ofSeconds(20));
+    return awaitSeqNo(startWrite(coordinator), Nanos.ofSeconds(20));
+  }
+
+  private WriteCall startWrite(SimulatedNode coordinator) {
+    return checked
+        .documents
+        .indexDocuments(coordinator.getProcess(), indices.getFirst(), IDS, WriteOptions.DEFAULT)
+        .getFirst();
+  }
+
+  private long awaitSeqNo(WriteCall write, long timeoutNanos) {
+    simulation.runUntil(() -> write.getResult() != null, timeoutNanos);
     return ((WriteResult.Success) write.getResult()).seqNo();
   }
 

@@ -2,8 +2,10 @@ package wulan.state;
 
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
 import wulan.runtime.Scheduler;
 
 /**
@@ -17,6 +19,7 @@ public final class AcknowledgedVersion {
 
   private final Scheduler scheduler;
   private final MasterClient masterClient;
+  private final @Nullable NodeId nodeId;
   private final Runnable onAdvanced;
   private final Set<Long> earlierVersionsInFlight = new HashSet<>();
   private long acknowledgedVersion;
@@ -25,6 +28,16 @@ public final class AcknowledgedVersion {
 
   /** {@code onAdvanced} runs whenever the acknowledged version has risen. */
   public AcknowledgedVersion(Scheduler scheduler, MasterClient masterClient, Runnable onAdvanced) {
+    this(scheduler, masterClient, null, onAdvanced);
+  }
+
+  /** Covers only the node {@code nodeId}, or all nodes if that is null. */
+  public AcknowledgedVersion(
+      Scheduler scheduler,
+      MasterClient masterClient,
+      @Nullable NodeId nodeId,
+      Runnable onAdvanced) {
+    this.nodeId = nodeId;
     this.onAdvanced = onAdvanced;
     this.scheduler = scheduler;
     this.masterClient = masterClient;
@@ -76,16 +89,19 @@ public final class AcknowledgedVersion {
     long version = requestedVersion;
     requestInFlight = !isAcknowledged(version);
     if (requestInFlight) {
-      masterClient.awaitAcknowledgement(
-          version,
-          REQUEST_TIMEOUT_NANOS,
+      Callback<ClusterState> callback =
           Callback.createCallback(
               _ -> {
                 acknowledgedVersion = Math.max(acknowledgedVersion, version);
                 sendRequest();
                 onAdvanced.run();
               },
-              _ -> scheduler.scheduleTask(RETRY_NANOS, this::sendRequest)));
+              _ -> scheduler.scheduleTask(RETRY_NANOS, this::sendRequest));
+      if (nodeId == null) {
+        masterClient.awaitAcknowledgement(version, REQUEST_TIMEOUT_NANOS, callback);
+      } else {
+        masterClient.awaitNodeAcknowledgement(nodeId, version, REQUEST_TIMEOUT_NANOS, callback);
+      }
     }
   }
 }

@@ -2,6 +2,7 @@ package wulan.state;
 
 import wulan.runtime.Callback;
 import wulan.runtime.Message;
+import wulan.runtime.NodeId;
 import wulan.runtime.Request;
 
 /** Sends requests to whichever master is elected, retrying across elections. Data loop only. */
@@ -33,6 +34,15 @@ public interface MasterClient {
    * Calls back once no node can serve clients from a state before the committed {@code version}.
    */
   void awaitAcknowledgement(long version, long timeoutNanos, Callback<ClusterState> callback);
+
+  /**
+   * Calls back once the node {@code nodeId} cannot serve clients from a state before the committed
+   * {@code version}. The acknowledgement for all nodes implies that, but can take longer.
+   */
+  default void awaitNodeAcknowledgement(
+      NodeId nodeId, long version, long timeoutNanos, Callback<ClusterState> callback) {
+    awaitAcknowledgement(version, timeoutNanos, callback);
+  }
 
   /** Sends a read-only {@code request} to the elected master, on the state lane. */
   <R extends Message> void queryMaster(Request<R> request, long timeoutNanos, Callback<R> callback);

@@ -1,10 +1,12 @@
 package wulan.coordinator.cluster;
 
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
+import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Request;
 import wulan.runtime.Scheduler;
@@ -73,6 +75,17 @@ final class RetryingMasterClient implements MasterClient {
   @Override
   public void awaitAcknowledgement(
       long version, long timeoutNanos, Callback<ClusterState> callback) {
+    requestAcknowledgement(null, version, timeoutNanos, callback);
+  }
+
+  @Override
+  public void awaitNodeAcknowledgement(
+      NodeId nodeId, long version, long timeoutNanos, Callback<ClusterState> callback) {
+    requestAcknowledgement(nodeId, version, timeoutNanos, callback);
+  }
+
+  private void requestAcknowledgement(
+      @Nullable NodeId nodeId, long version, long timeoutNanos, Callback<ClusterState> callback) {
     Callback<Unit> onAcknowledged =
         Callback.createCallback(
             _ -> callback.onSuccess(view.getState()),
@@ -87,7 +100,7 @@ final class RetryingMasterClient implements MasterClient {
     stateLoop.executeTask(
         () ->
             caller.callMaster(
-                new MasterCalls.AwaitAcknowledgement(version),
+                new MasterCalls.AwaitAcknowledgement(version, nodeId),
                 timeoutNanos,
                 bindToDataLoop(onAcknowledged)));
   }

@@ -3,6 +3,7 @@ package wulan.coordinator.document;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Message;
+import wulan.runtime.NodeId;
 import wulan.runtime.Request;
 import wulan.runtime.Scheduler;
 import wulan.state.ClusterState;
@@ -57,6 +58,12 @@ public record DrainingMasterClient(
   public void awaitAcknowledgement(
       long version, long timeoutNanos, Callback<ClusterState> callback) {
     delegate.awaitAcknowledgement(version, timeoutNanos, callback);
+  }
+
+  @Override
+  public void awaitNodeAcknowledgement(
+      NodeId nodeId, long version, long timeoutNanos, Callback<ClusterState> callback) {
+    delegate.awaitNodeAcknowledgement(nodeId, version, timeoutNanos, callback);
   }
 
   @Override

@@ -30,7 +30,6 @@ import wulan.faults.history.Key;
 final class DocumentCheck {
   private final History history;
   private final List<Violation> violations;
-  private final RemovalWindows removalWindows;
   private final Map<Integer, Map<Key, KeyCheck>> checksByGroup = new TreeMap<>();
 
   /** The shard of each key that a copy scan returned. */
@@ -42,7 +41,6 @@ final class DocumentCheck {
   DocumentCheck(History history, List<Violation> violations) {
     this.history = history;
     this.violations = violations;
-    this.removalWindows = new RemovalWindows(history);
   }
 
   void checkDocuments() {
@@ -176,13 +174,12 @@ final class DocumentCheck {
   /** {@code isCovered} selects the keys whose absence from {@code hits} needs an explanation. */
   private void checkHits(Call call, int group, Map<Key, Document> hits, Predicate<Key> isCovered) {
     long refreshStartMicros = getRefreshStart(call.startMicros());
-    boolean mayBeStale = removalWindows.containsSearch(call);
     checksByGroup
         .getOrDefault(group, Map.of())
         .forEach(
             (key, check) -> {
               if (hits.containsKey(key) || isCovered.test(key)) {
-                check.checkSearch(call, refreshStartMicros, mayBeStale, hits.get(key));
+                check.checkSearch(call, refreshStartMicros, hits.get(key));
               }
             });
   }

@@ -26,20 +26,7 @@ public final class HistoryChecker {
                 Rule.INCOMPLETE_HISTORY, "no " + type.getSimpleName() + " succeeded"));
       }
     }
-    if (countSearchesOutsideRemovals(history) == 0) {
-      violations.add(
-          Violation.createViolation(
-              Rule.INCOMPLETE_HISTORY, "a removed copy may have answered every search"));
-    }
     return violations;
-  }
-
-  /** Returns how many answered searches were required to see every acknowledged write. */
-  public static long countSearchesOutsideRemovals(History history) {
-    RemovalWindows windows = new RemovalWindows(history);
-    return history.selectEvents(Event.Search.class).stream()
-        .filter(search -> search.succeeded() && !windows.containsSearch(search.call()))
-        .count();
   }
 
   static List<Violation> findContradictions(History history) {

@@ -39,11 +39,8 @@ final class KeyCheck {
   /** By end time; versions increase with time. */
   private final TreeMap<Long, LowerBound> committedBounds = new TreeMap<>();
 
-  /** The same for acknowledged writes only. */
+  /** The same for acknowledged writes only, including no-ops, conflicts and 404s. */
   private final TreeMap<Long, LowerBound> acknowledgedBounds = new TreeMap<>();
-
-  /** The same for writes that were sent with {@code refresh}. */
-  private final TreeMap<Long, LowerBound> refreshedBounds = new TreeMap<>();
 
   /**
    * Checks the writes and gets, adding to {@code violations}.
@@ -83,12 +80,10 @@ final class KeyCheck {
    *
    * @param refreshStartMicros the latest start of a refresh that succeeded before the search
    *     started
-   * @param mayBeStale whether a removed copy may have answered, which misses unrefreshed writes
    */
-  void checkSearch(Call call, long refreshStartMicros, boolean mayBeStale, @Nullable Document hit) {
+  void checkSearch(Call call, long refreshStartMicros, @Nullable Document hit) {
     LowerBound committed = getBound(committedBounds, refreshStartMicros);
-    LowerBound written =
-        getBound(mayBeStale ? refreshedBounds : acknowledgedBounds, call.startMicros());
+    LowerBound written = getBound(acknowledgedBounds, call.startMicros());
     LowerBound bound = written.version > committed.version ? written : committed;
     if (hit != null && hit.revision().version() < bound.version) {
       violations.add(
@@ -128,9 +123,6 @@ final class KeyCheck {
       if (write.succeeded()) {
         raiseBound(committedBounds, write.call(), revision.version(), write);
         raiseBound(acknowledgedBounds, write.call(), revision.version(), write);
-      }
-      if (write.succeeded() && write.refreshed()) {
-        raiseBound(refreshedBounds, write.call(), revision.version(), write);
       }
     } else if (write.succeeded()) {
       assignVersion(
@@ -179,6 +171,9 @@ final class KeyCheck {
               event));
     } else {
       raiseBound(committedBounds, event.call(), version, event);
+      if (event instanceof Write) {
+        raiseBound(acknowledgedBounds, event.call(), version, event);
+      }
     }
   }
 

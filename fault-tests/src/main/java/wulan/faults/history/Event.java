@@ -3,7 +3,6 @@ package wulan.faults.history;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -143,18 +142,8 @@ public sealed interface Event {
     }
   }
 
-  /**
-   * A read of the state that a node has applied. Polls of one node never overlap.
-   *
-   * @param nodesByActiveCopy the node ID for the allocation ID of each active copy of the index
-   */
-  record StatePoll(
-      Call call,
-      String clusterUuid,
-      long version,
-      String hash,
-      String masterId,
-      Map<String, String> nodesByActiveCopy)
+  /** A read of the state that a node has applied. Polls of one node never overlap. */
+  record StatePoll(Call call, String clusterUuid, long version, String hash, String masterId)
       implements Event {
     @Override
     public boolean succeeded() {

@@ -3,9 +3,7 @@ package wulan.faults.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import wulan.faults.history.Event.MetadataChange;
@@ -20,7 +18,6 @@ final class MetadataClient {
   private static final int CHANGES_PER_INDEX = 20;
   private static final int CHANGES_PER_ALIAS = 4;
   private static final int RETAINED_INDEX_COUNT = 3;
-  private static final Set<String> ACTIVE_STATES = Set.of("STARTED", "RELOCATING");
   private static final String TIMEOUT_PARAMETERS = "?timeout=20s&cluster_manager_timeout=20s";
 
   private final WorkloadOptions options;
@@ -106,27 +103,15 @@ final class MetadataClient {
   }
 
   void pollState(HttpSession session) {
-    Response response =
-        session.sendGet(
-            "/_cluster/state/version,cluster_manager_node,routing_table/"
-                + options.indexName
-                + (options.liveReindex ? ".*" : "")
-                + "?local=true");
+    Response response = session.sendGet("/_cluster/state/version,cluster_manager_node?local=true");
     JsonNode json = response.json();
-    Map<String, String> nodesByActiveCopy = new TreeMap<>();
-    for (JsonNode copy : json.path("routing_table").findParents("allocation_id")) {
-      if (ACTIVE_STATES.contains(copy.path("state").asText())) {
-        nodesByActiveCopy.put(copy.at("/allocation_id/id").asText(), copy.path("node").asText());
-      }
-    }
     session.recording.addEvent(
         new StatePoll(
             response.call(),
             json.path("cluster_uuid").asText(),
             json.path("version").asLong(),
             json.path("state_uuid").asText(),
-            json.path("cluster_manager_node").asText(""),
-            nodesByActiveCopy));
+            json.path("cluster_manager_node").asText("")));
   }
 
   private static boolean recordChange(

@@ -19,10 +19,7 @@ import static wulan.faults.history.Event.WriteKind.UPDATE;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.faults.check.Violation.Rule;
@@ -55,8 +52,6 @@ class HistoryCheckerTest {
   private static final ShardCounts COMPLETE = new ShardCounts(2, 2, 2, 0, Set.of());
   private static final Write FIRST = createWrite(1, 101, INDEX, APPLIED_TO_ABSENT, 1);
   private static final Write SECOND = createWrite(2, 102, INDEX, APPLIED_TO_EXISTING, 2);
-  private static final StatePoll BEFORE_REMOVAL = createCopyPoll("a", 0, 1, "a", "b");
-  private static final StatePoll AFTER_REMOVAL = createCopyPoll("a", 9, 2, "a");
 
   @Test
   void detectsAStaleGet() {
@@ -195,20 +190,13 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsAStaleSearchOfARemovedCopyAfterARefresh() {
-    Search search = createSearch(4, COMPLETE, createDocument(101, 1));
-    assertValid(FIRST, SECOND, createRefresh(2), search, BEFORE_REMOVAL, AFTER_REMOVAL);
-    assertValid(FIRST, SECOND, createRefresh(4), search, BEFORE_REMOVAL, AFTER_REMOVAL);
-    assertViolates(
-        Rule.STALE_SEARCH, FIRST, SECOND, createRefresh(3), search, BEFORE_REMOVAL, AFTER_REMOVAL);
-    assertViolates(
-        Rule.STALE_SEARCH,
-        FIRST,
-        new Write(
-            createCall(2, 200), KEY, 102, INDEX, 0, APPLIED_TO_EXISTING, true, createRevision(2)),
-        search,
-        BEFORE_REMOVAL,
-        AFTER_REMOVAL);
+  void detectsASearchThatMissesAWriteOfUnknownOutcomeAfterARefresh() {
+    Write unknown = createWrite(2, 102, INDEX, UNKNOWN, 0);
+    Get get = createGet(3, 102, 2);
+    Search search = createSearch(5, COMPLETE, createDocument(101, 1));
+    assertValid(FIRST, unknown, get, createRefresh(3), search);
+    assertValid(FIRST, unknown, get, createRefresh(5), search);
+    assertViolates(Rule.STALE_SEARCH, FIRST, unknown, get, createRefresh(4), search);
   }
 
   @Test
@@ -220,30 +208,23 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void acceptsAStaleSearchOnlyWhileANodeMayLackARemoval() {
-    Search search = createSearch(4, COMPLETE, createDocument(101, 1));
-    assertValid(FIRST, SECOND, search, BEFORE_REMOVAL, AFTER_REMOVAL);
-    assertValid(FIRST, SECOND, search, BEFORE_REMOVAL, createCopyPoll("a", 9, 3, "a", "b"));
-    for (StatePoll poll :
-        List.of(createCopyPoll("a", 3, 2, "a"), createCopyPoll("a", 9, 2, "a", "b"))) {
-      assertViolates(Rule.STALE_SEARCH, FIRST, SECOND, search, BEFORE_REMOVAL, poll);
-    }
+  void detectsAStaleSearchWhileANodeLacksAStateVersion() {
     assertViolates(
         Rule.STALE_SEARCH,
         FIRST,
         SECOND,
-        search,
-        createCopyPoll("a", 5, 1, "a", "b"),
-        AFTER_REMOVAL);
+        createSearch(4, COMPLETE, createDocument(101, 1)),
+        createPoll(0, "uuid", 1, "one"),
+        createPoll(9, "uuid", 3, "three"));
   }
 
   @Test
-  void acceptsAStaleSearchOfAnIsolatedNodeForOneLease() {
-    StatePoll isolated = createCopyPoll("b", 0, 1, "a", "b");
-    Search early = createSearch(560_000, COMPLETE, createDocument(101, 1));
-    Search late = createSearch(570_000, COMPLETE, createDocument(101, 1));
-    assertValid(FIRST, SECOND, early, BEFORE_REMOVAL, AFTER_REMOVAL, isolated);
-    assertViolates(Rule.STALE_SEARCH, FIRST, SECOND, late, BEFORE_REMOVAL, AFTER_REMOVAL, isolated);
+  void detectsASearchThatMissesADeleteWhoseRepetitionReturnedNotFound() {
+    Write unknownDelete = createWrite(2, 102, DELETE, UNKNOWN, 0);
+    Search search = createSearch(4, COMPLETE, createDocument(101, 1));
+    assertValid(FIRST, unknownDelete, search);
+    assertViolates(
+        Rule.STALE_SEARCH, FIRST, unknownDelete, createWrite(3, 103, UPDATE, MISSING, 0), search);
   }
 
   @Test
@@ -271,7 +252,7 @@ class HistoryCheckerTest {
 
   @Test
   void detectsAStateVersionThatDecreasesWithinOneProcess() {
-    StatePoll refused = new StatePoll(createCall(2, Call.NOT_SENT), "", 0, "", "", Map.of());
+    StatePoll refused = new StatePoll(createCall(2, Call.NOT_SENT), "", 0, "", "");
     assertValid(createPoll(1, "uuid", 5, "five"), refused, createPoll(3, "uuid", 4, "four"));
     assertViolates(
         Rule.STATE_ORDER, createPoll(1, "uuid", 5, "five"), createPoll(3, "uuid", 4, "four"));
@@ -432,9 +413,6 @@ class HistoryCheckerTest {
     Write sell = createWrite(2, 102, SELL, APPLIED_TO_EXISTING, 2);
     Search search = createSearch(4, COMPLETE, createDocument(101, 1));
     assertViolates(Rule.STALE_SEARCH, publish, sell, search);
-    assertValid(publish, sell, search, BEFORE_REMOVAL, AFTER_REMOVAL);
-    assertViolates(
-        Rule.STALE_SEARCH, publish, sell, createRefresh(3), search, BEFORE_REMOVAL, AFTER_REMOVAL);
   }
 
   @Test
@@ -558,17 +536,7 @@ class HistoryCheckerTest {
   }
 
   /** Returns a poll of {@code node}, whose state has one active copy on each of {@code holders}. */
-  private static StatePoll createCopyPoll(String node, long time, long version, String... holders) {
-    return new StatePoll(
-        new Call(node, 10 * time, 10 * time, 10 * time + 5, 200, ""),
-        "uuid",
-        version,
-        "hash-" + version,
-        "master",
-        Stream.of(holders).collect(Collectors.toMap(holder -> "copy-" + holder, holder -> holder)));
-  }
-
   private static StatePoll createPoll(long time, String clusterUuid, long version, String hash) {
-    return new StatePoll(createCall(time, 200), clusterUuid, version, hash, "master", Map.of());
+    return new StatePoll(createCall(time, 200), clusterUuid, version, hash, "master");
   }
 }

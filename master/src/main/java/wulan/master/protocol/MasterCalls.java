@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.Message;
+import wulan.runtime.NodeId;
 import wulan.runtime.Request;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
@@ -82,9 +83,16 @@ public final class MasterCalls {
   @TypeId(508)
   public record Outcome(long version, @Nullable Failure refusal) implements Message {}
 
-  /** Answered once no node can serve clients from a state before {@code version}. */
+  /**
+   * Answered once no node can serve clients from a state before {@code version}.
+   *
+   * @param nodeId the only node that the answer must cover, or null for all. Format version 2 omits
+   *     it, which can only delay the answer
+   */
   @TypeId(507)
-  public record AwaitAcknowledgement(long version) implements Request<Unit> {}
+  public record AwaitAcknowledgement(
+      long version, @Since(value = 3, droppable = true) @Nullable NodeId nodeId)
+      implements Request<Unit> {}
 
   /** Runs a read-only request. */
   @TypeId(509)

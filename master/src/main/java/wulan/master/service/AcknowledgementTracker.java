@@ -6,9 +6,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Leases;
 import wulan.master.protocol.MasterCalls;
@@ -29,6 +31,8 @@ import wulan.state.NodeInfo;
  * of the registered data nodes have, because any witness poll that starts later finds it. A node
  * whose offline mark is acknowledged can never renew its lease, and is no longer waited for. Nor is
  * one that has recorded a clean shutdown, before which it surrendered its lease.
+ *
+ * <p>A caller can also wait for one node only. Then the failure of another node does not delay it.
  */
 final class AcknowledgementTracker {
   private static final long LEASE_WAIT_NANOS = Nanos.addClockDrift(Leases.STATE_LEASE_NANOS);
@@ -43,8 +47,10 @@ final class AcknowledgementTracker {
   private final Scheduler scheduler;
   private final Publisher publisher;
   private final NodeProgressTable nodeProgress;
-  private final Queue<Waiter> waiters =
-      new PriorityQueue<>(Comparator.comparingLong(Waiter::version));
+  private final Queue<Waiter> waiters = createWaiterQueue();
+
+  /** The waiters for single nodes. No queue is empty. */
+  private final Map<NodeId, Queue<Waiter>> nodeWaiters = new TreeMap<>();
 
   /** When each version was first seen on half of the data nodes. */
   private final Deque<TimedVersion> witnessedVersions = new ArrayDeque<>();
@@ -68,12 +74,19 @@ final class AcknowledgementTracker {
     return List.copyOf(publicationNanos);
   }
 
-  void awaitAcknowledgement(long version, Callback<Unit> callback) {
-    if (waiters.size() >= MAX_WAITER_COUNT) {
+  /** Waits only for the node {@code nodeId}, or for all nodes if that is null. */
+  void awaitAcknowledgement(long version, @Nullable NodeId nodeId, Callback<Unit> callback) {
+    Queue<Waiter> queue =
+        nodeId == null ? waiters : nodeWaiters.computeIfAbsent(nodeId, _ -> createWaiterQueue());
+    if (queue.size() >= MAX_WAITER_COUNT) {
       throw MasterCalls.createRetryFailure(MAX_WAITER_COUNT + " acknowledgements are pending");
     }
-    waiters.add(new Waiter(version, scheduler.getNanos() + WAITER_TIMEOUT_NANOS, callback));
-    acknowledgeVersion(0);
+    queue.add(new Waiter(version, scheduler.getNanos() + WAITER_TIMEOUT_NANOS, callback));
+    if (nodeId == null) {
+      acknowledgeVersion(0);
+    } else {
+      completeNodeWaiters(nodeId);
+    }
   }
 
   /** {@code newState} was committed at {@code commitNanos}, and every new lease now covers it. */
@@ -84,12 +97,14 @@ final class AcknowledgementTracker {
     state = newState;
     addBounded(unappliedCommits, new TimedVersion(state.version(), commitNanos));
     checkAllNodes();
+    List.copyOf(nodeWaiters.keySet()).forEach(this::completeNodeWaiters);
   }
 
   void handleProgress(NodeId nodeId) {
     if (nodeId.equals(slowestNode)) {
       checkAllNodes();
     }
+    completeNodeWaiters(nodeId);
   }
 
   void handleTick() {
@@ -107,12 +122,41 @@ final class AcknowledgementTracker {
     }
     // The caller has timed out by now, and has sent the call again if it still waits.
     waiters.removeIf(waiter -> waiter.deadlineNanos() < now);
+    nodeWaiters.values().forEach(queue -> queue.removeIf(waiter -> waiter.deadlineNanos() < now));
     acknowledgeVersion(0);
+    List.copyOf(nodeWaiters.keySet()).forEach(this::completeNodeWaiters);
   }
 
   void failWaiters(WulanException failure) {
+    nodeWaiters.values().forEach(waiters::addAll);
+    nodeWaiters.clear();
     waiters.forEach(waiter -> waiter.callback().onFailure(failure));
     waiters.clear();
+  }
+
+  private void completeNodeWaiters(NodeId nodeId) {
+    Queue<Waiter> queue = nodeWaiters.get(nodeId);
+    if (queue == null) {
+      return;
+    }
+    NodeInfo node = state.getNode(nodeId);
+    long nodeVersion =
+        node != null && mayHoldLease(node)
+            ? publisher.getAppliedVersion(node.identity())
+            : state.version();
+    completeWaiters(queue, Math.max(nodeVersion, nodeProgress.getAcknowledgedVersion()));
+    if (queue.isEmpty()) {
+      nodeWaiters.remove(nodeId);
+    }
+  }
+
+  /** Returns false if {@code node} must join again, in a later version, before it can serve. */
+  private boolean mayHoldLease(NodeInfo node) {
+    return node.online()
+        || (node.cleanShutdown() == null
+            && node.statusVersion() > nodeProgress.getAcknowledgedVersion()
+            && publisher.getAppliedVersion(node.identity()) < node.statusVersion()
+            && !replacedNodes.contains(node.getId()));
   }
 
   private void checkAllNodes() {
@@ -124,11 +168,7 @@ final class AcknowledgementTracker {
       if (node.online() && appliedVersion <= onlineVersion) {
         onlineVersion = appliedVersion;
         slowestNode = appliedVersion < state.version() ? node.getId() : null;
-      } else if (!node.online()
-          && node.cleanShutdown() == null
-          && node.statusVersion() > nodeProgress.getAcknowledgedVersion()
-          && appliedVersion < node.statusVersion()
-          && !replacedNodes.contains(node.getId())) {
+      } else if (!node.online() && mayHoldLease(node)) {
         offlineVersion = Math.min(offlineVersion, appliedVersion);
       }
     }
@@ -175,10 +215,17 @@ final class AcknowledgementTracker {
 
   private void acknowledgeVersion(long version) {
     nodeProgress.recordAcknowledgedVersion(version);
-    while (!waiters.isEmpty()
-        && waiters.element().version() <= nodeProgress.getAcknowledgedVersion()) {
-      waiters.remove().callback().onSuccess(Unit.INSTANCE);
+    completeWaiters(waiters, nodeProgress.getAcknowledgedVersion());
+  }
+
+  private static void completeWaiters(Queue<Waiter> queue, long acknowledgedVersion) {
+    while (!queue.isEmpty() && queue.element().version() <= acknowledgedVersion) {
+      queue.remove().callback().onSuccess(Unit.INSTANCE);
     }
+  }
+
+  private static Queue<Waiter> createWaiterQueue() {
+    return new PriorityQueue<>(Comparator.comparingLong(Waiter::version));
   }
 
   private static <T> void addBounded(Deque<T> deque, T element) {

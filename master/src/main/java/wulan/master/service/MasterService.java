@@ -148,7 +148,7 @@ public final class MasterService {
     lane.rpc()
         .registerHandler(
             MasterCalls.AwaitAcknowledgement.class,
-            (_, request, reply) -> requireTerm().awaitAcknowledgement(request.version(), reply));
+            (_, request, reply) -> requireTerm().awaitAcknowledgement(request, reply));
     lane.network()
         .registerHandler(
             Publication.Applied.class,

@@ -182,8 +182,8 @@ final class MasterTerm implements MasterContext {
     }
   }
 
-  void awaitAcknowledgement(long version, Callback<Unit> reply) {
-    acknowledgements.awaitAcknowledgement(version, reply);
+  void awaitAcknowledgement(MasterCalls.AwaitAcknowledgement request, Callback<Unit> reply) {
+    acknowledgements.awaitAcknowledgement(request.version(), request.nodeId(), reply);
   }
 
   void handleHeartbeat(NodeIdentity sender, Heartbeat heartbeat) {

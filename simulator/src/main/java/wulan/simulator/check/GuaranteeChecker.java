@@ -16,7 +16,6 @@ import wulan.replication.job.CursorRecord;
 import wulan.replication.testing.MemoryStore;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
-import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterObserver;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.history.ClientCall;
@@ -40,11 +39,11 @@ public final class GuaranteeChecker implements ClusterObserver {
   private final Map<ShardId, ShardHistory> histories = new TreeMap<>();
   private final Map<String, Operation> operationsByToken = new HashMap<>();
 
-  public GuaranteeChecker(Simulation simulation) {
+  public GuaranteeChecker() {
     damage = new DamageTracker();
     disks = new DiskChecker(damage);
     states = new StateChecker(damage);
-    staleReads = new StaleReadTracker(simulation);
+    staleReads = new StaleReadTracker();
   }
 
   public ClusterState getLatestState() {
