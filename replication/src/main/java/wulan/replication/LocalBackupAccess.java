@@ -56,13 +56,31 @@ record LocalBackupAccess(ReplicationContext context, LocalCopies copies) impleme
   }
 
   @Override
-  public StoreImport openImport(ShardId shardId, long sizeBytes) throws IOException {
-    long availableBytes = context.fileCopies.computeAvailableBytes(context.disk.getUsage());
-    if (availableBytes < sizeBytes) {
-      throw new StoreRefusedException(
-          "the shard needs %d bytes, but %d are available below the flood-stage watermark"
-              .formatted(sizeBytes, Math.max(0, availableBytes)));
-    }
+  public void reserveSpace(long bytes, Callback<Unit> callback) {
+    context.backgroundExecutor.submitTask(
+        context.disk::getUsage,
+        callback.onResult(
+            usage -> {
+              long availableBytes = context.fileCopies.computeAvailableBytes(usage);
+              if (availableBytes < bytes) {
+                callback.onFailure(
+                    StoreFailures.createRefusal(
+                        "the shard needs %d bytes, but %d are available below the flood-stage watermark"
+                            .formatted(bytes, Math.max(0, availableBytes))));
+                return;
+              }
+              context.fileCopies.addReservedBytes(bytes);
+              callback.onSuccess(Unit.INSTANCE);
+            }));
+  }
+
+  @Override
+  public void releaseSpace(long bytes) {
+    context.fileCopies.addReservedBytes(-bytes);
+  }
+
+  @Override
+  public StoreImport openImport(ShardId shardId) throws IOException {
     return context.stores.openImport(shardId);
   }
 

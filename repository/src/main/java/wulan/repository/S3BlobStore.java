@@ -3,13 +3,15 @@ package wulan.repository;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -50,19 +52,23 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
   @Override
   public void readRange(String name, long offset, byte[] target, int length) throws IOException {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
-    int count =
-        callServer(
-            name,
-            () -> {
-              try (InputStream body =
-                  client.getObject(
-                      request -> request.bucket(bucket).key(prefix + name).range(range))) {
-                return body.readNBytes(target, 0, length);
-              }
-            });
-    if (count < length) {
-      throw new EOFException("blob [%s] ends before offset %d".formatted(name, offset + length));
-    }
+    callServer(
+        name,
+        () -> {
+          try (ResponseInputStream<GetObjectResponse> body =
+              client.getObject(request -> request.bucket(bucket).key(prefix + name).range(range))) {
+            int count = body.readNBytes(target, 0, length);
+            if (count == length) {
+              return count;
+            } else if (Objects.equals(body.response().contentLength(), (long) count)) {
+              throw new EOFException(
+                  "blob [%s] ends before offset %d".formatted(name, offset + length));
+            }
+            throw new IOException(
+                "the response for blob [%s] ended after %d of %d bytes"
+                    .formatted(name, count, length));
+          }
+        });
   }
 
   @Override
@@ -168,9 +174,14 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
     } catch (NoSuchKeyException _) {
       throw new NoSuchFileException(subject);
     } catch (S3Exception exception) {
-      throw new IOException(
+      String reason =
           "%s: status %d, %s"
-              .formatted(subject, exception.statusCode(), exception.awsErrorDetails().errorCode()));
+              .formatted(subject, exception.statusCode(), exception.awsErrorDetails().errorCode());
+      throw switch (exception.statusCode()) {
+        case 403 -> new AccessDeniedException(reason);
+        case 416 -> new EOFException(reason);
+        default -> new IOException(reason);
+      };
     } catch (SdkException exception) {
       throw new IOException(subject + ": " + exception.getMessage());
     }

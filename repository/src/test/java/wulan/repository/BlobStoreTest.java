@@ -19,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,16 +29,19 @@ import wulan.state.Settings;
 import wulan.state.backup.RepositoryDefinition;
 
 /**
- * The contract of {@link BlobStore}. The S3 cases run when {@code bin/test-s3} has started a
- * server.
+ * The contract of {@link BlobStore}. The {@code s3} cases run when {@code bin/test-s3} has started
+ * a real server, and the {@code memory-s3} ones always.
  */
 class BlobStoreTest {
   private static final String S3_ENDPOINT = System.getenv("WULAN_S3_ENDPOINT");
 
   @TempDir Path directory;
+  @AutoClose private final MemoryS3Server memoryServer = new MemoryS3Server();
+
+  BlobStoreTest() throws IOException {}
 
   @ParameterizedTest
-  @ValueSource(strings = {"fs", "s3"})
+  @ValueSource(strings = {"fs", "memory-s3", "s3"})
   void writesListsReadsAndDeletesBlobs(String type) throws IOException {
     BlobStore store = openStore(type, "backups");
     byte[] bytes = new byte[3 << 20];
@@ -61,7 +65,7 @@ class BlobStoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"fs", "s3"})
+  @ValueSource(strings = {"fs", "memory-s3", "s3"})
   void losesNoConcurrentIncrementOfARegister(String type) throws Exception {
     BlobStore store = openStore(type, "backups");
     int writerCount = 6;
@@ -93,13 +97,28 @@ class BlobStoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"fs", "s3"})
+  @ValueSource(strings = {"fs", "memory-s3", "s3"})
   void listsNoSubdirectory(String type) throws IOException {
     BlobStore store = openStore(type, "backups");
     store.writeBlob("snapshots/blob", new byte[1], 1);
     store.writeBlob("snapshots/1-nested/blob", new byte[1], 1);
 
     assertThat(store.listBlobs("snapshots")).containsOnlyKeys("blob");
+  }
+
+  @Test
+  void distinguishesABrokenConnectionFromAShortBlob() throws IOException {
+    BlobStore store = memoryServer.openStore();
+    byte[] bytes = new byte[1000];
+    store.writeBlob("blob", bytes, bytes.length);
+    assertThatThrownBy(() -> store.readRange("blob", bytes.length, bytes, 1))
+        .isInstanceOf(EOFException.class);
+
+    memoryServer.truncatesBodies = true;
+
+    assertThatThrownBy(() -> store.readRange("blob", 0, bytes, bytes.length))
+        .isInstanceOf(IOException.class)
+        .isNotInstanceOf(EOFException.class);
   }
 
   @Test
@@ -113,6 +132,9 @@ class BlobStoreTest {
   }
 
   private BlobStore openStore(String type, String bucket) throws IOException {
+    if (type.equals("memory-s3")) {
+      return memoryServer.openStore();
+    }
     assumeTrue(type.equals("fs") || S3_ENDPOINT != null, "WULAN_S3_ENDPOINT is not set");
     String name = UUID.randomUUID().toString();
     Settings settings =

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -23,6 +24,7 @@ import wulan.coordinator.repository.RepositorySweep;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
+import wulan.state.ClusterState;
 import wulan.state.Settings;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
@@ -133,6 +135,47 @@ class SharedRepositoryTest {
     assertThat(first.verifySnapshot(child.id())).isEqualTo(VALUE_COUNT + 20_000);
     assertThat(pack).doesNotExist();
     assertThat(sumPackBytes()).isEqualTo(bytes.length);
+  }
+
+  @Test
+  void uploadsMoreValuesThanItsHeapHoldsAndReusesThem() throws IOException {
+    first.maxHeapBytes = 4000;
+    BackupRun.Snapshot parent = first.takeSnapshot();
+
+    for (int round = 0; round < 5; round++) {
+      first.changeValues(5);
+      BackupRun.Snapshot child = first.registerSnapshot();
+      ShardOutcome outcome = first.uploadShard(child);
+      first.commitSnapshot(child, outcome);
+      deleteSnapshot(parent.id());
+      parent = child;
+
+      assertThat(outcome.transferred().bytes()).isLessThan(outcome.total().bytes() / 5);
+      assertThat(first.verifySnapshot(child.id())).isEqualTo(VALUE_COUNT);
+    }
+  }
+
+  @Test
+  void failsASnapshotThatAnotherClusterAbandonedAWeekAgo() throws IOException {
+    BackupRun.Snapshot parent = first.takeSnapshot();
+    BackupRun.Snapshot abandoned = second.registerSnapshot();
+    ShardOutcome outcome = second.uploadShard(abandoned);
+    deleteSnapshot(parent.id());
+    Path pack = findPack();
+    first.startMillis = Duration.ofDays(8).toMillis();
+
+    first.takeSnapshot();
+    repository.failAbandonedSnapshots(ClusterState.EMPTY, 0);
+    assertThat(repository.readRoot().findRun(abandoned.id()).getState())
+        .isEqualTo(SnapshotEntry.State.IN_PROGRESS);
+    first.takeSnapshot();
+    repository.failAbandonedSnapshots(ClusterState.EMPTY, 0);
+    runSweep(new RepositorySweep(repository));
+    second.commitSnapshot(abandoned, outcome);
+
+    assertThat(repository.readRoot().findRun(abandoned.id()).getState())
+        .isEqualTo(SnapshotEntry.State.FAILED);
+    assertThat(pack).doesNotExist();
   }
 
   @Test

@@ -55,6 +55,11 @@ final class SnapshotWriter {
 
   private long nextId;
 
+  /** What an upload can keep of the values. */
+  long maxHeapBytes = 1 << 30;
+
+  long startMillis;
+
   /** Writers with any {@code randomSeed} start with the same values. */
   SnapshotWriter(Repository repository, long randomSeed, int valueCount) {
     this.repository = repository;
@@ -86,7 +91,7 @@ final class SnapshotWriter {
                 BackupRun.SourceIndex.describeIndex(METADATA, repository.formatVersion())));
     BackupRun.Snapshot run =
         new BackupRun.Snapshot(
-            runId, "snapshot-" + runId, spec, null, 0, 1, indices, 0, new TreeMap<>());
+            runId, "snapshot-" + runId, spec, null, startMillis, 1, indices, 0, new TreeMap<>());
     Repository.Registration registration = repository.registerSnapshot(run, 1);
     return run.withRegistration(registration.sequence(), registration.parents());
   }
@@ -99,7 +104,7 @@ final class SnapshotWriter {
             SHARD,
             new Export(new TreeMap<>(seeds)),
             Ids.generateId(random),
-            1 << 30));
+            maxHeapBytes));
   }
 
   void commitSnapshot(BackupRun.Snapshot run, ShardOutcome outcome) throws IOException {
@@ -165,8 +170,9 @@ final class SnapshotWriter {
     }
 
     @Override
-    public List<Value> listValues(int maxCount) {
-      return seeds.keySet().stream()
+    public List<Value> listValues(long minId, int maxCount) {
+      return seeds.tailMap(minId).keySet().stream()
+          .limit(maxCount)
           .map(
               id ->
                   new Value(

@@ -87,6 +87,19 @@ class ClosedIndexRestoreTest {
   }
 
   @Test
+  void listsTheShardsOfARunningRestoreAsRecoveries() {
+    startHeldRestore();
+
+    String table =
+        backups
+            .cluster
+            .sendRequest("GET", "/_cat/recovery/cars-1?active_only&h=index,shard,type,stage", null)
+            .body();
+
+    assertThat(table).isEqualTo("cars-1 0 snapshot init\ncars-1 1 snapshot init\n");
+  }
+
+  @Test
   void keepsTheClosedIndexIfItsRestoreIsAborted() {
     startHeldRestore();
     List<String> stagedNames =

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdOut;
 
 /**
  * Snapshots and restores over HTTP. The S3 cases run when {@code bin/test-s3} has started a server.
@@ -297,7 +299,8 @@ class SnapshotApiTest {
   }
 
   @Test
-  void protectsTheIndexOfARunningSnapshotAndAbortsItOnDeletion() throws Exception {
+  @StdIo
+  void protectsTheIndexOfARunningSnapshotAndAbortsItOnDeletion(StdOut output) throws Exception {
     registerRepository("fs", "slow");
     createListings("slow", 1);
     String throttle = "{'transient':{'indices.recovery.max_bytes_per_sec':%s}}";
@@ -327,6 +330,8 @@ class SnapshotApiTest {
       assertThat(cluster.sendExpecting(400, "DELETE", "/slow", null).toString())
           .contains("snapshot_in_progress_exception");
       assertThat(AdminCommandTest.runAdmin(cluster, "snapshots")).isZero();
+      assertThat(output.capturedString())
+          .containsPattern("snapshot slow:first: [0-9.]+%, 0 of 1 shards, .+ transferred, .+ left");
       cluster.sendExpecting(400, "PUT", "/_snapshot/slow/first", null);
       cluster.sendExpecting(503, "DELETE", "/_snapshot/slow", null);
       cluster.sendExpecting(500, "POST", "/_snapshot/slow/first/_restore", null);
@@ -387,6 +392,17 @@ class SnapshotApiTest {
               500, "PUT", "/_snapshot/split", "{'type':'fs','settings':{'location':'split'}}");
 
       assertThat(error.toString()).contains("node [node-1]", "must be shared");
+      registerRepository("fs", "mounted");
+      takeSnapshot("mounted", "first", "-*");
+      for (int node = 0; node < 2; node++) {
+        TestCluster.Response readOnly =
+            other.sendRequest(
+                node,
+                "PUT",
+                "/_snapshot/reader",
+                "{\"type\":\"fs\",\"settings\":{\"location\":\"mounted\",\"readonly\":true}}");
+        assertThat(readOnly.body()).contains("node [node-1]", "must be shared");
+      }
     }
   }
 

@@ -56,7 +56,8 @@ class SnapshotScenarioTest {
       checked.simulation.runFor(MINUTE_NANOS);
       checked.cluster.findLeader().node().getMachine().killProcess();
     }
-    checked.simulation.runFor(MINUTE_NANOS / 3);
+    // The next snapshot starts after about 20 s, and would be listed before its retention.
+    checked.simulation.runFor(MINUTE_NANOS / 4);
 
     List<SnapshotEntry> snapshots = listSnapshots();
     assertThat(snapshots)

@@ -3,6 +3,7 @@ package wulan.coordinator.repository;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,8 @@ import wulan.state.backup.ShardOutcome;
 public record Repository(RepositoryDefinition definition, BlobStore store, int formatVersion) {
   /** Each conflict means that another writer has succeeded. */
   private static final int MAX_ROOT_ATTEMPTS = 100;
+
+  private static final Duration ABANDONED_AGE = Duration.ofDays(7);
 
   /** A registered snapshot; see {@link BackupRun.Snapshot}. */
   public record Registration(long sequence, SortedMap<IndexUuid, String> parents) {}
@@ -127,24 +130,45 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
     }
   }
 
-  /** Marks as failed each snapshot that the cluster of {@code state} has ended without a commit. */
+  /**
+   * Marks as failed each snapshot that the cluster of {@code state} has ended without a commit, and
+   * each that another cluster has abandoned.
+   */
   public void failAbandonedSnapshots(ClusterState state, long endMillis) throws IOException {
     replaceEntries(
-        (_, entry) -> {
-          if (!entry.isRunning()
-              || entry.clusterUuid() != state.clusterUuid()
-              || entry.startVersion() > state.version()
-              || state.backups().runs().containsKey(entry.runId())) {
-            return entry;
-          }
-          BackupChange.EndRun end = state.backups().findEnd(entry.runId());
-          String reason =
-              end == null || end.failure() == null
-                  ? "it ended without a commit"
-                  : end.failure().reason();
-          return entry.withEnd(
-              new SnapshotEntry.Result(endMillis, null, reason, entry.countShards(), List.of()), 0);
+        (root, entry) -> {
+          String reason = entry.isRunning() ? findAbandonment(state, root, entry) : null;
+          return reason == null
+              ? entry
+              : entry.withEnd(
+                  new SnapshotEntry.Result(endMillis, null, reason, entry.countShards(), List.of()),
+                  0);
         });
+  }
+
+  /**
+   * Returns why nobody will commit the running {@code entry}, or null. The age of another cluster's
+   * counts up to two later snapshots, so that one wrong clock reading fails none.
+   */
+  private static @Nullable String findAbandonment(
+      ClusterState state, RepositoryRoot root, SnapshotEntry entry) {
+    if (entry.clusterUuid() != state.clusterUuid()) {
+      long laterCount =
+          root.entries().stream()
+              .filter(other -> other.sequence() > entry.sequence())
+              .filter(other -> other.startMillis() - entry.startMillis() > ABANDONED_AGE.toMillis())
+              .count();
+      return laterCount < 2
+          ? null
+          : "its cluster has not finished it within " + ABANDONED_AGE.toDays() + " days";
+    } else if (entry.startVersion() > state.version()
+        || state.backups().runs().containsKey(entry.runId())) {
+      return null;
+    }
+    BackupChange.EndRun end = state.backups().findEnd(entry.runId());
+    return end == null || end.failure() == null
+        ? "it ended without a commit"
+        : end.failure().reason();
   }
 
   /** Drops snapshots, running or not. {@link RepositorySweep} then deletes their blobs. */
@@ -228,19 +252,7 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
               indices.add(
                   new SnapshotEntry.Index(uuid, index.name(), index.shardCount(), parentSequence));
             });
-    return new SnapshotEntry(
-        root.generation() + 1,
-        run.id(),
-        run.snapshotName(),
-        clusterUuid,
-        run.startVersion(),
-        run.startMillis(),
-        run.policyName(),
-        run.spec().includeGlobalState(),
-        run.spec().metadata(),
-        indices,
-        null,
-        0);
+    return SnapshotEntry.describeRun(run, root.generation() + 1, clusterUuid, indices);
   }
 
   private WulanException createNotRegistered(BackupRun.Snapshot run) {

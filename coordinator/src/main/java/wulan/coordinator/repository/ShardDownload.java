@@ -1,6 +1,7 @@
 package wulan.coordinator.repository;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -40,6 +41,18 @@ public final class ShardDownload extends ShardTransfer {
   @Override
   public void close() throws IOException {
     target.close();
+  }
+
+  /** If the root is missing too, the repository is not mounted, and the blob can return. */
+  @Override
+  long runCheckedStep(Step step) throws IOException {
+    try {
+      return step.runStep();
+    } catch (NoSuchFileException exception) {
+      throw repository.store().readRegister(RepositoryFormat.ROOT_NAME) == null
+          ? new RepositoryUnavailableException(exception)
+          : exception;
+    }
   }
 
   private long planDownload() throws IOException {

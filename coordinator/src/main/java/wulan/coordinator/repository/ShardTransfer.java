@@ -20,7 +20,7 @@ import wulan.state.backup.ShardOutcome;
  * and one thread at a time runs them. The counters can be read on any thread.
  */
 public abstract class ShardTransfer implements Closeable {
-  /** Returns the bytes that it has moved. */
+  /** Returns the bytes that it has moved. It changes nothing before its last call to the store. */
   interface Step {
     long runStep() throws IOException;
   }
@@ -43,11 +43,25 @@ public abstract class ShardTransfer implements Closeable {
     directory = RepositoryFormat.formatShardDirectory(storedShard);
   }
 
-  /** Runs the next step, and returns the bytes that it has moved. */
+  /**
+   * Runs the next step, and returns the bytes that it has moved. After a {@link
+   * RepositoryUnavailableException}, the next call repeats that step. Any other failure is final.
+   */
   public final long runStep() throws IOException {
-    long bytes = steps.removeFirst().runStep();
-    movedBytes.addAndGet(bytes);
-    return bytes;
+    Step step = steps.removeFirst();
+    try {
+      long bytes = runCheckedStep(step);
+      movedBytes.addAndGet(bytes);
+      return bytes;
+    } catch (RepositoryUnavailableException exception) {
+      steps.addFirst(step);
+      throw exception;
+    }
+  }
+
+  /** Lets a subclass classify the failures of its steps. */
+  long runCheckedStep(Step step) throws IOException {
+    return step.runStep();
   }
 
   /** Returns null while steps remain. */

@@ -38,7 +38,7 @@ import wulan.state.backup.ShardOutcome;
 public final class ShardUpload extends ShardTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(ShardUpload.class);
 
-  /** About the heap that an upload takes for each large value of its shard. */
+  /** About the heap that an upload takes for each large value of a batch. */
   private static final int HEAP_BYTES_PER_VALUE = 160;
 
   private static final int MAX_TABLE_VALUE_COUNT = 1 << 16;
@@ -52,15 +52,18 @@ public final class ShardUpload extends ShardTransfer {
   private final List<StoredFile> files = new ArrayList<>();
   private final List<Blob> valueTables = new ArrayList<>();
   private final List<Blob> packs = new ArrayList<>();
+
+  /** The current batch. */
   private List<StoreExport.Value> values = List.of();
 
   /** The position of each of {@link #values}, or null until it is uploaded. */
   private @Nullable PackedValue[] positions = new PackedValue[0];
 
+  private long valueBytes;
   private int nameCount;
   private ShardOutcome.Size writtenSize = ShardOutcome.Size.ZERO;
 
-  /** Takes ownership of {@code export}. The upload fails if it needs over {@code maxHeapBytes}. */
+  /** Takes ownership of {@code export}. It plans the values in batches of {@code maxHeapBytes}. */
   public ShardUpload(
       Repository repository,
       BackupRun.Snapshot run,
@@ -73,7 +76,7 @@ public final class ShardUpload extends ShardTransfer {
     this.shardId = shardId;
     this.export = export;
     attemptName = RepositoryFormat.formatAttemptName(run.sequence(), attemptId);
-    maxValueCount = Math.clamp(maxHeapBytes / HEAP_BYTES_PER_VALUE, 0, Integer.MAX_VALUE);
+    maxValueCount = Math.clamp(maxHeapBytes / HEAP_BYTES_PER_VALUE, 1, Integer.MAX_VALUE);
     steps.add(this::planUpload);
   }
 
@@ -84,22 +87,8 @@ public final class ShardUpload extends ShardTransfer {
 
   private long planUpload() throws IOException {
     checkMarker();
-    values = export.listValues(maxValueCount);
-    ValuePlan plan = new ValuePlan(values);
-    SortedMap<String, Long> storedLengths = repository.store().listBlobs(getDirectory());
-    Predicate<Blob> isStored =
-        blob -> storedLengths.getOrDefault(blob.name(), -1L) == blob.length();
-    ShardManifest parent;
-    try {
-      parent = readParent(plan, isStored);
-    } catch (CorruptDataException | NoSuchFileException exception) {
-      LOG.warn(
-          "shard {}: uploading everything, because the previous snapshot is damaged: {}",
-          shardId,
-          exception.toString());
-      parent = NO_PARENT;
-      plan = new ValuePlan(values);
-    }
+    Predicate<Blob> isStored = listStoredBlobs();
+    ShardManifest parent = readParent();
     for (StoreFile file : export.listFiles()) {
       files.add(
           parent.files().stream()
@@ -111,15 +100,49 @@ public final class ShardUpload extends ShardTransfer {
               .map(this::planReusedFile)
               .orElseGet(() -> planFile(file)));
     }
-    positions = plan.selectPositions(parent.packs(), packs);
-    planReusedPacks();
+    steps.addFirst(() -> planValues(parent, isStored, Long.MIN_VALUE));
+    return 0;
+  }
+
+  /** Plans as many values from {@code minId} on as fit in the heap, and after those the rest. */
+  private long planValues(ShardManifest parent, Predicate<Blob> isStored, long minId)
+      throws IOException {
+    values = List.of();
+    positions = new PackedValue[0];
+    values = export.listValues(minId, maxValueCount);
+    ValuePlan plan = new ValuePlan(values, parent.packs(), isStored);
+    for (Blob table : parent.valueTables()) {
+      try {
+        repository
+            .readRecord(resolveBlob(table.name()), RepositoryFormat.VALUE_TABLE)
+            .values()
+            .forEach(plan::addStoredValue);
+      } catch (CorruptDataException | NoSuchFileException exception) {
+        logDamagedParent(exception);
+      }
+    }
+    int firstPackIndex = packs.size();
+    positions = plan.selectPositions(packs);
+    planReusedPacks(firstPackIndex);
     planPacks();
     for (int from = 0; from < values.size(); from += MAX_TABLE_VALUE_COUNT) {
       int firstIndex = from;
       steps.add(() -> writeTable(firstIndex));
     }
-    steps.add(this::writeManifest);
+    if (values.size() == maxValueCount) {
+      long nextId = values.getLast().id() + 1;
+      steps.add(() -> planValues(parent, isStored, nextId));
+    } else {
+      steps.add(this::writeManifest);
+    }
+    valueBytes += values.stream().mapToLong(StoreExport.Value::length).sum();
     return 0;
+  }
+
+  /** Returns whether a blob exists now, with its size. */
+  private Predicate<Blob> listStoredBlobs() throws IOException {
+    SortedMap<String, Long> storedLengths = repository.store().listBlobs(getDirectory());
+    return blob -> storedLengths.getOrDefault(blob.name(), -1L) == blob.length();
   }
 
   /** A node whose path is not the shared file system would upload blobs that no other can read. */
@@ -132,26 +155,26 @@ public final class ShardUpload extends ShardTransfer {
     }
   }
 
-  /** Returns the parent's manifest, and offers its values in stored packs to {@code plan}. */
-  private ShardManifest readParent(ValuePlan plan, Predicate<Blob> isStored) throws IOException {
+  private ShardManifest readParent() throws IOException {
     String contentName = run.parents().get(shardId.index());
     if (contentName == null) {
       return NO_PARENT;
     }
-    ShardOutcome outcome =
-        repository.readIndex(contentName, shardId.index()).shards().get(shardId.number());
-    ShardManifest parent =
-        repository.readRecord(resolveBlob(outcome.manifestName()), RepositoryFormat.MANIFEST);
-    List<Boolean> storedPacks = parent.packs().stream().map(isStored::test).toList();
-    for (Blob table : parent.valueTables()) {
-      repository
-          .readRecord(resolveBlob(table.name()), RepositoryFormat.VALUE_TABLE)
-          .values()
-          .stream()
-          .filter(value -> storedPacks.get(value.packIndex()))
-          .forEach(plan::addStoredValue);
+    try {
+      ShardOutcome outcome =
+          repository.readIndex(contentName, shardId.index()).shards().get(shardId.number());
+      return repository.readRecord(resolveBlob(outcome.manifestName()), RepositoryFormat.MANIFEST);
+    } catch (CorruptDataException | NoSuchFileException exception) {
+      logDamagedParent(exception);
+      return NO_PARENT;
     }
-    return parent;
+  }
+
+  private void logDamagedParent(IOException exception) {
+    LOG.warn(
+        "shard {}: uploading unchanged data again, because the previous snapshot is damaged: {}",
+        shardId,
+        exception.toString());
   }
 
   private static boolean hasEqualBytes(StoreFile first, StoreFile second) {
@@ -187,7 +210,7 @@ public final class ShardUpload extends ShardTransfer {
     return stored;
   }
 
-  private void planReusedPacks() {
+  private void planReusedPacks(int firstPackIndex) {
     List<IntStream.Builder> indicesByPack = packs.stream().map(_ -> IntStream.builder()).toList();
     for (int index = 0; index < positions.length; index++) {
       PackedValue position = positions[index];
@@ -195,7 +218,7 @@ public final class ShardUpload extends ShardTransfer {
         indicesByPack.get(position.packIndex()).add(index);
       }
     }
-    for (int index = 0; index < packs.size(); index++) {
+    for (int index = firstPackIndex; index < packs.size(); index++) {
       int packIndex = index;
       Blob pack = packs.get(packIndex);
       int[] indices = indicesByPack.get(packIndex).build().toArray();
@@ -350,11 +373,20 @@ public final class ShardUpload extends ShardTransfer {
     ShardManifest manifest = new ShardManifest(files, valueTables, packs);
     repository.writeRecord(resolveBlob(name), RepositoryFormat.MANIFEST, manifest);
     checkMarker();
+    // Blobs that were written while the file system was not mounted have gone to the local disk.
+    Predicate<Blob> isStored = listStoredBlobs();
+    for (Blob blob : manifest.listBlobs()) {
+      if (!isStored.test(blob)) {
+        throw new IOException(
+            "the repository lacks blob [%s]: the snapshot was deleted, or the location was not mounted for a while"
+                .formatted(resolveBlob(blob.name())));
+      }
+    }
     ShardStore.Commit commit = export.getCommit();
     long totalBytes =
         files.stream().mapToLong(stored -> stored.file().length()).sum()
             + valueTables.stream().mapToLong(Blob::length).sum()
-            + values.stream().mapToLong(StoreExport.Value::length).sum();
+            + valueBytes;
     long lastTerm = TermHistory.fromMetadata(commit.metadata()).getTerm(commit.seqNo());
     ShardOutcome.Size total = new ShardOutcome.Size(manifest.listBlobs().size() + 1, totalBytes);
     setOutcome(

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.state.backup.BackupRun;
 
 /**
  * A snapshot in the root of its repository.
@@ -59,6 +60,24 @@ public record SnapshotEntry(
       @Nullable String reason,
       int failedShardCount,
       List<ShardFailure> failures) {}
+
+  /** Returns the entry of a snapshot that is running. */
+  public static SnapshotEntry describeRun(
+      BackupRun.Snapshot run, long sequence, long clusterUuid, List<Index> indices) {
+    return new SnapshotEntry(
+        sequence,
+        run.id(),
+        run.snapshotName(),
+        clusterUuid,
+        run.startVersion(),
+        run.startMillis(),
+        run.policyName(),
+        run.spec().includeGlobalState(),
+        run.spec().metadata(),
+        indices,
+        null,
+        0);
+  }
 
   public State getState() {
     if (result == null) {

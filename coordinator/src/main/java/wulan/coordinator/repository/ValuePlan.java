@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.repository.RepositoryFormat.Blob;
@@ -31,8 +32,19 @@ final class ValuePlan {
 
   private final Map<ValueDigest, Integer> firstIndices;
 
-  ValuePlan(List<StoreExport.Value> values) {
+  private final List<Blob> parentPacks;
+
+  /** The first index of each stored pack, which each batch of the parent can have listed. */
+  private final Map<Blob, Integer> packIndices = new HashMap<>();
+
+  ValuePlan(List<StoreExport.Value> values, List<Blob> parentPacks, Predicate<Blob> isStored) {
     this.values = values;
+    this.parentPacks = parentPacks;
+    for (int index = 0; index < parentPacks.size(); index++) {
+      if (isStored.test(parentPacks.get(index))) {
+        packIndices.putIfAbsent(parentPacks.get(index), index);
+      }
+    }
     positions = new PackedValue[values.size()];
     firstIndices = HashMap.newHashMap(values.size());
     for (int index = 0; index < values.size(); index++) {
@@ -43,18 +55,20 @@ final class ValuePlan {
   /** Offers a value of the parent. Another release can have compressed it to another length. */
   void addStoredValue(PackedValue stored) {
     Integer index = firstIndices.get(stored.value().digest());
-    if (index != null && values.get(index).length() == stored.value().length()) {
+    Integer packIndex = packIndices.get(parentPacks.get(stored.packIndex()));
+    if (index != null
+        && packIndex != null
+        && values.get(index).length() == stored.value().length()) {
       positions[index] =
-          new PackedValue(
-              values.get(index), stored.packIndex(), stored.offset(), stored.checksum());
+          new PackedValue(values.get(index), packIndex, stored.offset(), stored.checksum());
     }
   }
 
   /**
    * Returns the position of each value that is reused, and null for the others. It adds the packs
-   * that those positions refer to to {@code keptPacks}, which is empty.
+   * that those positions refer to to {@code keptPacks}.
    */
-  @Nullable PackedValue[] selectPositions(List<Blob> parentPacks, List<Blob> keptPacks) {
+  @Nullable PackedValue[] selectPositions(List<Blob> keptPacks) {
     long[] liveBytes = new long[parentPacks.size()];
     long changedBytes = 0;
     for (int index = 0; index < positions.length; index++) {

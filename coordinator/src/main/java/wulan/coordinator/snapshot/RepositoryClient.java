@@ -4,17 +4,22 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.repository.BlobStore;
 import wulan.coordinator.repository.Repository;
 import wulan.coordinator.repository.RepositorySweep;
+import wulan.coordinator.repository.RepositoryUnavailableException;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.backup.BackupFailures;
@@ -24,6 +29,8 @@ import wulan.state.backup.RepositoryDefinition;
 public final class RepositoryClient {
   /** The type of the failure to verify bytes of a repository or of a store. */
   static final String CORRUPT_DATA = "corrupt_index_exception";
+
+  static final String UNAVAILABLE = "repository_unavailable_exception";
 
   /** The indices that one sweep lists and deletes at a time. */
   private static final int SWEEP_TASK_COUNT = 3;
@@ -36,32 +43,71 @@ public final class RepositoryClient {
   private final NodeRuntime runtime;
   private final BlobStore.Factory stores;
   private final BlockingExecutor executor;
+  private final Scheduler scheduler;
+
+  /** Each repository has its own threads, so that a stalled one delays no other. */
+  private final Map<RepositoryDefinition, RepositoryQueue> queues = new HashMap<>();
 
   public RepositoryClient(NodeRuntime runtime, BlobStore.Factory stores) {
     this.runtime = runtime;
     this.stores = stores;
-    executor =
-        runtime.getExecutor(
-            NodeRuntime.Pool.REPOSITORY, runtime.getLane(Lane.Kind.DATA).scheduler());
+    scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
+    executor = runtime.getExecutor(NodeRuntime.Pool.REPOSITORY, scheduler);
   }
 
-  /** Runs {@code task}. An {@link IOException} becomes a failure that names the repository. */
+  /**
+   * Runs {@code task}. An {@link IOException} becomes a failure that names the repository, and so
+   * does a call that stalls.
+   */
   public <T> void runTask(RepositoryDefinition definition, Task<T> task, Callback<T> callback) {
+    submitTask(definition, task, false, callback);
+  }
+
+  /**
+   * As {@link #runTask}, for a step of a transfer. It has no timeout, because it owns the buffers
+   * of the transfer until it returns. A failure that can pass has the type {@link #UNAVAILABLE}.
+   */
+  <T> void runTransferTask(RepositoryDefinition definition, Task<T> task, Callback<T> callback) {
+    submitTask(definition, task, true, callback);
+  }
+
+  private <T> void submitTask(
+      RepositoryDefinition definition, Task<T> task, boolean transfer, Callback<T> callback) {
     int formatVersion = runtime.getFormat().getVersion();
-    executor.submitTask(
-        () -> {
-          try {
-            return task.runTask(
-                new Repository(definition, stores.openStore(definition), formatVersion));
-          } catch (IOException exception) {
-            boolean damaged = exception instanceof CorruptDataException;
-            throw new WulanException(
-                500,
-                damaged ? CORRUPT_DATA : BackupFailures.REPOSITORY,
-                "[" + definition.name() + "] " + describeException(exception));
-          }
-        },
-        callback);
+    AtomicLong callCount = new AtomicLong();
+    queues
+        .computeIfAbsent(
+            definition,
+            _ ->
+                new RepositoryQueue(
+                    definition.name(), scheduler, executor, () -> queues.remove(definition)))
+        .submitTask(
+            () -> {
+              try {
+                BlobStore store = new MonitoredBlobStore(openStore(definition), callCount);
+                return task.runTask(new Repository(definition, store, formatVersion));
+              } catch (IOException exception) {
+                String type =
+                    switch (exception) {
+                      case CorruptDataException _ -> CORRUPT_DATA;
+                      case RepositoryUnavailableException _ when transfer -> UNAVAILABLE;
+                      default -> BackupFailures.REPOSITORY;
+                    };
+                throw new WulanException(
+                    500, type, "[" + definition.name() + "] " + describeException(exception));
+              }
+            },
+            callCount,
+            !transfer,
+            callback);
+  }
+
+  private BlobStore openStore(RepositoryDefinition definition) throws IOException {
+    try {
+      return stores.openStore(definition);
+    } catch (IOException exception) {
+      throw new RepositoryUnavailableException(exception);
+    }
   }
 
   /** Runs {@code task} for its effect. */
@@ -154,6 +200,9 @@ public final class RepositoryClient {
 
   private static String describeException(IOException exception) {
     return switch (exception) {
+      case RepositoryUnavailableException _
+          when exception.getCause() instanceof IOException cause ->
+          describeException(cause);
       case NoSuchFileException missing -> "[" + missing.getFile() + "] is missing";
       case FileSystemException _ -> exception.toString();
       default -> String.valueOf(exception.getMessage());

@@ -1,8 +1,12 @@
 package wulan.coordinator.snapshot;
 
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -13,14 +17,18 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.repository.BlobStore;
 import wulan.coordinator.repository.Repository;
+import wulan.coordinator.repository.RepositoryRoot;
+import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
+import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.Request;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
@@ -36,12 +44,25 @@ public final class RepositoryVerifier {
   /** A contended write can take a second, and clients time out after ten. */
   private static final int ROUND_COUNT = 4;
 
+  /** A root can change between the reads of two nodes, but hardly in each of these rounds. */
+  private static final int MAX_COMPARISON_COUNT = 8;
+
   private static final long NODE_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
   /** Asks a node to read the register {@code name}, if it is not null, and the root. */
   @TypeId(28810)
   public record VerifyRequest(RepositoryDefinition definition, @Nullable String registerName)
       implements Request<Unit> {}
+
+  /** Asks a node which root it reads. */
+  @TypeId(28814)
+  @Since(3)
+  public record RootRequest(RepositoryDefinition definition) implements Request<RootSummary> {}
+
+  /** Identifies the content of a root. */
+  @TypeId(28815)
+  @Since(3)
+  public record RootSummary(long generation, List<Long> runIds) implements Message {}
 
   private final Lane lane;
   private final RepositoryClient client;
@@ -57,13 +78,31 @@ public final class RepositoryVerifier {
                     request.definition,
                     repository -> verifyAccess(repository, request.registerName),
                     reply));
+    lane.rpc()
+        .registerHandler(
+            RootRequest.class,
+            (_, request, reply) ->
+                client.runTask(
+                    request.definition,
+                    repository -> {
+                      RepositoryRoot root = repository.readRoot();
+                      return new RootSummary(
+                          root.generation(),
+                          root.entries().stream().map(SnapshotEntry::runId).toList());
+                    },
+                    reply));
   }
 
-  /** Calls back with the verified nodes. A read-only repository is only read. */
+  /**
+   * Calls back with the verified nodes. A read-only repository is only read, and its root compared.
+   */
   public void verifyRepository(
       ClusterState state, RepositoryDefinition definition, Callback<List<NodeInfo>> callback) {
     List<NodeInfo> nodes = state.nodes().values().stream().filter(NodeInfo::online).toList();
-    if (definition.isReadOnly()) {
+    if (definition.isReadOnly() && state.formatVersion() >= 3) {
+      compareRoots(nodes, definition, 1, callback);
+      return;
+    } else if (definition.isReadOnly()) {
       verifyNodes(nodes, new VerifyRequest(definition, null), callback);
       return;
     }
@@ -132,9 +171,53 @@ public final class RepositoryVerifier {
         callback.onResult(_ -> client.runTask(definition, readTag, nextRound)));
   }
 
+  private void compareRoots(
+      List<NodeInfo> nodes,
+      RepositoryDefinition definition,
+      int round,
+      Callback<List<NodeInfo>> callback) {
+    callNodes(
+        nodes,
+        new RootRequest(definition),
+        callback.onResult(
+            roots -> {
+              RootSummary latest =
+                  Collections.max(
+                      roots.values(), Comparator.comparingLong(RootSummary::generation));
+              SortedMap<String, String> failures = new TreeMap<>();
+              roots.forEach(
+                  (node, root) -> {
+                    if (!root.equals(latest)) {
+                      failures.put(
+                          node.name(),
+                          "this node reads %d snapshots in generation %d of the root, and another node %d in generation %d; the location must be shared by all nodes"
+                              .formatted(
+                                  root.runIds.size(),
+                                  root.generation,
+                                  latest.runIds.size(),
+                                  latest.generation));
+                    }
+                  });
+              if (failures.isEmpty()) {
+                callback.onSuccess(nodes);
+              } else if (round < MAX_COMPARISON_COUNT) {
+                compareRoots(nodes, definition, round + 1, callback);
+              } else {
+                callback.onFailure(createFailure(nodes, failures));
+              }
+            }));
+  }
+
   private void verifyNodes(
       List<NodeInfo> nodes, VerifyRequest request, Callback<List<NodeInfo>> callback) {
+    callNodes(nodes, request, callback.onResult(_ -> callback.onSuccess(nodes)));
+  }
+
+  /** Calls back with the response of each node, or fails if one has failed. */
+  private <R extends Message> void callNodes(
+      List<NodeInfo> nodes, Request<R> request, Callback<Map<NodeInfo, R>> callback) {
     SortedMap<String, String> failures = new TreeMap<>();
+    Map<NodeInfo, R> responses = new LinkedHashMap<>();
     Set<NodeId> pendingNodes =
         nodes.stream().map(NodeInfo::getId).collect(Collectors.toCollection(HashSet::new));
     for (NodeInfo node : nodes) {
@@ -142,18 +225,9 @@ public final class RepositoryVerifier {
           () -> {
             pendingNodes.remove(node.getId());
             if (pendingNodes.isEmpty() && failures.isEmpty()) {
-              callback.onSuccess(nodes);
+              callback.onSuccess(responses);
             } else if (pendingNodes.isEmpty()) {
-              callback.onFailure(
-                  new WulanException(
-                      500,
-                      "repository_verification_exception",
-                      "%d of %d nodes cannot use the repository; node [%s]: %s"
-                          .formatted(
-                              failures.size(),
-                              nodes.size(),
-                              failures.firstKey(),
-                              failures.firstEntry().getValue())));
+              callback.onFailure(createFailure(nodes, failures));
             }
           };
       lane.rpc()
@@ -161,13 +235,30 @@ public final class RepositoryVerifier {
               node.getAddress(),
               request,
               NODE_TIMEOUT_NANOS,
-              Callback.createCallback(
-                  _ -> endNode.run(),
+              Callback.<R>createCallback(
+                  response -> {
+                    responses.put(node, response);
+                    endNode.run();
+                  },
                   failure -> {
                     failures.put(node.name(), failure.getFailure().reason());
                     endNode.run();
                   }));
     }
+  }
+
+  /** {@code failures} has the reason of each failed node by its name. */
+  private static WulanException createFailure(
+      List<NodeInfo> nodes, SortedMap<String, String> failures) {
+    return new WulanException(
+        500,
+        "repository_verification_exception",
+        "%d of %d nodes cannot use the repository; node [%s]: %s"
+            .formatted(
+                failures.size(),
+                nodes.size(),
+                failures.firstKey(),
+                failures.firstEntry().getValue()));
   }
 
   private static void verifyAccess(Repository repository, @Nullable String registerName)

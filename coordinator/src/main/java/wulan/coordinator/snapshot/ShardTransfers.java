@@ -3,6 +3,7 @@ package wulan.coordinator.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +30,14 @@ import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.TypeId;
+import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.admin.CancelCopyRequest;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
@@ -50,6 +53,14 @@ public final class ShardTransfers {
 
   /** A second transfer uses the disk while the first waits for the repository. */
   private static final int MAX_RUNNING_COUNT = 2;
+
+  /** For this long, a run waits for an unavailable repository without losing its progress. */
+  static final long MAX_OUTAGE_NANOS = Nanos.ofSeconds(600);
+
+  private static final long MAX_RETRY_NANOS = Nanos.ofSeconds(5);
+
+  /** A transfer that waits this long for its repository delays none of another repository. */
+  private static final long STALL_NANOS = Nanos.ofSeconds(10);
 
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final long FIRST_RETRY_NANOS = Nanos.ofSeconds(1);
@@ -77,7 +88,12 @@ public final class ShardTransfers {
   private final RepositoryClient client;
   private final long maxHeapBytes;
   private final Map<Assignment, Job> jobs = new LinkedHashMap<>();
-  private int runningCount;
+
+  /** The jobs that hold the resources of an attempt, also those that have left {@link #jobs}. */
+  private final List<Job> runningJobs = new ArrayList<>();
+
+  /** When the repository of a run became unavailable, unless it has moved bytes since. */
+  private final Map<Long, Long> outageStartNanos = new HashMap<>();
 
   /** {@code maxHeapBytes} bounds what all uploads keep of their shards' large values. */
   ShardTransfers(
@@ -118,6 +134,7 @@ public final class ShardTransfers {
       }
     }
     jobs.keySet().retainAll(assignments.keySet());
+    outageStartNanos.keySet().retainAll(state.backups().runs().keySet());
     assignments.forEach(
         (assignment, run) ->
             jobs.computeIfAbsent(
@@ -135,6 +152,11 @@ public final class ShardTransfers {
     } else if (run instanceof BackupRun.Snapshot snapshot) {
       return snapshot.sequence() == 0 ? null : routing.findActivePrimary(state);
     }
+    return findDownloadingCopy(state, routing);
+  }
+
+  /** Returns the copy that downloads a shard of a restore, or null if none can. */
+  public static @Nullable ShardCopy findDownloadingCopy(ClusterState state, ShardRouting routing) {
     return routing.copies().stream()
         .filter(
             copy ->
@@ -147,10 +169,16 @@ public final class ShardTransfers {
 
   private void startJobs() {
     for (Job job : List.copyOf(jobs.values())) {
-      if (job.ready && runningCount < MAX_RUNNING_COUNT) {
+      if (job.ready && countCompetingJobs(job) < MAX_RUNNING_COUNT) {
         job.startAttempt();
       }
     }
+  }
+
+  private long countCompetingJobs(Job job) {
+    return runningJobs.stream()
+        .filter(other -> !other.stalled || other.definition.equals(job.definition))
+        .count();
   }
 
   private ProgressResponse describeProgress() {
@@ -175,13 +203,19 @@ public final class ShardTransfers {
     final BackupRun run;
     final RepositoryDefinition definition;
     boolean ready = true;
+    boolean stalled;
     @Nullable ShardTransfer transfer;
 
     /** Releases what the running attempt holds, and then runs its argument. */
     private Consumer<Runnable> releaseResources = Runnable::run;
 
+    private @Nullable Cancellable stallTimer;
+    private long outageDelayNanos = POLL_NANOS;
     private int failureCount;
     private long startMillis;
+
+    /** The disk space that a download has reserved and not yet written. */
+    private long reservedBytes;
 
     Job(Assignment assignment, BackupRun run, RepositoryDefinition definition) {
       this.assignment = assignment;
@@ -199,7 +233,7 @@ public final class ShardTransfers {
     }
 
     private void startUpload(BackupRun.Snapshot snapshot) {
-      runningCount++;
+      runningJobs.add(this);
       long attemptId = Ids.generateId(scheduler.getRandom());
       copies.exportPrimary(
           assignment.shardId,
@@ -226,7 +260,7 @@ public final class ShardTransfers {
         retryAfter(POLL_NANOS);
         return;
       }
-      runningCount++;
+      runningJobs.add(this);
       BackupRun.RestoredIndex index = requireNonNull(restore.indices().get(shardId.index()));
       ShardOutcome stored = index.shards().get(shardId.number());
       releaseResources =
@@ -235,47 +269,127 @@ public final class ShardTransfers {
                   transfer == null ? () -> {} : transfer,
                   () -> {
                     hold.cancelTask();
+                    setReservedBytes(0);
                     next.run();
                   });
-      openTransfer(
-          repository ->
-              new ShardDownload(
-                  repository,
-                  new ShardId(index.source(), shardId.number()),
-                  stored,
-                  copies.openImport(shardId, stored.total().bytes())));
+      copies.reserveSpace(
+          stored.total().bytes(),
+          Callback.createCallback(
+              _ -> {
+                reservedBytes = stored.total().bytes();
+                openTransfer(
+                    repository ->
+                        new ShardDownload(
+                            repository,
+                            new ShardId(index.source(), shardId.number()),
+                            stored,
+                            copies.openImport(shardId)));
+              },
+              this::refuseDownload));
+    }
+
+    /** With disk watermarks, the master places the shard on a node that has space for it. */
+    private void refuseDownload(WulanException failure) {
+      if (!ClusterSettings.DISK_THRESHOLD_ENABLED.getValue(view.getState())) {
+        failAttempt(failure);
+        return;
+      }
+      LOG.warn("shard {}: {}", assignment.shardId, failure.getFailure().reason());
+      Runnable cancelCopy =
+          () -> {
+            if (isAssigned()) {
+              masterClient.submitRequest(
+                  new CancelCopyRequest(assignment.shardId, assignment.allocationId),
+                  MasterClient.Completion.APPLIED_LOCALLY,
+                  REPORT_TIMEOUT_NANOS,
+                  Callback.createCallback(_ -> retryAfter(0), _ -> retryAfter(0)));
+            }
+          };
+      endAttempt(() -> scheduler.scheduleTask(MAX_RETRY_NANOS, cancelCopy));
+    }
+
+    private void setReservedBytes(long bytes) {
+      copies.releaseSpace(reservedBytes - bytes);
+      reservedBytes = bytes;
     }
 
     private void openTransfer(RepositoryClient.Task<ShardTransfer> open) {
-      client.runTask(
-          definition,
+      callRepository(
           open,
-          Callback.createCallback(
-              opened -> {
-                transfer = opened;
-                runStep(opened);
-              },
-              this::failAttempt));
+          opened -> {
+            transfer = opened;
+            runStep(opened);
+          });
     }
 
     private void runStep(ShardTransfer current) {
       ShardOutcome outcome = current.findOutcome();
-      if (outcome != null || !isAssigned()) {
+      if (outcome != null) {
         long elapsedMillis = Math.max(0, scheduler.getWallMillis() - startMillis);
-        endAttempt(
-            () ->
-                reportOutcome(
-                    outcome == null ? null : outcome.withTimes(startMillis, elapsedMillis)));
+        endAttempt(() -> reportOutcome(outcome.withTimes(startMillis, elapsedMillis)));
         return;
       }
-      client.runTask(
-          definition,
+      callRepository(
           _ -> current.runStep(),
+          bytes -> {
+            if (bytes > 0) {
+              outageStartNanos.remove(run.id());
+            }
+            setReservedBytes(Math.max(0, reservedBytes - bytes));
+            copies.awaitPermit(Math.clamp(bytes, 0, Integer.MAX_VALUE), () -> runStep(current));
+          });
+    }
+
+    /** Runs {@code task}, and repeats it while the repository is unavailable. */
+    private <T> void callRepository(RepositoryClient.Task<T> task, Consumer<T> next) {
+      if (!isAssigned()) {
+        endAttempt(() -> {});
+        return;
+      } else if (stallTimer == null) {
+        stallTimer =
+            scheduler.scheduleTask(
+                STALL_NANOS,
+                () -> {
+                  stalled = true;
+                  startJobs();
+                });
+      }
+      client.runTransferTask(
+          definition,
+          task,
           Callback.createCallback(
-              bytes ->
-                  copies.awaitPermit(
-                      Math.clamp(bytes, 0, Integer.MAX_VALUE), () -> runStep(current)),
-              this::failAttempt));
+              result -> {
+                clearStall();
+                outageDelayNanos = POLL_NANOS;
+                next.accept(result);
+              },
+              failure -> {
+                if (!failure.hasType(RepositoryClient.UNAVAILABLE) || isOutageExpired()) {
+                  failAttempt(failure);
+                  return;
+                } else if (outageDelayNanos == POLL_NANOS) {
+                  LOG.warn(
+                      "shard {}: waiting for the repository: {}",
+                      assignment.shardId,
+                      failure.getFailure().reason());
+                }
+                scheduler.scheduleTask(outageDelayNanos, () -> callRepository(task, next));
+                outageDelayNanos = Math.min(MAX_RETRY_NANOS, 2 * outageDelayNanos);
+              }));
+    }
+
+    private boolean isOutageExpired() {
+      long nowNanos = scheduler.getNanos();
+      return nowNanos - outageStartNanos.computeIfAbsent(run.id(), _ -> nowNanos)
+          > MAX_OUTAGE_NANOS;
+    }
+
+    private void clearStall() {
+      if (stallTimer != null) {
+        stallTimer.cancelTask();
+      }
+      stallTimer = null;
+      stalled = false;
     }
 
     private void failAttempt(WulanException failure) {
@@ -308,9 +422,10 @@ public final class ShardTransfers {
     private void endAttempt(Runnable next) {
       releaseResources.accept(
           () -> {
+            clearStall();
             releaseResources = Runnable::run;
             transfer = null;
-            runningCount--;
+            runningJobs.remove(this);
             next.run();
             startJobs();
           });
@@ -326,8 +441,8 @@ public final class ShardTransfers {
     }
 
     /** Repeats until the state shows an outcome, or gives the shard to another copy. */
-    private void reportOutcome(@Nullable ShardOutcome outcome) {
-      if (outcome == null || !isAssigned()) {
+    private void reportOutcome(ShardOutcome outcome) {
+      if (!isAssigned()) {
         return;
       }
       Runnable repeat =

@@ -15,6 +15,7 @@ import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
@@ -105,17 +106,58 @@ public final class SnapshotService {
     definition.checkWritable();
     client.runTask(
         definition,
-        repository ->
-            select.apply(repository.readRoot().listSnapshots()).stream()
-                .map(SnapshotEntry::runId)
-                .toList(),
-        callback.onResult(
+        repository -> listRunIds(select.apply(repository.readRoot().listSnapshots())),
+        Callback.createCallback(
             runIds ->
                 dropSnapshots(
                     definition,
                     runIds,
                     timeoutNanos,
-                    callback.onResult(_ -> client.sweepRepository(definition, false, swept)))));
+                    callback.onResult(_ -> client.sweepRepository(definition, false, swept))),
+            failure -> {
+              List<Long> runIds =
+                  failure.getFailure().status() >= 500
+                      ? selectRunning(state, repositoryName, select)
+                      : List.of();
+              if (runIds.isEmpty()) {
+                callback.onFailure(failure);
+                return;
+              }
+              // The root is unreadable. The master aborts them now, and deletes them later.
+              masterClient.submitRequest(
+                  new BackupRequest.DropSnapshots(repositoryName, runIds, definition),
+                  MasterClient.Completion.APPLIED_LOCALLY,
+                  timeoutNanos,
+                  callback.onResult(
+                      _ ->
+                          callback.onFailure(
+                              new WulanException(
+                                  500,
+                                  failure.getFailure().type(),
+                                  failure.getFailure().reason()
+                                      + "; the selected running snapshots were aborted, and are deleted when the repository is available"))));
+            }));
+  }
+
+  /** Returns the running snapshots that {@code select} returns, or none if it needs others. */
+  private static List<Long> selectRunning(
+      ClusterState state, String repositoryName, UnaryOperator<List<SnapshotEntry>> select) {
+    List<SnapshotEntry> running =
+        state.backups().listRuns(BackupRun.Snapshot.class).stream()
+            .filter(run -> run.repository().equals(repositoryName))
+            .map(
+                run ->
+                    SnapshotEntry.describeRun(run, run.sequence(), state.clusterUuid(), List.of()))
+            .toList();
+    try {
+      return listRunIds(select.apply(running));
+    } catch (WulanException _) {
+      return List.of();
+    }
+  }
+
+  private static List<Long> listRunIds(List<SnapshotEntry> snapshots) {
+    return snapshots.stream().map(SnapshotEntry::runId).toList();
   }
 
   /** The master decides first, because only it knows every restore that has started. */

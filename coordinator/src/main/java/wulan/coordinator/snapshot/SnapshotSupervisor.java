@@ -1,13 +1,17 @@
 package wulan.coordinator.snapshot;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.repository.Repository;
@@ -49,16 +53,18 @@ final class SnapshotSupervisor {
   private static final long MAX_MISSING_PRIMARY_NANOS = Nanos.ofSeconds(180);
 
   /** A client waits for the registration, and nothing is lost if it fails. */
-  private static final int MAX_REGISTRATION_ATTEMPTS = 3;
+  private static final long REGISTRATION_RETRY_NANOS = Nanos.ofSeconds(2);
 
-  /** Giving up a commit discards every upload. */
-  private static final int MAX_COMMIT_ATTEMPTS = 120;
+  /** Nobody repeats a scheduled snapshot, but its policy must report a broken repository soon. */
+  private static final long SCHEDULED_RETRY_NANOS = Nanos.ofSeconds(60);
 
   /** What this master knows of a running snapshot. */
   private static final class RunState {
     final String repository;
     boolean busy;
-    int failureCount;
+
+    /** When the current step first failed, or null. */
+    @Nullable Long firstFailureNanos;
 
     /** When each unfinished shard without a primary was first seen so. */
     Map<ShardId, Long> missingSinceNanos = Map.of();
@@ -76,10 +82,10 @@ final class SnapshotSupervisor {
   private final RepositoryClient client;
   private final Map<Long, RunState> runStates = new TreeMap<>();
   private final SortedSet<String> dirtyRepositories = new TreeSet<>();
+  private final Set<RepositoryDefinition> cleanedRepositories = new HashSet<>();
   private List<BackupChange.DropSnapshot> knownDrops = List.of();
   private int knownFormatVersion;
   private boolean elected;
-  private boolean cleaning;
   private boolean scheduling;
 
   SnapshotSupervisor(
@@ -128,7 +134,7 @@ final class SnapshotSupervisor {
         runStep(
             run,
             runState,
-            MAX_REGISTRATION_ATTEMPTS,
+            run.policyName() == null ? REGISTRATION_RETRY_NANOS : SCHEDULED_RETRY_NANOS,
             repository -> registerSnapshot(repository, run, state));
       } else if (!runState.busy && backups.isFinished(run)) {
         long attemptId = Ids.generateId(scheduler.getRandom());
@@ -136,14 +142,14 @@ final class SnapshotSupervisor {
         runStep(
             run,
             runState,
-            MAX_COMMIT_ATTEMPTS,
+            ShardTransfers.MAX_OUTAGE_NANOS,
             repository -> {
               repository.commitSnapshot(run, state, attemptId, endMillis);
               return new BackupRequest.EndSnapshot(run.id(), null);
             });
       }
     }
-    cleanNextRepository(state);
+    cleanDirtyRepositories(state);
   }
 
   private static BackupRequest registerSnapshot(
@@ -153,11 +159,14 @@ final class SnapshotSupervisor {
         run.id(), registration.sequence(), registration.parents());
   }
 
-  /** Runs {@code step} on the repository, and submits the request that it returns. */
+  /**
+   * Runs {@code step} on the repository, and submits the request that it returns. It repeats a
+   * failed step for {@code retryNanos}.
+   */
   private void runStep(
       BackupRun.Snapshot run,
       RunState runState,
-      int maxAttempts,
+      long retryNanos,
       RepositoryClient.Task<BackupRequest> step) {
     runState.busy = true;
     Runnable resume =
@@ -173,15 +182,21 @@ final class SnapshotSupervisor {
         view.getState().backups().getRepository(run.repository()),
         step,
         Callback.createCallback(
-            request -> submitRequest(request, resume),
+            request -> {
+              runState.firstFailureNanos = null;
+              submitRequest(request, resume);
+            },
             failure -> {
               LOG.warn(
                   "snapshot [{}:{}]: {}",
                   run.repository(),
                   run.snapshotName(),
                   failure.getMessage());
+              long nowNanos = scheduler.getNanos();
+              long firstNanos = requireNonNullElse(runState.firstFailureNanos, nowNanos);
+              runState.firstFailureNanos = firstNanos;
               if (failure.hasType(BackupFailures.REPOSITORY)
-                  && ++runState.failureCount < maxAttempts) {
+                  && nowNanos - firstNanos < retryNanos) {
                 scheduler.scheduleTask(TICK_NANOS, resume);
               } else {
                 submitRequest(
@@ -190,22 +205,25 @@ final class SnapshotSupervisor {
             }));
   }
 
-  private void cleanNextRepository(ClusterState state) {
-    while (!cleaning && !dirtyRepositories.isEmpty()) {
-      RepositoryDefinition definition =
-          state.backups().repositories().get(dirtyRepositories.removeFirst());
-      if (definition != null && !definition.isReadOnly()) {
-        cleanRepository(definition, state);
+  /** Each repository has its own cleanup, so that a stalled one delays no other. */
+  private void cleanDirtyRepositories(ClusterState state) {
+    for (String name : List.copyOf(dirtyRepositories)) {
+      RepositoryDefinition definition = state.backups().repositories().get(name);
+      if (!cleanedRepositories.contains(definition)) {
+        dirtyRepositories.remove(name);
+        if (definition != null && !definition.isReadOnly()) {
+          cleanRepository(definition, state);
+        }
       }
     }
   }
 
   private void cleanRepository(RepositoryDefinition definition, ClusterState state) {
-    cleaning = true;
+    cleanedRepositories.add(definition);
     long nowMillis = scheduler.getWallMillis();
     Runnable resume =
         () -> {
-          cleaning = false;
+          cleanedRepositories.remove(definition);
           advanceRuns();
         };
     Callback<Unit> end =

@@ -4,9 +4,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.Manifest.SegmentEntry;
@@ -60,18 +61,14 @@ final class CommitExport implements StoreExport {
   }
 
   @Override
-  public List<Value> listValues(int maxCount) throws IOException {
-    List<Value> listed = new ArrayList<>();
+  public List<Value> listValues(long minId, int maxCount) throws IOException {
+    // Two members of a document can share one stored value.
+    NavigableSet<Value> listed = new TreeSet<>(Comparator.comparingLong(Value::id));
     for (SegmentEntry entry :
         manifest.valueFiles().isEmpty() ? List.<SegmentEntry>of() : manifest.segments()) {
-      readVerified(entry.name(), () -> addValues(entry, listed, maxCount));
+      readVerified(entry.name(), () -> addValues(entry, listed, minId, maxCount));
     }
-    listed.sort(Comparator.comparingLong(Value::id));
-    // Two members of a document can share one stored value.
-    return IntStream.range(0, listed.size())
-        .filter(index -> index == 0 || listed.get(index).id() != listed.get(index - 1).id())
-        .mapToObj(listed::get)
-        .toList();
+    return List.copyOf(listed);
   }
 
   @Override
@@ -94,7 +91,8 @@ final class CommitExport implements StoreExport {
     }
   }
 
-  private Unit addValues(SegmentEntry entry, List<Value> listed, int maxCount) throws IOException {
+  private Unit addValues(SegmentEntry entry, NavigableSet<Value> listed, long minId, int maxCount)
+      throws IOException {
     DiskSegment segment = new DiskSegment(files, entry.name(), false);
     try {
       entry.applyDeletions(segment);
@@ -102,15 +100,17 @@ final class CommitExport implements StoreExport {
           .createView()
           .visitLiveValues(
               (value, _) -> {
-                if (listed.size() == maxCount) {
-                  throw new StoreRefusedException(
-                      "the shard has over %d large values, whose list needs a larger heap"
-                          .formatted(maxCount));
-                }
                 ValueReference reference = value.reference();
-                listed.add(
-                    new Value(
-                        reference.id(), reference.getCompressedLength(), value.omitted().digest()));
+                if (reference.id() >= minId) {
+                  listed.add(
+                      new Value(
+                          reference.id(),
+                          reference.getCompressedLength(),
+                          value.omitted().digest()));
+                }
+                if (listed.size() > maxCount) {
+                  listed.pollLast();
+                }
               });
       return Unit.INSTANCE;
     } finally {

@@ -267,13 +267,26 @@ class LargeValueTest {
     byte[] expected = store.getDocument("id2", true).source();
 
     try (StoreExport export = store.exportLastCommit()) {
-      StoreExport.Value value = export.listValues(Integer.MAX_VALUE).getFirst();
+      StoreExport.Value value = export.listValues(Long.MIN_VALUE, Integer.MAX_VALUE).getFirst();
       export.readValue(value, new byte[value.length()], 0);
     }
     store.commitStore(new byte[0]);
     reopenStore();
 
     assertThat(store.getDocument("id2", true).source()).isEqualTo(expected);
+  }
+
+  @Test
+  void anExportListsItsValuesInPages() throws IOException {
+    for (int number = 0; number < 5; number++) {
+      store.applyOperations(INDEX, List.of(history.addOperation("id" + number, "photo")));
+      store.commitStore(new byte[0]);
+    }
+
+    try (StoreExport export = store.exportLastCommit()) {
+      List<StoreExport.Value> values = export.listValues(Long.MIN_VALUE, Integer.MAX_VALUE);
+      assertThat(export.listValues(values.get(1).id() + 1, 2)).isEqualTo(values.subList(2, 4));
+    }
   }
 
   @Test

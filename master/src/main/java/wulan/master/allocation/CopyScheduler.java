@@ -23,6 +23,7 @@ final class CopyScheduler {
       Comparator.comparingLong(QueueEntry::rank).thenComparing(QueueEntry::shardId);
 
   private final PlacementTracker tracker;
+  private final PlacementRules rules;
   private final DemandAssessor assessor;
   private final TargetSelector selector;
   private final GroupPlanner groupPlanner;
@@ -43,6 +44,7 @@ final class CopyScheduler {
       TargetSelector selector,
       Scheduler scheduler) {
     this.tracker = tracker;
+    this.rules = rules;
     this.assessor = assessor;
     this.scheduler = scheduler;
     this.selector = selector;
@@ -58,7 +60,9 @@ final class CopyScheduler {
     while (!timers.isEmpty() && timers.first().rank() <= scheduler.getNanos()) {
       tracker.markDirty(timers.removeFirst().shardId());
     }
-    tracker.drainDirtyShards().forEach(this::reconcileShard);
+    List<TrackedShard> dirtyShards = tracker.drainDirtyShards();
+    allocateRestoredPrimaries(dirtyShards);
+    dirtyShards.forEach(this::reconcileShard);
     startRecoveries();
   }
 
@@ -94,6 +98,44 @@ final class CopyScheduler {
     }
   }
 
+  /** If space is short, places each restored shard once, so that no replica takes its space. */
+  private void allocateRestoredPrimaries(List<TrackedShard> dirtyShards) {
+    List<TrackedShard> shards =
+        dirtyShards.stream()
+            .filter(shard -> shard.isRestoring() && shard.copies.isEmpty())
+            .sorted(Comparator.comparingLong(shard -> -shard.sizeBytes))
+            .toList();
+    double neededBytes =
+        shards.stream()
+            .mapToDouble(
+                shard ->
+                    shard.sizeBytes * (1.0 + tracker.getMetadata(shard.id.index()).replicaCount()))
+            .sum();
+    if (shards.isEmpty()
+        || neededBytes
+            <= rules.getAvailableNodes().stream()
+                .mapToDouble(node -> node.disk.computeFreeBytes())
+                .sum()) {
+      return;
+    }
+    for (TrackedShard shard : shards) {
+      if (assessor.assessShard(shard) instanceof ShardDemand.AddCopy) {
+        addNewCopy(shard);
+      }
+    }
+  }
+
+  /** Adds a copy to a new shard, and returns false if no node can take it. */
+  private boolean addNewCopy(TrackedShard shard) {
+    TrackedNode target = selector.selectTarget(shard, selector.listAllowedNodes(shard, null), 1);
+    if (target == null) {
+      shardsWithoutTarget.add(shard.id);
+      return false;
+    }
+    tracker.addCopies(shard, List.of(target), null);
+    return true;
+  }
+
   private void allocateNewShard(TrackedShard shard) {
     IndexMetadata index = tracker.getMetadata(shard.id.index());
     Layout layout = Layout.readLayout(tracker.getState());
@@ -107,12 +149,9 @@ final class CopyScheduler {
       groupPlanner.allocateIndex(index, layout);
     }
     while (assessor.assessShard(shard) instanceof ShardDemand.AddCopy) {
-      TrackedNode target = selector.selectTarget(shard, selector.listAllowedNodes(shard, null), 1);
-      if (target == null) {
-        shardsWithoutTarget.add(shard.id);
+      if (!addNewCopy(shard)) {
         return;
       }
-      tracker.addCopies(shard, List.of(target), null);
     }
   }
 

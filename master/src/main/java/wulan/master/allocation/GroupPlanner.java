@@ -22,8 +22,8 @@ final class GroupPlanner {
   }
 
   /**
-   * Gives copies to the shards of {@code index}, which have none. With unequal zones some can still
-   * be missing afterwards.
+   * Gives copies to the shards of {@code index}, which have none. With unequal zones or full disks
+   * some can still be missing afterwards.
    */
   void allocateIndex(IndexMetadata index, Layout layout) {
     List<TrackedNode> candidates = listCandidates(index);
@@ -38,7 +38,10 @@ final class GroupPlanner {
       targetsByShard = fillNodes(index, layout, selectNodes(index, candidates, nodeCount));
     }
     for (TrackedShard shard : tracker.getShards(index.uuid())) {
-      List<TrackedNode> targets = targetsByShard.get(shard.id.number());
+      List<TrackedNode> targets =
+          targetsByShard.get(shard.id.number()).stream()
+              .filter(node -> !shard.isRestoring() || node.disk.hasSpaceForMove(shard.sizeBytes))
+              .toList();
       if (!targets.isEmpty()) {
         tracker.addCopies(shard, targets, null);
       }

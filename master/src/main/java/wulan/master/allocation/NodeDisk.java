@@ -43,6 +43,16 @@ final class NodeDisk {
     return incomingBytes <= lowHeadroomBytes && incomingBytes + bytes <= highHeadroomBytes;
   }
 
+  /** Returns whether {@code bytes} fit below the high watermark. Their shard has no other copy. */
+  boolean hasSpaceForRestore(long bytes) {
+    return incomingBytes + bytes <= highHeadroomBytes;
+  }
+
+  /** Returns how many more bytes fit below the low watermark. */
+  long computeFreeBytes() {
+    return Math.max(0, lowHeadroomBytes - incomingBytes);
+  }
+
   /** Returns whether {@code bytes} fit below the low watermark, as a voluntary move requires. */
   boolean hasSpaceForMove(long bytes) {
     return incomingBytes + bytes <= lowHeadroomBytes;

@@ -127,7 +127,9 @@ final class PlacementRules {
       if (zoneCount > 1 && countZoneCopies(shard, node, replacedCopy) >= zoneLimit) {
         return ZONE_FULL;
       }
-      if (shard.isNew() || node.disk.hasSpaceForRebuild(shard.sizeBytes)) {
+      if (shard.isNew()
+          ? !shard.isRestoring() || node.disk.hasSpaceForRestore(shard.sizeBytes)
+          : node.disk.hasSpaceForRebuild(shard.sizeBytes)) {
         return null;
       }
       node.disk.recordRefusal();

@@ -30,6 +30,7 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.backup.BackupRun;
 
 /**
  * The routing table indexed by node, updated in time proportional to each change, and the one place
@@ -252,9 +253,21 @@ final class PlacementTracker {
             uuid,
             _ ->
                 IntStream.range(0, index.shards().size())
-                    .mapToObj(number -> new TrackedShard(new ShardId(uuid, number)))
+                    .mapToObj(number -> createShard(new ShardId(uuid, number)))
                     .toList())
         .forEach(shard -> changedShards.add(shard.id));
+  }
+
+  /** A shard that a restore fills has the size of its snapshot from the start. */
+  private TrackedShard createShard(ShardId shardId) {
+    TrackedShard shard = new TrackedShard(shardId);
+    BackupRun.Restore restore =
+        state.backups().findAwaitedRestore(shardId, requireNonNull(state.getShard(shardId)));
+    if (restore != null) {
+      BackupRun.RestoredIndex index = requireNonNull(restore.indices().get(shardId.index()));
+      shard.sizeBytes = index.shards().get(shardId.number()).total().bytes();
+    }
+    return shard;
   }
 
   /** Starts a backoff for each copy that another component dropped from a node that is online. */
@@ -274,6 +287,7 @@ final class PlacementTracker {
     if (shard.lastChangeMillis == 0 || !routing.equals(shard.routing)) {
       shard.lastChangeMillis = scheduler.getWallMillis();
     }
+    boolean wasRestoring = shard.isRestoring();
     shard.routing = routing;
     ShardCopy primary = routing.findActivePrimary(state);
     TrackedNode primaryNode = primary == null ? null : nodes.get(primary.nodeId());
@@ -288,7 +302,9 @@ final class PlacementTracker {
         TrackedShard.Copy earlier =
             shard.findCopy(old -> old.leaving() && old.routing().allocationId() == id);
         if (active
-            && shard.findCopy(old -> old.node() == node && old.recoverySource() != null) != null) {
+            && shard.findCopy(
+                    old -> old.node() == node && (wasRestoring || old.recoverySource() != null))
+                != null) {
           node.disk.recordArrival(shard.sizeBytes, scheduler.getNanos());
         }
         copies.add(
@@ -334,6 +350,8 @@ final class PlacementTracker {
         copy.node().disk.addIncomingBytes(sign * shard.sizeBytes);
         copy.node().incomingRecoveryCount += sign * shard.getRecoveryWeight();
         copy.recoverySource().outgoingRecoveryCount += sign * shard.getRecoveryWeight();
+      } else if (shard.isRestoring()) {
+        copy.node().disk.addIncomingBytes(sign * shard.sizeBytes);
       }
     }
   }

@@ -37,7 +37,9 @@ final class TargetSelector {
     List<TrackedNode> candidates =
         narrowNodes(allowedNodes, node -> !node.getId().equals(shard.lastFailedNode), 1);
     candidates = narrowNodes(candidates, node -> !node.disk.isAboveLowWatermark(), 1);
-    if (!shard.isNew()) {
+    if (shard.isRestoring()) {
+      candidates = narrowNodes(candidates, node -> node.disk.hasSpaceForMove(shard.sizeBytes), 1);
+    } else if (!shard.isNew()) {
       // When many of the nodes are underfull, waiting for them costs less than moving copies twice.
       double meanFill = candidates.stream().mapToDouble(TrackedNode::getFill).average().orElse(0);
       candidates =

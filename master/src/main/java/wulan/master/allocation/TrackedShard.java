@@ -33,7 +33,7 @@ final class TrackedShard {
   List<Copy> copies = List.of();
   long lastChangeMillis;
 
-  /** The size of its primary, or 0 until that is reported. */
+  /** The size of its primary or of its snapshot, or 0 until that is reported. */
   long sizeBytes;
 
   /** The earliest time of a voluntary move, after an operator has cancelled one. */
@@ -51,6 +51,11 @@ final class TrackedShard {
 
   boolean isNew() {
     return routing.primaryTerm() == 0;
+  }
+
+  /** Returns whether it is new, but will be filled from a snapshot. */
+  boolean isRestoring() {
+    return isNew() && sizeBytes > 0;
   }
 
   boolean isRelocating() {

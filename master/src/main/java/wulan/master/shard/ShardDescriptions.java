@@ -32,6 +32,10 @@ public final class ShardDescriptions {
     if (restore != null) {
       ShardOutcome outcome = state.backups().getOutcomes(restore.id()).get(shardId);
       String source = "snapshot [" + restore.repository() + ":" + restore.snapshotName() + "]";
+      if (outcome == null && routing != null && routing.copies().isEmpty()) {
+        return "the restore from %s waits for a data node that can take the shard, such as one with enough disk space; `_cluster/allocation/explain` shows each node's reason"
+            .formatted(source);
+      }
       return outcome == null
           ? "the shard is being restored from "
               + source

@@ -3,6 +3,7 @@ package wulan.master.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -151,6 +152,67 @@ class BackupComponentTest {
     executeRequest(createRestore(List.of(defineTemplate("live"))));
   }
 
+  @Test
+  void placesRestoredShardsWhereTheyFit() {
+    NodeInfo emptyNode = master.addNodes(1, 1).getFirst();
+    reportDiskUsage(Map.of(node, 70, emptyNode, 0));
+
+    startSizedRestore(4, 0, 18);
+
+    assertThat(countCopies(node)).isZero();
+    assertThat(countCopies(emptyNode)).isEqualTo(4);
+  }
+
+  @Test
+  void placesEveryRestoredShardOnceBeforeAReplica() {
+    reportDiskUsage(Map.of(node, 0, master.addNodes(1, 1).getFirst(), 0));
+
+    startSizedRestore(4, 1, 40);
+
+    assertThat(master.getState().getIndex(RESTORED).shards())
+        .allMatch(shard -> shard.copies().size() == 1);
+  }
+
+  @Test
+  void placesARestoredShardWhenSpaceIsFreed() {
+    reportDiskUsage(Map.of(node, 60));
+    startSizedRestore(2, 0, 20);
+    master.electMaster();
+    assertThat(countCopies(node)).isOne();
+
+    reportDiskUsage(Map.of(node, 10));
+
+    assertThat(countCopies(node)).isEqualTo(2);
+  }
+
+  /** Each disk has 100 bytes. */
+  private void reportDiskUsage(Map<NodeInfo, Integer> usedBytes) {
+    usedBytes.forEach(master::setDiskUsage);
+    master.runSeconds(3);
+  }
+
+  private void startSizedRestore(int shardCount, int replicaCount, long shardBytes) {
+    ShardOutcome.Size size = new ShardOutcome.Size(1, shardBytes);
+    executeRequest(
+        createRestore(
+            new IndexMetadata(
+                RESTORED,
+                "cars",
+                shardCount,
+                replicaCount,
+                Settings.EMPTY,
+                Mapping.EMPTY,
+                new TreeMap<>()),
+            new ShardOutcome("manifest", 1, size, size, 0, 0, null),
+            List.of()));
+  }
+
+  private long countCopies(NodeInfo holder) {
+    return master.getState().getIndex(RESTORED).shards().stream()
+        .filter(shard -> shard.findCopy(holder.getId()) != null)
+        .count();
+  }
+
   private IndexUuid createClosedIndex() {
     IndexUuid index = master.createIndex("cars", 1, 0);
     master.executeRequest(
@@ -176,8 +238,14 @@ class BackupComponentTest {
             Settings.EMPTY,
             Mapping.EMPTY,
             new TreeMap<>(Map.of("stored-alias", defineAlias("stored-alias"))));
+    return createRestore(metadata, STORED, templates);
+  }
+
+  private BackupRequest.StartRestore createRestore(
+      IndexMetadata metadata, ShardOutcome stored, List<Template> templates) {
     BackupRun.RestoredIndex index =
-        new BackupRun.RestoredIndex("cars", new IndexUuid(1), List.of(STORED), null);
+        new BackupRun.RestoredIndex(
+            "cars", new IndexUuid(1), Collections.nCopies(metadata.shardCount(), stored), null);
     return new BackupRequest.StartRestore(
         new BackupRun.Restore(
             RESTORE_RUN_ID,

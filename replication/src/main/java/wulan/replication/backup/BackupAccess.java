@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
 
 /** What snapshots and restores use of a node's shard copies. Data loop only, unless noted. */
 public interface BackupAccess {
@@ -24,8 +25,17 @@ public interface BackupAccess {
    */
   @Nullable Cancellable holdClosedStore(ShardId shardId);
 
-  /** Starts to replace a held store by one of {@code sizeBytes}. Blocks, so it runs in a pool. */
-  StoreImport openImport(ShardId shardId, long sizeBytes) throws IOException;
+  /**
+   * Reserves {@code bytes} below the flood-stage watermark against other downloads and file copies,
+   * or fails if they are not available.
+   */
+  void reserveSpace(long bytes, Callback<Unit> callback);
+
+  /** Releases reserved {@code bytes} that have been written or given up. */
+  void releaseSpace(long bytes);
+
+  /** Starts to replace a held store. Blocks, so it runs in a pool. */
+  StoreImport openImport(ShardId shardId) throws IOException;
 
   /** Counts {@code bytes} against the recovery throttle, and runs {@code action} when it allows. */
   void awaitPermit(int bytes, Runnable action);

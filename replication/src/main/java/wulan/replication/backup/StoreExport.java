@@ -28,12 +28,8 @@ public interface StoreExport extends ShardStore.PinnedCommit {
 
   ShardStore.Commit getCommit();
 
-  /**
-   * Returns the values in ascending order of ID.
-   *
-   * @throws StoreRefusedException if there are more than {@code maxCount}
-   */
-  List<Value> listValues(int maxCount) throws IOException;
+  /** Returns the first {@code maxCount} values from {@code minId} on, in ascending order of ID. */
+  List<Value> listValues(long minId, int maxCount) throws IOException;
 
   /** Copies the verified stored bytes of {@code value} to {@code target} at {@code offset}. */
   void readValue(Value value, byte[] target, int offset) throws IOException;

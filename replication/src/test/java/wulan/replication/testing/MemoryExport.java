@@ -25,7 +25,7 @@ record MemoryExport(ShardStore.Commit commit, ShardStore.PinnedCommit pin) imple
   }
 
   @Override
-  public List<Value> listValues(int maxCount) {
+  public List<Value> listValues(long minId, int maxCount) {
     return List.of();
   }
 

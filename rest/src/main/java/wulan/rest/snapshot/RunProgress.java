@@ -18,12 +18,12 @@ import wulan.state.backup.ShardOutcome;
  * A snapshot or a restore, with the outcomes of its finished shards and the progress of those that
  * are being transferred.
  */
-record RunProgress(
+public record RunProgress(
     BackupRun run, Map<ShardId, ShardOutcome> outcomes, Map<ShardId, Progress> transfers) {
   private static final long NODE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   /** Asks the data nodes about {@code runs}. A node that does not answer adds no progress. */
-  static void collectProgress(
+  public static void collectProgress(
       AdminContext context,
       ClusterState state,
       List<? extends BackupRun> runs,

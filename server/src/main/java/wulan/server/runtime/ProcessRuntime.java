@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -44,8 +45,7 @@ public final class ProcessRuntime implements NodeRuntime {
   private static final int MIN_LONG_SEARCH_LIMIT = 64;
   private static final int LONG_SEARCHES_PER_PROCESSOR = 8;
 
-  /** They mostly wait for the network: two transfers, a sweep, and the requests of clients. */
-  private static final int REPOSITORY_THREAD_COUNT = 8;
+  private static final int IDLE_THREAD_SECONDS = 60;
 
   private final DataDirectory dataDirectory;
   private final NodeIdentity identity;
@@ -104,7 +104,17 @@ public final class ProcessRuntime implements NodeRuntime {
             getScheduler(Lane.Kind.SEARCH));
     pools.put(Pool.SEARCH, searchPool.getThreads());
     createPool(Pool.BACKGROUND, Math.max(3, processorCount / 2));
-    createPool(Pool.REPOSITORY, REPOSITORY_THREAD_COUNT);
+    // The caller bounds the threads of each repository, so that a stalled one blocks no other.
+    pools.put(
+        Pool.REPOSITORY,
+        new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            IDLE_THREAD_SECONDS,
+            TimeUnit.SECONDS,
+            new SynchronousQueue<>(),
+            createThreadFactory(Pool.REPOSITORY),
+            new ThreadPoolExecutor.DiscardPolicy()));
     createPool(Pool.COPY, COPY_THREAD_COUNT);
   }
 

@@ -11,16 +11,21 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.repository.BlobStore;
+import wulan.runtime.Nanos;
+import wulan.simulation.SimulatedMachine;
 import wulan.simulator.check.Checks;
+import wulan.state.backup.RepositoryDefinition;
 
 /** The repository of a simulated cluster. A call can fail before or after it takes effect. */
 public final class MemoryBlobStore implements BlobStore {
   private final RandomGenerator random;
   private final NavigableMap<String, byte[]> blobs = new TreeMap<>();
   private final Map<String, Register> registers = new TreeMap<>();
+  private final Set<String> stalledNames = new TreeSet<>();
   private double failureProbability;
   private boolean ignoresConditions;
   private long nextTag;
@@ -36,6 +41,19 @@ public final class MemoryBlobStore implements BlobStore {
   /** Makes every conditional write succeed, as on a server that lacks them. */
   public void ignoreConditions() {
     ignoresConditions = true;
+  }
+
+  /** Makes each later task on the repository {@code name} block for an hour. */
+  public void stallRepository(String name) {
+    stalledNames.add(name);
+  }
+
+  /** Opens the store for a task that runs on {@code machine}. All names share its content. */
+  BlobStore openStore(RepositoryDefinition definition, SimulatedMachine machine) {
+    if (stalledNames.contains(definition.name())) {
+      machine.prolongCurrentTask(Nanos.ofSeconds(3600));
+    }
+    return this;
   }
 
   public Set<String> listBlobNames() {

@@ -146,7 +146,7 @@ public final class SimulatedNode {
                 _ -> {},
                 _ -> Query.MATCH_ALL,
                 4 * shape.replication().maxInFlightBytes(),
-                _ -> cluster.getRepository(),
+                definition -> cluster.getRepository().openStore(definition, getMachine()),
                 dataNode
                     ? new NodeServices.Storage(
                         engine,
