@@ -11,7 +11,7 @@ import wulan.state.mapping.Mapping;
  * The definition of an index. The instance changes only when the definition does, so derived
  * objects can be cached by its identity. Setting keys start with {@code index.}.
  *
- * @param analysisVersion the rules by which analysis components make tokens. An index keeps the
+ * @param analysisVersion the rules by which values become tokens and dates. An index keeps the
  *     version that it was created with, so that its queries agree with all of its indexed terms
  * @param swap the index's part in a live reindex, or null
  */
@@ -25,8 +25,11 @@ public record IndexMetadata(
     SortedMap<String, Alias> aliases,
     @Since(value = 2, defaultValue = "1") int analysisVersion,
     @Since(2) @Nullable IndexSwap swap) {
-  /** In version 1, that of release 0.1.0, the {@code unique} filter leaves position gaps. */
-  public static final int LATEST_ANALYSIS_VERSION = 2;
+  /**
+   * Version n needs format version n. In version 1, the {@code unique} filter leaves position gaps.
+   * docs/documents.md lists what version 3 changes.
+   */
+  public static final int LATEST_ANALYSIS_VERSION = 3;
 
   /** Defines a new index. */
   public IndexMetadata(

@@ -1,8 +1,21 @@
 package wulan.state;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** Checks what only the engine can: analyzers, the index sort and alias filters. Thread-safe. */
 @FunctionalInterface
 public interface IndexValidator {
   /** Throws a 400 if a shard could not be opened with {@code index}. */
   void validateIndex(IndexMetadata index);
+
+  /**
+   * Returns the slow part of {@link #validateIndex}, or null if it has none. That part is not
+   * repeated while its result is reachable. Both it and this method can throw a 400.
+   *
+   * @param newAnalysis whether the analysis of {@code index} is subject to the limits of a new one
+   */
+  default @Nullable Supplier<?> findPreparation(IndexMetadata index, boolean newAnalysis) {
+    return null;
+  }
 }

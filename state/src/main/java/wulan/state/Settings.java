@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Units;
 import wulan.runtime.Wildcards;
@@ -29,6 +30,17 @@ public record Settings(SortedMap<String, JsonNode> values) {
     return value.isArray()
         ? value.valueStream().map(JsonNode::asText).toList()
         : List.of(value.asText());
+  }
+
+  /** As {@link #getList}, but splits a single value with {@link #splitList}. */
+  public List<String> getCommaSeparatedList(String key) {
+    JsonNode value = values.get(key);
+    return value != null && value.isTextual() ? splitList(value.asText()) : getList(key);
+  }
+
+  /** Returns the comma-separated parts of {@code text}, stripped, without empty ones. */
+  public static List<String> splitList(String text) {
+    return Stream.of(text.split(",")).map(String::strip).filter(part -> !part.isEmpty()).toList();
   }
 
   public int getInt(String key, int defaultValue) {

@@ -41,6 +41,7 @@ import wulan.simulation.Simulation;
 import wulan.state.ClusterState;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexState;
+import wulan.state.IndexValidator;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
@@ -120,7 +121,7 @@ final class ControlPlaneCluster {
                   clusterName,
                   MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
                   requestTableSize,
-                  TestComponent::createComponents)
+                  context -> TestComponent.createComponents(context, validator))
               : null;
       NodeInfo info =
           new NodeInfo(
@@ -219,15 +220,18 @@ final class ControlPlaneCluster {
     }
   }
 
+  /** Validates the indices of the terms that start from now on. */
+  IndexValidator validator = _ -> {};
+
   private record TestComponent(MasterContext context, AtomicInteger indexCount)
       implements MasterComponent {
-    static List<MasterComponent> createComponents(MasterContext context) {
+    static List<MasterComponent> createComponents(MasterContext context, IndexValidator validator) {
       AtomicInteger indexCount = new AtomicInteger();
       context.registerQueryHandler(
           CountIndices.class, (_, _, reply) -> reply.onSuccess(new IndexCount(indexCount.get())));
       return List.of(
           new TestComponent(context, indexCount),
-          new MetadataComponent(context, _ -> {}),
+          new MetadataComponent(context, validator),
           new JobComponent(context, _ -> {}));
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
@@ -28,6 +29,9 @@ import wulan.state.IndexSettings;
 public final class AnalysisReport {
   private static final Set<String> STANDARD_ATTRIBUTES =
       Set.of("term", "startOffset", "endOffset", "positionIncrement", "type");
+
+  /** The heap that building a component takes for each character or pair of synonyms. */
+  private static final long BYTES_PER_DEFINITION_UNIT = 16;
 
   private static final long BYTES_PER_TOKEN = 512;
   private static final long BYTES_PER_EXPLAINED_TOKEN = 1024;
@@ -60,6 +64,13 @@ public final class AnalysisReport {
       return analyzeWith(
           analyzer, analyzers.isConfigured(name) ? analyzer.positionIncrementGap() : 0);
     }
+    TaskMemory.reserveBytes(
+        BYTES_PER_DEFINITION_UNIT
+            * DefinitionLimits.checkChain(
+                analyzers.getSettings(),
+                request.charFilters(),
+                Stream.ofNullable(request.tokenizer()).toList(),
+                request.tokenFilters()));
     NamedAnalyzer custom =
         request.tokenizer() == null
             ? analyzers.createNormalizerChain(
@@ -100,8 +111,7 @@ public final class AnalysisReport {
     } catch (IOException
         | IllegalArgumentException
         | IllegalStateException
-        | IndexOutOfBoundsException
-        | StackOverflowError exception) {
+        | IndexOutOfBoundsException exception) {
       throw WulanException.createIllegalArgument(
           "analyzer [" + analyzer.name() + "] failed: " + exception);
     }

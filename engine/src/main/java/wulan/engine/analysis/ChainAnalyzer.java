@@ -32,13 +32,16 @@ final class ChainAnalyzer extends Analyzer {
   private final String tokenizerName;
   private final Supplier<Tokenizer> tokenizerFactory;
   private final List<Stage<TokenStream>> tokenFilters;
+  private final boolean replacesFinalSurrogate;
   private final Map<Boolean, Analyzer> markingAnalyzers = new ConcurrentHashMap<>();
 
   ChainAnalyzer(
       List<Stage<Reader>> charFilters,
       String tokenizerName,
       Supplier<Tokenizer> tokenizerFactory,
-      List<Stage<TokenStream>> tokenFilters) {
+      List<Stage<TokenStream>> tokenFilters,
+      boolean replacesFinalSurrogate) {
+    this.replacesFinalSurrogate = replacesFinalSurrogate;
     this.charFilters = List.copyOf(charFilters);
     this.tokenizerName = tokenizerName;
     this.tokenizerFactory = tokenizerFactory;
@@ -58,13 +61,15 @@ final class ChainAnalyzer extends Analyzer {
   }
 
   ChainAnalyzer withTokenFilters(List<Stage<TokenStream>> newTokenFilters) {
-    return new ChainAnalyzer(charFilters, tokenizerName, tokenizerFactory, newTokenFilters);
+    return new ChainAnalyzer(
+        charFilters, tokenizerName, tokenizerFactory, newTokenFilters, replacesFinalSurrogate);
   }
 
   ChainAnalyzer removeCharFilters() {
     return charFilters.isEmpty()
         ? this
-        : new ChainAnalyzer(List.of(), tokenizerName, tokenizerFactory, tokenFilters);
+        : new ChainAnalyzer(
+            List.of(), tokenizerName, tokenizerFactory, tokenFilters, replacesFinalSurrogate);
   }
 
   /** Returns whether the token filters lowercase an ASCII token, and do nothing else to it. */
@@ -139,7 +144,8 @@ final class ChainAnalyzer extends Analyzer {
 
   @Override
   protected Reader initReader(String fieldName, Reader reader) {
-    return applyStages(charFilters, reader, false);
+    return applyStages(
+        charFilters, replacesFinalSurrogate ? new FinalSurrogateReader(reader) : reader, false);
   }
 
   @Override

@@ -10,7 +10,6 @@ import java.util.regex.Pattern;
 import org.apache.lucene.analysis.charfilter.HTMLStripCharFilter;
 import org.apache.lucene.analysis.charfilter.MappingCharFilter;
 import org.apache.lucene.analysis.charfilter.NormalizeCharMap;
-import org.apache.lucene.analysis.pattern.PatternReplaceCharFilter;
 
 /** Lucene's character filters under OpenSearch's names. */
 final class CharFilters {
@@ -45,13 +44,9 @@ final class CharFilters {
       }
       case "pattern_replace" -> {
         triggerCharacters.set(0, Character.MAX_VALUE + 1);
-        Pattern pattern = options.getPattern(null);
-        String replacement = options.getString("replacement", "");
-        yield reader ->
-            new PatternReplaceCharFilter(
-                pattern,
-                replacement,
-                ExpansionLimits.limitReplacements(reader, pattern, replacement));
+        yield new PatternReplacement(
+                options.getPattern(null), options.getString("replacement", ""), true)
+            ::createCharFilter;
       }
       default -> throw options.createError("unknown type [" + type + "]");
     };

@@ -7,10 +7,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.Stream;
 import org.apache.lucene.analysis.CharArraySet;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.BoundedPattern;
+import wulan.state.Settings;
 
 /** The options of one analysis component. An option that no factory reads is an error. */
 final class ComponentOptions {
@@ -64,10 +65,7 @@ final class ComponentOptions {
   /** Returns an array's elements, or the comma-separated parts of a single value. */
   List<String> getList(String key) {
     return definition.path(key).isTextual()
-        ? Stream.of(getString(key, "").split(","))
-            .map(String::strip)
-            .filter(part -> !part.isEmpty())
-            .toList()
+        ? Settings.splitList(getString(key, ""))
         : getRules(key);
   }
 
@@ -86,6 +84,12 @@ final class ComponentOptions {
           "option [" + key + "] is required; reading it from a file is not supported");
     }
     return getRules(key);
+  }
+
+  /** As {@link #getList}; before analysis version 3, a single value is one element. */
+  List<String> getRequiredWords(String key, AnalysisSettings settings) {
+    List<String> elements = getRequiredRules(key);
+    return settings.analysisVersion() < 3 ? elements : getList(key);
   }
 
   /** Returns the words of {@code key}, with names such as {@code _english_} expanded. */
@@ -110,7 +114,7 @@ final class ComponentOptions {
   }
 
   /** Compiles the option {@code pattern} with the option {@code flags}. */
-  Pattern getPattern(@Nullable String defaultPattern) {
+  BoundedPattern getPattern(@Nullable String defaultPattern) {
     int flags = 0;
     for (String flag : getString("flags", "").toUpperCase(Locale.ROOT).split("\\|")) {
       flags |=
@@ -128,7 +132,7 @@ final class ComponentOptions {
           };
     }
     try {
-      return Pattern.compile(
+      return BoundedPattern.compilePattern(
           defaultPattern == null
               ? getRequiredString("pattern")
               : getString("pattern", defaultPattern),

@@ -2,19 +2,14 @@ package wulan.engine.analysis;
 
 import java.io.IOException;
 import java.io.Reader;
-import java.io.StringReader;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.lucene.analysis.CharFilter;
-import org.apache.lucene.analysis.TokenFilter;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeMemory;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 
 /**
  * Counts the characters that character filters add to a text, in queries as in documents. It stops
@@ -26,6 +21,10 @@ public final class ExpansionLimits {
 
   private static final long MAX_ADDED_CHARACTER_COUNT =
       NodeMemory.measureProcess().getCharFilterBytes() / CHARACTER_BYTES;
+
+  /** A copy must index what a primary with a larger heap has accepted. */
+  private static final long MAX_STORED_CHARACTER_COUNT =
+      NodeMemory.measureProcess().getDocumentIndexingBytes() / CHARACTER_BYTES;
 
   /** Growth is reported in steps of at least this many characters. */
   private static final int REPORT_STEP_LENGTH = 4096;
@@ -48,86 +47,32 @@ public final class ExpansionLimits {
     return new CountingFilter(filter.apply(countedInput), countedInput);
   }
 
-  /** Checks the input of {@code pattern_replace}, which builds its whole output at once. */
-  static Reader limitReplacements(Reader input, Pattern pattern, String replacement) {
-    return new PassThroughFilter(input) {
-      private @Nullable Reader checkedText;
-
-      @Override
-      public int read(char[] buffer, int offset, int length) throws IOException {
-        if (checkedText == null) {
-          String text = this.input.readAllAsString();
-          checkReplacements(text, pattern, replacement);
-          checkedText = new StringReader(text);
-        }
-        return checkedText.read(buffer, offset, length);
-      }
-    };
-  }
-
-  /** Checks each token before the token filter {@code pattern_replace} rewrites it. */
-  static TokenStream limitReplacements(TokenStream tokens, Pattern pattern, String replacement) {
-    return new TokenFilter(tokens) {
-      private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
-
-      @Override
-      public boolean incrementToken() throws IOException {
-        if (!input.incrementToken()) {
-          return false;
-        }
-        checkReplacements(term, pattern, replacement);
-        return true;
-      }
-    };
-  }
-
-  private static void checkReplacements(CharSequence text, Pattern pattern, String replacement) {
-    if ((text.length() + 1L) * replacement.length() < REPORT_STEP_LENGTH) {
-      return;
-    }
-    long referenceCount = replacement.chars().filter(character -> character == '$').count();
-    Growth growth = new Growth();
-    long addedCount = 0;
-    for (Matcher matcher = pattern.matcher(text); matcher.find(); ) {
-      addedCount += replacement.length() + (referenceCount - 1) * (matcher.end() - matcher.start());
-      growth.recordTotal(addedCount);
-    }
-  }
-
   /** The characters that one filter has added to one text. */
-  private static final class Growth {
+  static final class Growth {
+    /** Read here, because a regular expression can continue on another thread. */
+    private final LongConsumer observer = GROWTH_OBSERVER.orElse(_ -> {});
+
+    private final long maxCount =
+        StepBudget.isInStoredScope() ? MAX_STORED_CHARACTER_COUNT : MAX_ADDED_CHARACTER_COUNT;
     private long reportedCount;
 
     void recordTotal(long addedCount) {
       if (addedCount - reportedCount < REPORT_STEP_LENGTH) {
         return;
       }
-      if (GROWTH_OBSERVER.isBound()) {
-        GROWTH_OBSERVER.get().accept(addedCount - reportedCount);
-      }
+      observer.accept(addedCount - reportedCount);
       reportedCount = addedCount;
-      if (addedCount > MAX_ADDED_CHARACTER_COUNT) {
+      if (addedCount > maxCount) {
         throw WulanException.createIllegalArgument(
             "a token filter or a character filter adds more than "
-                + MAX_ADDED_CHARACTER_COUNT
+                + maxCount
                 + " characters to one text, which this node's heap cannot hold");
       }
     }
   }
 
-  private abstract static class PassThroughFilter extends CharFilter {
-    PassThroughFilter(Reader input) {
-      super(input);
-    }
-
-    @Override
-    protected int correct(int offset) {
-      return offset;
-    }
-  }
-
   /** Counts characters, and limits their excess over those of {@code source}, if there is one. */
-  private static final class CountingFilter extends PassThroughFilter {
+  private static final class CountingFilter extends CharFilter {
     private final @Nullable CountingFilter source;
     private final Growth growth = new Growth();
     private long characterCount;
@@ -135,6 +80,11 @@ public final class ExpansionLimits {
     CountingFilter(Reader input, @Nullable CountingFilter source) {
       super(input);
       this.source = source;
+    }
+
+    @Override
+    protected int correct(int offset) {
+      return offset;
     }
 
     @Override

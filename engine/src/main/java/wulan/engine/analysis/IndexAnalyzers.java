@@ -61,6 +61,10 @@ public final class IndexAnalyzers {
                     .close());
   }
 
+  AnalysisSettings getSettings() {
+    return settings;
+  }
+
   public boolean isConfigured(String analyzerName) {
     return settings.definitions().path("analyzer").has(analyzerName);
   }
@@ -130,6 +134,9 @@ public final class IndexAnalyzers {
                 language.createAnalyzer(
                     options.getStopWords("stopwords", language.getStopWords(), false),
                     new CharArraySet(options.getList("stem_exclusion"), false));
+            if (settings.analysisVersion() >= 3) {
+              languageAnalyzer = FinalSurrogateReader.wrapAnalyzer(languageAnalyzer);
+            }
             yield new NamedAnalyzer(
                 name,
                 languageAnalyzer,
@@ -252,7 +259,8 @@ public final class IndexAnalyzers {
                   "tokenizer",
                   tokenizer,
                   (type, options) -> Tokenizers.createTokenizer(type, options, settings)),
-              List.of());
+              List.of(),
+              settings.analysisVersion() >= 3);
       List<ChainAnalyzer.Stage<TokenStream>> tokenStages = new ArrayList<>();
       if (settings
           .resolveDefinition("tokenizer", tokenizer)
@@ -273,7 +281,8 @@ public final class IndexAnalyzers {
                     (type, options) ->
                         new ChainAnalyzer.Stage<>(
                             getComponentName(reference),
-                            type,
+                            // A pattern can fail, and its steps are counted over the whole text.
+                            options.hasOption("keywords_pattern") ? "pattern_keyword_marker" : type,
                             TokenFilters.createTokenFilter(type, options, settings, precedingChain),
                             TokenFilters.NORMALIZING_TYPES.contains(type)));
         ChainAnalyzer.Stage<TokenStream> stage =
@@ -344,7 +353,7 @@ public final class IndexAnalyzers {
     return !text.isEmpty() && !Character.isHighSurrogate(text.charAt(text.length() - 1));
   }
 
-  private static String getComponentName(JsonNode reference) {
+  static String getComponentName(JsonNode reference) {
     return reference.isObject()
         ? "__anonymous__" + reference.path("type").asText()
         : reference.asText();

@@ -39,6 +39,34 @@ final class SynonymRules {
     }
   }
 
+  /** Returns an upper bound on the pairs of input and output that the rules expand to. */
+  static long countPairs(ComponentOptions options) {
+    boolean expands = options.getBoolean("expand", true);
+    return options.getRules("synonyms").stream()
+        .flatMap(String::lines)
+        .filter(rule -> !rule.startsWith("#"))
+        .mapToLong(rule -> countRulePairs(rule, expands))
+        .sum();
+  }
+
+  private static long countRulePairs(String rule, boolean expands) {
+    long[] termCounts = {1, 1};
+    int side = 0;
+    for (int index = 0; index < rule.length(); index++) {
+      if (rule.charAt(index) == '\\') {
+        index++;
+      } else if (rule.charAt(index) == ',') {
+        termCounts[side]++;
+      } else if (rule.startsWith("=>", index)) {
+        side = 1;
+      }
+    }
+    // Lucene drops an empty side, which turns a mapping into a list of equivalent terms.
+    boolean equivalence = side == 0 || rule.startsWith("=>") || rule.endsWith("=>");
+    long termCount = termCounts[0] + termCounts[1] - 1;
+    return equivalence ? termCount * (expands ? termCount : 1) : termCounts[0] * termCounts[1];
+  }
+
   /** Parses Solr's rule format; if lenient, it skips the terms that analysis eliminates. */
   private static final class SynonymRuleParser extends SolrSynonymParser {
     private final boolean lenient;

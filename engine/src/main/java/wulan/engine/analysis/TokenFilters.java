@@ -3,10 +3,10 @@ package wulan.engine.analysis;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.StopFilter;
 import org.apache.lucene.analysis.TokenFilter;
@@ -18,7 +18,6 @@ import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.analysis.miscellaneous.KeepWordFilter;
 import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 import org.apache.lucene.analysis.miscellaneous.LimitTokenCountFilter;
-import org.apache.lucene.analysis.miscellaneous.PatternKeywordMarkerFilter;
 import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
 import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
 import org.apache.lucene.analysis.miscellaneous.WordDelimiterFilter;
@@ -26,13 +25,12 @@ import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
 import org.apache.lucene.analysis.miscellaneous.WordDelimiterIterator;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.NGramTokenFilter;
-import org.apache.lucene.analysis.pattern.PatternCaptureGroupTokenFilter;
-import org.apache.lucene.analysis.pattern.PatternReplaceFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.util.ElisionFilter;
+import wulan.runtime.regex.BoundedPattern;
 import wulan.state.IndexSettings;
 
 /** Lucene's token filters under OpenSearch's names. */
@@ -119,12 +117,14 @@ final class TokenFilters {
               options.getString("language", options.getString("name", "english")), options);
       case "keyword_marker" -> {
         if (options.hasOption("keywords_pattern")) {
-          Pattern pattern = Pattern.compile(options.getRequiredString("keywords_pattern"));
-          yield input -> new PatternKeywordMarkerFilter(input, pattern);
+          BoundedPattern pattern =
+              BoundedPattern.compilePattern(options.getRequiredString("keywords_pattern"), 0);
+          yield input -> new PatternFilters.KeywordMarker(input, pattern);
         }
         CharArraySet keywords =
             new CharArraySet(
-                options.getRequiredRules("keywords"), options.getBoolean("ignore_case", false));
+                options.getRequiredWords("keywords", settings),
+                options.getBoolean("ignore_case", false));
         yield input -> new SetKeywordMarkerFilter(input, keywords);
       }
       case "stemmer_override" -> Stemmers.createStemmerOverride(options);
@@ -179,7 +179,7 @@ final class TokenFilters {
                   "maxOutputTokenSize",
                   Integer.toString(options.getInt("max_output_size", 255))));
       case "keep_types" -> {
-        Set<String> types = Set.copyOf(options.getRequiredRules("types"));
+        Set<String> types = Set.copyOf(options.getRequiredWords("types", settings));
         String mode = options.getString("mode", "include");
         if (!mode.matches("include|exclude")) {
           throw options.createError(
@@ -188,15 +188,15 @@ final class TokenFilters {
         yield input -> new TypeTokenFilter(input, types, mode.equals("include"));
       }
       case "pattern_capture" -> {
-        Pattern[] patterns =
+        List<BoundedPattern> patterns =
             options.getRequiredRules("patterns").stream()
-                .map(Pattern::compile)
-                .toArray(Pattern[]::new);
-        if (patterns.length == 0) {
+                .map(pattern -> BoundedPattern.compilePattern(pattern, 0))
+                .toList();
+        if (patterns.isEmpty()) {
           throw options.createError("option [patterns] must not be empty");
         }
         boolean preserveOriginal = options.getBoolean("preserve_original", true);
-        yield input -> new PatternCaptureGroupTokenFilter(input, preserveOriginal, patterns);
+        yield input -> new PatternFilters.Capturer(input, patterns, preserveOriginal);
       }
       case "length" -> {
         int minimum = options.getInt("min", 0);
@@ -218,7 +218,7 @@ final class TokenFilters {
       case "keep" -> {
         CharArraySet words =
             new CharArraySet(
-                options.getRequiredRules("keep_words"),
+                options.getRequiredWords("keep_words", settings),
                 options.getBoolean("keep_words_case", false));
         yield input -> new KeepWordFilter(input, words);
       }
@@ -231,15 +231,12 @@ final class TokenFilters {
         yield input -> new ElisionFilter(input, articles);
       }
       case "pattern_replace" -> {
-        Pattern pattern = options.getPattern(null);
-        String replacement = options.getString("replacement", "");
-        boolean replaceAll = options.getBoolean("all", true);
-        yield input ->
-            new PatternReplaceFilter(
-                replaceAll ? ExpansionLimits.limitReplacements(input, pattern, replacement) : input,
-                pattern,
-                replacement,
-                replaceAll);
+        PatternReplacement replacement =
+            new PatternReplacement(
+                options.getPattern(null),
+                options.getString("replacement", ""),
+                options.getBoolean("all", true));
+        yield input -> new PatternFilters.Replacer(input, replacement);
       }
       default -> {
         String luceneName = LUCENE_NAMES.get(type);

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.TokenizerFactory;
@@ -15,8 +14,8 @@ import org.apache.lucene.analysis.core.KeywordTokenizer;
 import org.apache.lucene.analysis.core.LetterTokenizer;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
-import org.apache.lucene.analysis.pattern.PatternTokenizer;
 import org.apache.lucene.analysis.util.CharTokenizer;
+import wulan.runtime.regex.BoundedPattern;
 import wulan.state.IndexSettings;
 
 /** Lucene's tokenizers under OpenSearch's names. */
@@ -43,9 +42,9 @@ final class Tokenizers {
       case "letter", "lowercase" -> LetterTokenizer::new;
       case "keyword" -> KeywordTokenizer::new;
       case "pattern" -> {
-        Pattern pattern = options.getPattern("\\W+");
+        BoundedPattern pattern = options.getPattern("\\W+");
         int group = options.getInt("group", -1);
-        yield () -> new PatternTokenizer(pattern, group);
+        yield () -> new BoundedPatternTokenizer(pattern, group);
       }
       case "path_hierarchy" -> {
         String delimiter = options.getString("delimiter", "/");
@@ -62,8 +61,13 @@ final class Tokenizers {
                 Boolean.toString(options.getBoolean("reverse", false))));
       }
       case "char_group" -> {
+        List<String> names = options.getRequiredRules("tokenize_on_chars");
+        // A single character, such as a comma or a space, is not a list.
+        boolean single =
+            names.size() == 1 && CharFilters.unescapeText(names.getFirst()).length() == 1;
         IntPredicate separators =
-            parseCharacterClasses(options.getRequiredRules("tokenize_on_chars"), options);
+            parseCharacterClasses(
+                single ? names : options.getRequiredWords("tokenize_on_chars", settings), options);
         yield () -> CharTokenizer.fromSeparatorCharPredicate(separators);
       }
       case "ngram", "edge_ngram" ->

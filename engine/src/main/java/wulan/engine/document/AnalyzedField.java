@@ -3,6 +3,7 @@ package wulan.engine.document;
 import java.io.IOException;
 import org.apache.lucene.document.Field;
 import wulan.engine.analysis.TermSource;
+import wulan.runtime.regex.StepBudget;
 
 /** A value of a text field, which can produce its terms without a token stream. */
 public final class AnalyzedField extends Field {
@@ -15,7 +16,11 @@ public final class AnalyzedField extends Field {
 
   /** Passes on the tokens, and returns the position increment before the field's next value. */
   public long emitTerms(TermSource.TermConsumer consumer) throws IOException {
-    return (long) field.getIndexAnalyzer().terms().emitTerms(stringValue(), consumer)
-        + field.getPositionIncrementGap();
+    long gap = field.getPositionIncrementGap();
+    TermSource terms = field.getIndexAnalyzer().terms();
+    if (field.getIndexAnalyzer().knownIndexable().test(stringValue())) {
+      return gap + terms.emitTerms(stringValue(), consumer);
+    }
+    return gap + StepBudget.runInStoredScope(() -> terms.emitTerms(stringValue(), consumer));
   }
 }

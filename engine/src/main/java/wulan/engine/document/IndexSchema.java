@@ -18,6 +18,7 @@ import wulan.engine.analysis.NamedAnalyzer;
 import wulan.replication.Operation;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.Wildcards;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
 import wulan.state.mapping.FieldMapping;
@@ -159,12 +160,14 @@ public final class IndexSchema {
    * nested documents first, the root last. Text is analyzed later, by {@link #getIndexAnalyzer}.
    */
   public List<Document> parseDocument(Operation operation) {
-    return SourceIndexer.parseDocuments(
-        getSchemaAt(operation.mappingVersion()),
-        operation.id(),
-        requireNonNull(operation.source()),
-        operation.isFormat1(),
-        SourceIndexer.MAX_DOCUMENT_BYTES);
+    return StepBudget.runInStoredScope(
+        () ->
+            SourceIndexer.parseDocuments(
+                getSchemaAt(operation.mappingVersion()),
+                operation.id(),
+                requireNonNull(operation.source()),
+                operation.isFormat1(),
+                SourceIndexer.MAX_DOCUMENT_BYTES));
   }
 
   /**

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.AnalysisSettings;
 import wulan.engine.analysis.IndexAnalyzers;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.IndexMetadata;
 import wulan.state.Settings;
 
@@ -13,7 +14,10 @@ import wulan.state.Settings;
  */
 public final class IndexSchemas {
   private final LoadingCache<AnalysisSettings, IndexAnalyzers> analyzers =
-      Caffeine.newBuilder().executor(Runnable::run).weakValues().build(IndexAnalyzers::new);
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .weakValues()
+          .build(settings -> StepBudget.runInStoredScope(() -> new IndexAnalyzers(settings)));
   private final LoadingCache<IndexMetadata, IndexSchema> schemas =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(this::createSchema);
 
@@ -30,6 +34,11 @@ public final class IndexSchemas {
         index == null
             ? AnalysisSettings.parseSettings(Settings.EMPTY, IndexMetadata.LATEST_ANALYSIS_VERSION)
             : AnalysisSettings.parseSettings(index.settings(), index.analysisVersion()));
+  }
+
+  /** Returns whether {@link #getAnalyzers} would have to build configured components. */
+  boolean needsBuild(AnalysisSettings settings) {
+    return !settings.definitions().isEmpty() && analyzers.getIfPresent(settings) == null;
   }
 
   private IndexSchema createSchema(IndexMetadata index) {

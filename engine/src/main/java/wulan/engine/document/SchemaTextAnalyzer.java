@@ -5,7 +5,9 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.document.AnalyzeRequest;
 import wulan.coordinator.document.TextAnalyzer;
 import wulan.engine.analysis.AnalysisReport;
+import wulan.engine.analysis.IndexAnalyzers;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
@@ -20,12 +22,16 @@ public final class SchemaTextAnalyzer implements TextAnalyzer {
 
   @Override
   public JsonNode analyzeText(@Nullable IndexMetadata index, AnalyzeRequest request) {
+    IndexAnalyzers analyzers = schemas.getAnalyzers(index);
+    return StepBudget.runInRequestScope(() -> buildReport(index, analyzers, request));
+  }
+
+  private JsonNode buildReport(
+      @Nullable IndexMetadata index, IndexAnalyzers analyzers, AnalyzeRequest request) {
     Settings settings = index == null ? Settings.EMPTY : index.settings();
     AnalysisReport report =
         new AnalysisReport(
-            schemas.getAnalyzers(index),
-            request,
-            IndexSettings.MAX_ANALYZED_TOKEN_COUNT.getValue(settings));
+            analyzers, request, IndexSettings.MAX_ANALYZED_TOKEN_COUNT.getValue(settings));
     if (request.field() == null) {
       return report.analyzeWithComponents();
     }

@@ -1,8 +1,13 @@
 package wulan.engine.document;
 
 import java.io.IOException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.analysis.AnalysisSettings;
+import wulan.engine.analysis.DefinitionLimits;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.DocumentRouting;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexValidator;
@@ -30,6 +35,21 @@ public final class SchemaValidator implements IndexValidator {
     }
     MappingLimits.checkLimits(index.mapping(), index.settings());
     schemas.getSchema(index).findFields("*").forEach(SchemaValidator::checkField);
+  }
+
+  @Override
+  public @Nullable Supplier<?> findPreparation(IndexMetadata index, boolean newAnalysis) {
+    AnalysisSettings settings =
+        AnalysisSettings.parseSettings(index.settings(), index.analysisVersion());
+    if (newAnalysis) {
+      DefinitionLimits.checkSettings(settings);
+    }
+    if (!schemas.needsBuild(settings)) {
+      return null;
+    }
+    // The regular expressions of an analyzer run on each term of its synonyms.
+    Supplier<?> build = () -> schemas.getAnalyzers(index);
+    return newAnalysis ? () -> StepBudget.runInRequestScope(build) : build;
   }
 
   private static void checkField(SchemaField field) {

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.IndexSettings;
 import wulan.state.mapping.MappingErrors;
 
@@ -167,9 +168,15 @@ final class SourceValidator {
       ValueParser values = new ValueParser(cost, false);
       DynamicFields dynamicFields = new DynamicFields(schema, numberKinds);
       try {
-        SourceParser.checkSource(schema, id, source, values, this::skipsRefusal, dynamicFields);
+        Walk walk =
+            StepBudget.runInRequestScope(
+                () -> {
+                  SourceParser.checkSource(
+                      schema, id, source, values, this::skipsRefusal, dynamicFields);
+                  return new Walk(cost, values, dynamicFields);
+                });
         if (!dynamicFields.isOutdated()) {
-          return new Walk(cost, values, dynamicFields);
+          return walk;
         }
       } catch (IndexingCost.ExceededException _) {
         exceededCost = cost;

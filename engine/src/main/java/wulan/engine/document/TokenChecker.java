@@ -64,8 +64,7 @@ final class TokenChecker {
     } catch (IOException
         | IllegalArgumentException
         | IllegalStateException
-        | IndexOutOfBoundsException
-        | StackOverflowError exception) {
+        | IndexOutOfBoundsException exception) {
       throw WulanException.createIllegalArgument(
           "analyzer [" + field.getIndexAnalyzer().name() + "] failed: " + exception);
     }

@@ -12,6 +12,7 @@ import wulan.runtime.Limit;
 import wulan.runtime.TaskMemory;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.IndexMetadata;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DateMath;
@@ -48,7 +49,10 @@ public final class QueryCompiler {
   /** Compiles a query on the documents of {@code nestedPath}; null is the top level. */
   public Query compileQuery(wulan.api.query.Query query, @Nullable String nestedPath) {
     try {
-      return TaskMemory.runStep(() -> new Compilation(this, nestedPath).compileQuery(query));
+      return TaskMemory.runStep(
+          () ->
+              StepBudget.runInRequestScope(
+                  () -> new Compilation(this, nestedPath).compileQuery(query)));
     } catch (WulanException | IllegalArgumentException exception) {
       if (!isInvalidQuery(exception)) {
         throw exception;

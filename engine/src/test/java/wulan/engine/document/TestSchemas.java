@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.apache.lucene.index.IndexableField;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import wulan.replication.Operation;
 import wulan.runtime.IndexUuid;
@@ -70,5 +75,24 @@ final class TestSchemas {
   static Operation createWrite(byte[] source, long mappingVersion) {
     return new Operation(
         1, 0, "1", null, 1, source, mappingVersion, Operation.NO_EXTERNAL_VERSION, 0);
+  }
+
+  /** Returns the terms that a copy indexes for the text fields of a committed {@code source}. */
+  static List<String> listIndexedTerms(IndexMetadata index, String source) {
+    List<String> terms = new ArrayList<>();
+    for (IndexableField field :
+        SCHEMAS
+            .getSchema(index)
+            .parseDocument(createWrite(toBytes(source), index.mapping().version()))
+            .getLast()) {
+      if (field instanceof AnalyzedField text) {
+        try {
+          text.emitTerms((term, _) -> terms.add(term.utf8ToString()));
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
+        }
+      }
+    }
+    return terms;
   }
 }

@@ -30,7 +30,7 @@ public final class IndexCreation {
     IndexMetadata metadata = stored;
     if (!settingChanges.values().isEmpty()) {
       metadata = IndexSettingsUpdate.applyChanges(stored, settingChanges, false);
-      validator.validateIndex(metadata);
+      IndexValidation.validateChange(validator, stored, metadata);
     }
     checkName(builder.getState(), metadata.name());
     addIndex(builder, metadata);

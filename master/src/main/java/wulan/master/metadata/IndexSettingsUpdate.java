@@ -77,7 +77,11 @@ final class IndexSettingsUpdate {
     collectFieldAnalyzers(metadata.mapping().toJson(), prefixes);
     for (String analyzerPrefix : List.copyOf(prefixes)) {
       for (String kind : COMPONENT_KINDS) {
-        for (String name : metadata.settings().getList(analyzerPrefix + kind)) {
+        // The name of the one tokenizer is not split.
+        for (String name :
+            kind.equals("tokenizer")
+                ? metadata.settings().getList(analyzerPrefix + kind)
+                : metadata.settings().getCommaSeparatedList(analyzerPrefix + kind)) {
           prefixes.add(formatPrefix(kind, name));
         }
       }

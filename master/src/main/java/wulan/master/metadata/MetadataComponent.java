@@ -66,10 +66,15 @@ public final class MetadataComponent implements MasterComponent {
       case MetadataRequest.UpdateAliases update ->
           builder.applyOnce(
               update.requestId(),
-              () -> AliasUpdate.computeChanges(state, update.actions(), validator));
+              () ->
+                  AliasUpdate.computeChanges(
+                      state,
+                      update.actions(),
+                      index -> IndexValidation.validateChange(validator, index, index)));
       case MetadataRequest.PutTemplate put ->
           builder.applyOnce(
-              put.requestId(), () -> TemplateUpdate.putTemplate(state, put, this::buildMetadata));
+              put.requestId(),
+              () -> TemplateUpdate.putTemplate(state, put, create -> buildMetadata(state, create)));
       case MetadataRequest.DeleteTemplates delete ->
           builder.applyOnce(
               delete.requestId(), () -> TemplateUpdate.deleteTemplates(state, delete));
@@ -91,12 +96,13 @@ public final class MetadataComponent implements MasterComponent {
     IndexCreation.checkName(state, request.name());
     IndexSettings.REGISTRY.validateDurations(request.settings());
     StateBuilder trial = new StateBuilder(state);
-    IndexCreation.addIndex(trial, buildMetadata(IndexTemplates.applyTemplates(state, request)));
+    IndexCreation.addIndex(
+        trial, buildMetadata(state, IndexTemplates.applyTemplates(state, request)));
     return trial.getChanges();
   }
 
   /** Returns the index that {@code request} defines, or throws a 400. */
-  private IndexMetadata buildMetadata(CreateIndexRequest request) {
+  private IndexMetadata buildMetadata(ClusterState state, CreateIndexRequest request) {
     String name = request.name();
     Settings settings = Settings.EMPTY.applyChanges(request.settings());
     IndexSettings.REGISTRY.validateStoredSettings(settings);
@@ -119,8 +125,10 @@ public final class MetadataComponent implements MasterComponent {
             IndexSettings.REPLICA_COUNT.getValue(settings),
             settings,
             Mapping.EMPTY.mergePatch(request.mapping()),
-            aliases);
-    validator.validateIndex(metadata);
+            aliases,
+            // Every node must know the version, and a rollback must remain possible.
+            Math.min(state.formatVersion(), IndexMetadata.LATEST_ANALYSIS_VERSION));
+    IndexValidation.validateChange(validator, null, metadata);
     return metadata;
   }
 
@@ -145,7 +153,7 @@ public final class MetadataComponent implements MasterComponent {
       Mapping merged = mergedMappings.computeIfAbsent(metadata.mapping(), request::applyPatch);
       if (!merged.equals(metadata.mapping())) {
         IndexBlock.READ_ONLY.checkNotSet(metadata);
-        validator.validateIndex(metadata.withMapping(merged));
+        IndexValidation.validateChange(validator, metadata, metadata.withMapping(merged));
         changes.add(StateChange.PutFields.createChange(metadata, merged));
       }
     }
@@ -161,7 +169,7 @@ public final class MetadataComponent implements MasterComponent {
       IndexMetadata updated =
           IndexSettingsUpdate.applyChanges(metadata, request.changes(), request.preserveExisting());
       if (!updated.equals(metadata)) {
-        validator.validateIndex(updated);
+        IndexValidation.validateChange(validator, metadata, updated);
         addedCopyCount += updated.getCopyCount() - metadata.getCopyCount();
         changes.add(new StateChange.PutIndex(updated));
       }

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.master.DeferredRequestException;
 import wulan.master.MasterComponent;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeIdentity;
@@ -66,6 +67,8 @@ final class ComponentChain {
     try {
       handler.run();
       return null;
+    } catch (DeferredRequestException deferral) {
+      throw deferral;
     } catch (WulanException refusal) {
       return refusal.getFailure();
     } catch (RuntimeException | StackOverflowError exception) {

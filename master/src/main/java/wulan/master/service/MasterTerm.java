@@ -99,7 +99,11 @@ final class MasterTerm implements MasterContext {
     scheduler = lane.scheduler();
     controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
     committed = dependencies.committed();
-    requests = new RequestQueue(dependencies.requestTableSize());
+    requests =
+        new RequestQueue(
+            dependencies.requestTableSize(),
+            runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler),
+            this::scheduleBatch);
     earlierRequests = new EarlierRequests(committed.getState(), dependencies.requestTableSize());
     publisher =
         new Publisher(

@@ -1,13 +1,18 @@
 package wulan.master.service;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import wulan.master.DeferredRequestException;
 import wulan.master.protocol.MasterCalls;
+import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeIdentity;
@@ -35,6 +40,11 @@ final class RequestQueue {
   private static final class PendingRequest {
     final MasterCalls.Submit submit;
     final List<Callback<MasterCalls.Outcome>> replies = new ArrayList<>(1);
+
+    /** The results of its preparations, which a cache holds only while they are reachable. */
+    final List<Object> preparedResults = new ArrayList<>(0);
+
+    @Nullable Supplier<?> preparation;
     @Nullable Failure refusal;
 
     PendingRequest(MasterCalls.Submit submit) {
@@ -52,12 +62,21 @@ final class RequestQueue {
   private final Map<Key, PendingRequest> executed = new LinkedHashMap<>();
   private long queuedBytes;
 
-  RequestQueue(int maxOutcomeCount) {
+  /** The requests that wait for a preparation. That of the first one is running. */
+  private final LinkedHashMap<Key, PendingRequest> deferred = new LinkedHashMap<>();
+
+  private final BlockingExecutor preparationExecutor;
+  private final Runnable requeueListener;
+
+  RequestQueue(
+      int maxOutcomeCount, BlockingExecutor preparationExecutor, Runnable requeueListener) {
+    this.preparationExecutor = preparationExecutor;
+    this.requeueListener = requeueListener;
     this.maxOutcomeCount = maxOutcomeCount;
   }
 
   int getQueuedCount() {
-    return queued.size();
+    return queued.size() + deferred.size();
   }
 
   void addRequest(
@@ -68,13 +87,18 @@ final class RequestQueue {
       reply.onSuccess(outcome);
       return;
     }
-    PendingRequest pending = executed.getOrDefault(key, queued.get(key));
+    PendingRequest pending =
+        executed.getOrDefault(key, deferred.getOrDefault(key, queued.get(key)));
     if (pending == null) {
       if (submit.requestId() <= discardedRequestIds.getOrDefault(sender, -1L)) {
         throw MasterCalls.createUnknownOutcomeFailure();
-      } else if (queued.size() >= CAPACITY || queuedBytes >= CAPACITY_BYTES) {
+      } else if (getQueuedCount() >= CAPACITY || queuedBytes >= CAPACITY_BYTES) {
         throw MasterCalls.createRetryFailure(
-            "the master's queue holds " + queued.size() + " requests of " + queuedBytes + " bytes");
+            "the master's queue holds "
+                + getQueuedCount()
+                + " requests of "
+                + queuedBytes
+                + " bytes");
       }
       pending = new PendingRequest(submit);
       queued.put(key, pending);
@@ -90,11 +114,49 @@ final class RequestQueue {
     while (!queued.isEmpty() && hasCapacity.getAsBoolean()) {
       Map.Entry<Key, PendingRequest> entry = queued.pollFirstEntry();
       PendingRequest pending = entry.getValue();
-      executed.put(entry.getKey(), pending);
-      queuedBytes -= pending.submit.request().getEncodedSize();
-      pending.refusal = executor.executeRequest(entry.getKey().sender(), pending.submit);
+      try {
+        if (pending.refusal == null) {
+          pending.refusal = executor.executeRequest(entry.getKey().sender(), pending.submit);
+        }
+        executed.put(entry.getKey(), pending);
+        queuedBytes -= pending.submit.request().getEncodedSize();
+      } catch (DeferredRequestException deferral) {
+        pending.preparation = deferral.getPreparation();
+        deferred.put(entry.getKey(), pending);
+        if (deferred.size() == 1) {
+          startPreparation(pending);
+        }
+      }
     }
     return !executed.isEmpty();
+  }
+
+  /** Preparations run one at a time, which bounds their heap and their threads. */
+  private void startPreparation(PendingRequest pending) {
+    Supplier<?> preparation = requireNonNull(pending.preparation);
+    preparationExecutor.<Object>submitTask(
+        preparation::get,
+        Callback.createCallback(
+            result -> {
+              pending.preparedResults.add(result);
+              requeueFirstDeferred();
+            },
+            failure -> {
+              pending.refusal = failure.getFailure();
+              requeueFirstDeferred();
+            }));
+  }
+
+  private void requeueFirstDeferred() {
+    Map.Entry<Key, PendingRequest> entry = deferred.pollFirstEntry();
+    if (entry == null) {
+      return; // The term has ended.
+    }
+    queued.put(entry.getKey(), entry.getValue());
+    if (!deferred.isEmpty()) {
+      startPreparation(deferred.firstEntry().getValue());
+    }
+    requeueListener.run();
   }
 
   /**
@@ -120,7 +182,7 @@ final class RequestQueue {
   }
 
   void failRequests(WulanException failure) {
-    for (Map<Key, PendingRequest> requests : List.of(executed, queued)) {
+    for (Map<Key, PendingRequest> requests : List.of(executed, queued, deferred)) {
       requests
           .values()
           .forEach(pending -> pending.replies.forEach(reply -> reply.onFailure(failure)));

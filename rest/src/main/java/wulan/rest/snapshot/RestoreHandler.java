@@ -24,6 +24,8 @@ import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.BoundedPattern;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.ClusterState;
 import wulan.state.Settings;
 import wulan.state.backup.BackupRun;
@@ -164,9 +166,12 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
       throw WulanException.createValidationError(
           "[%s_pattern] and [%s_replacement] need each other".formatted(prefix, prefix));
     }
+    BoundedPattern.checkLength(pattern);
+    StepBudget budget = StepBudget.createForText();
     return name -> {
       try {
-        return name.replaceAll(pattern, replacement);
+        return BoundedPattern.compilePattern(pattern, 0)
+            .applyMatcher(name, budget, matcher -> matcher.replaceAll(replacement));
       } catch (IllegalArgumentException | IndexOutOfBoundsException exception) {
         throw WulanException.createIllegalArgument(
             "invalid [%s_pattern] or [%s_replacement]: %s"

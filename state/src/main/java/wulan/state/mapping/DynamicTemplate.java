@@ -9,12 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.BoundedPattern;
+import wulan.runtime.regex.StepBudget;
 
 /**
  * One entry of {@code dynamic_templates}: the mapping of new fields that match its conditions.
@@ -66,7 +67,6 @@ public record DynamicTemplate(JsonNode conditions) {
         throw WulanException.createIllegalArgument(
             "No field type matched on [" + jsonType + "], possible values are " + JSON_TYPES);
       }
-      checkPatterns(conditions);
       parsed.add(new DynamicTemplate(conditions));
     }
     return parsed;
@@ -110,12 +110,14 @@ public record DynamicTemplate(JsonNode conditions) {
     return !accepts.test(type) && Stream.of(FieldType.values()).anyMatch(accepts);
   }
 
-  private static void checkPatterns(JsonNode conditions) {
+  /** Throws a 400 if a new template's patterns are invalid. */
+  void checkPatterns() {
     String syntax = conditions.path("match_pattern").asText("simple");
     if (syntax.equals("regex")) {
       for (String key : PATTERN_KEYS) {
         try {
-          Pattern.compile(conditions.path(key).asText());
+          BoundedPattern.checkLength(conditions.path(key).asText());
+          BoundedPattern.compilePattern(conditions.path(key).asText(), 0);
         } catch (PatternSyntaxException exception) {
           throw WulanException.createIllegalArgument(
               "[" + key + "] is not a valid regular expression: " + exception.getMessage());
@@ -133,7 +135,7 @@ public record DynamicTemplate(JsonNode conditions) {
     }
     String pattern = conditions.path(key).asText();
     return conditions.path("match_pattern").asText().equals("regex")
-        ? Pattern.matches(pattern, text)
+        ? BoundedPattern.compilePattern(pattern, 0).matchesText(text, StepBudget.createForText())
         : Wildcards.matchesPattern(pattern, text);
   }
 }

@@ -80,7 +80,7 @@ record MappingParameter(String name, Update update, Parser parser) {
               "dynamic_templates",
               Update.UNVERSIONED,
               value -> {
-                DynamicTemplate.parseTemplates(value);
+                DynamicTemplate.parseTemplates(value).forEach(DynamicTemplate::checkPatterns);
                 return value.deepCopy();
               }));
 

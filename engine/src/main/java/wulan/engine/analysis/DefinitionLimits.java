@@ -1,0 +1,110 @@
+package wulan.engine.analysis;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import wulan.runtime.WulanException;
+import wulan.runtime.regex.BoundedPattern;
+
+/**
+ * Bounds the time and the heap that building new analysis components takes, without building them.
+ * The size of a component is its characters and its pairs of synonyms. Single use.
+ */
+public final class DefinitionLimits {
+  private static final long MAX_SYNONYM_PAIR_COUNT = 3_000_000;
+
+  /** A component counts once for itself and once for each use, because each use builds it. */
+  private static final long MAX_TOTAL_SIZE = 40_000_000;
+
+  /** The size of the objects of any component. */
+  private static final int BASE_SIZE = 1000;
+
+  /** The stages of an analyzer call each other recursively. */
+  private static final int MAX_STAGE_COUNT = 200;
+
+  private static final List<String> COMPONENT_KINDS = List.of("char_filter", "tokenizer", "filter");
+
+  private final AnalysisSettings settings;
+  private final Map<List<Object>, Long> sizesByReference = new HashMap<>();
+  private long totalSize;
+
+  private DefinitionLimits(AnalysisSettings settings) {
+    this.settings = settings;
+  }
+
+  /** Throws a 400 if the definitions of {@code settings} exceed a limit. */
+  public static void checkSettings(AnalysisSettings settings) {
+    DefinitionLimits limits = new DefinitionLimits(settings);
+    for (Map.Entry<String, JsonNode> kind : settings.definitions().properties()) {
+      for (Map.Entry<String, JsonNode> entry : kind.getValue().properties()) {
+        limits.addComponent(kind.getKey(), TextNode.valueOf(entry.getKey()));
+        for (String stageKind : COMPONENT_KINDS) {
+          limits.addStages(
+              stageKind,
+              new ComponentOptions("", entry.getValue())
+                  .getList(stageKind).stream().<JsonNode>map(TextNode::valueOf).toList());
+        }
+      }
+    }
+  }
+
+  /** As {@link #checkSettings}, for one chain; returns its size. */
+  static long checkChain(
+      AnalysisSettings settings,
+      List<JsonNode> charFilters,
+      List<JsonNode> tokenizers,
+      List<JsonNode> tokenFilters) {
+    DefinitionLimits limits = new DefinitionLimits(settings);
+    limits.addStages("char_filter", charFilters);
+    limits.addStages("tokenizer", tokenizers);
+    limits.addStages("filter", tokenFilters);
+    return limits.totalSize;
+  }
+
+  private void addStages(String kind, List<JsonNode> references) {
+    if (references.size() > MAX_STAGE_COUNT) {
+      throw WulanException.createIllegalArgument(
+          "[%s] can list at most %d components, but listed %d"
+              .formatted(kind, MAX_STAGE_COUNT, references.size()));
+    }
+    references.forEach(reference -> addComponent(kind, reference));
+  }
+
+  private void addComponent(String kind, JsonNode reference) {
+    totalSize +=
+        sizesByReference.computeIfAbsent(
+            List.of(kind, reference), _ -> measureComponent(kind, reference));
+    if (totalSize > MAX_TOTAL_SIZE) {
+      throw WulanException.createIllegalArgument(
+          ("the analysis components have more than %d characters and pairs of synonyms, where"
+                  + " each use of a component counts; shorten their lists, or use them in fewer analyzers")
+              .formatted(MAX_TOTAL_SIZE));
+    }
+  }
+
+  private long measureComponent(String kind, JsonNode reference) {
+    JsonNode definition = settings.resolveDefinition(kind, reference);
+    ComponentOptions options =
+        new ComponentOptions(
+            kind + " [" + IndexAnalyzers.getComponentName(reference) + "]", definition);
+    for (String key : List.of("pattern", "patterns", "keywords_pattern")) {
+      options.getRules(key).forEach(BoundedPattern::checkLength);
+    }
+    long pairCount = SynonymRules.countPairs(options);
+    if (pairCount > MAX_SYNONYM_PAIR_COUNT) {
+      throw options.createError(
+          ("option [synonyms] has %d pairs, and the limit is %d. A rule of n equivalent terms has"
+                  + " n * n pairs; check that each rule is an element or a line of its own")
+              .formatted(pairCount, MAX_SYNONYM_PAIR_COUNT));
+    }
+    return BASE_SIZE + pairCount + countCharacters(definition);
+  }
+
+  private static long countCharacters(JsonNode value) {
+    return value.isContainerNode()
+        ? value.valueStream().mapToLong(DefinitionLimits::countCharacters).sum()
+        : value.asText().length() + 1L;
+  }
+}

@@ -1,0 +1,151 @@
+package wulan.engine.document;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.engine.document.TestSchemas.SCHEMAS;
+import static wulan.engine.document.TestSchemas.assertRefusal;
+import static wulan.engine.document.TestSchemas.createIndex;
+import static wulan.engine.document.TestSchemas.listIndexedTerms;
+import static wulan.engine.document.TestSchemas.toJson;
+import static wulan.engine.document.TestSchemas.validateWrite;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.document.AnalyzeRequest;
+import wulan.state.IndexMetadata;
+
+/** Building and running an analyzer takes bounded work, and gives the same result on any node. */
+class AnalysisLimitsTest {
+  private static final String MAPPING = "{'properties':{'title':{'type':'text','analyzer':'a'}}}";
+  private static final String BACKTRACKING_PATTERN = "([a-z]+[0-9]*){1,12}[0-9]";
+  private static final String LONG_WORD = "wk".repeat(40);
+
+  private final SchemaValidator validator = new SchemaValidator(SCHEMAS);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "filter keyword_marker keywords_pattern",
+        "filter pattern_replace pattern",
+        "filter pattern_capture patterns",
+        "char_filter pattern_replace pattern",
+        "tokenizer pattern pattern"
+      })
+  void refusesADocumentOnWhichAPatternBacktracks(String component) {
+    String[] words = component.split(" ");
+    IndexMetadata index = createPatternIndex(words[0], words[1], words[2], BACKTRACKING_PATTERN);
+    assertRefusal(() -> validateWrite(index, null, "{'title':'" + LONG_WORD + "'}"), "steps");
+    validateWrite(index, null, "{'title':'sepeda'}");
+  }
+
+  @Test
+  void refusesAFieldNameOnWhichADynamicTemplateBacktracks() {
+    IndexMetadata index =
+        createIndex(
+            "{'dynamic_templates':[{'t':{'match_pattern':'regex','match':'%s','mapping':{}}}]}"
+                .formatted(BACKTRACKING_PATTERN),
+            "{}");
+    assertRefusal(() -> validateWrite(index, null, "{'" + LONG_WORD + "':1}"), "steps");
+  }
+
+  @Test
+  void indexesAStoredTextThatARequestCouldNotWrite() {
+    IndexMetadata index = createPatternIndex("char_filter", "pattern_replace", "pattern", "a*b");
+    String source = "{'title':'" + "a".repeat(8000) + " b sepeda'}";
+    assertRefusal(() -> validateWrite(index, null, source), "steps");
+    assertThat(listIndexedTerms(index, source)).endsWith("sepeda");
+  }
+
+  @Test
+  void indexesADeepMatchOnASmallStack() {
+    IndexMetadata index =
+        createPatternIndex("char_filter", "pattern_replace", "pattern", "<([^>]|\\\\n)*>");
+    String source = "{'title':'sepeda <" + "a".repeat(20_000) + "> lipat'}";
+    List<String> terms =
+        CompletableFuture.supplyAsync(
+                () -> listIndexedTerms(validateWrite(index, null, source), source),
+                Thread.ofPlatform().stackSize(512 << 10)::start)
+            .join();
+    assertThat(terms).containsExactly("sepeda", "lipat");
+  }
+
+  @Test
+  void refusesALongSynonymRuleUnlessItIsStored() {
+    IndexMetadata index = createSynonymIndex("'" + joinWords(0, 10_000) + "'", 1);
+    assertRefusal(() -> validator.findPreparation(index, true), "100000000 pairs");
+    assertThat(validator.findPreparation(index, false)).isNotNull();
+    AnalyzeRequest request =
+        new AnalyzeRequest(
+            List.of("w1"),
+            null,
+            null,
+            null,
+            toJson("'standard'"),
+            List.of(),
+            List.of(toJson("{'type':'synonym','synonyms':'" + joinWords(0, 10_000) + "'}")),
+            false,
+            List.of());
+    assertRefusal(() -> new SchemaTextAnalyzer(SCHEMAS).analyzeText(null, request), "pairs");
+  }
+
+  @Test
+  void acceptsALargeListOfShortRulesInFewAnalyzers() {
+    String rules =
+        IntStream.range(0, 15_000)
+            .mapToObj(rule -> "'" + joinWords(10 * rule, 10) + "'")
+            .collect(Collectors.joining(","));
+    assertThat(validator.findPreparation(createSynonymIndex(rules, 10), true)).isNotNull();
+    assertRefusal(
+        () -> validator.findPreparation(createSynonymIndex(rules, 100), true), "each use");
+  }
+
+  @Test
+  void needsNoPreparationWhileItsResultIsReachable() {
+    IndexMetadata index = createSynonymIndex("'" + joinWords(0, 3) + "'", 1);
+    Object analyzers = validator.findPreparation(index, true).get();
+    assertThat(validator.findPreparation(index, true)).isNull();
+    assertThat(SCHEMAS.getSchema(index).getAnalyzers()).isSameAs(analyzers);
+  }
+
+  private static IndexMetadata createPatternIndex(
+      String kind, String type, String option, String pattern) {
+    return createIndex(
+        MAPPING,
+        "{'analysis.%s.c.type':'%s','analysis.%s.c.%s':'%s','analysis.analyzer.a.%s':'c'%s}"
+            .formatted(
+                kind,
+                type,
+                kind,
+                option,
+                pattern,
+                kind,
+                kind.equals("tokenizer") ? "" : ",'analysis.analyzer.a.tokenizer':'standard'"));
+  }
+
+  private static IndexMetadata createSynonymIndex(String rules, int analyzerCount) {
+    return createIndex(
+        "{}",
+        IntStream.range(0, analyzerCount)
+            .mapToObj(
+                index ->
+                    "'analysis.analyzer.a%d.tokenizer':'standard','analysis.analyzer.a%d.filter':'lowercase,s',"
+                        .formatted(index, index))
+            .collect(
+                Collectors.joining(
+                    "",
+                    "{",
+                    "'analysis.filter.s.type':'synonym','analysis.filter.s.synonyms':["
+                        + rules
+                        + "]}")));
+  }
+
+  private static String joinWords(int first, int count) {
+    return IntStream.range(first, first + count)
+        .mapToObj(index -> "w" + index)
+        .collect(Collectors.joining(","));
+  }
+}

@@ -1,0 +1,55 @@
+package wulan.engine.document;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.engine.document.TestSchemas.createIndex;
+import static wulan.engine.document.TestSchemas.listIndexedTerms;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wulan.state.IndexMetadata;
+
+/** A new index gets the rules of version 3, and an index of version 2 keeps its own. */
+class AnalysisVersionTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          keep           | keep_words | toyota, honda    | toyota honda | ``
+          keep_types     | types      | <ALPHANUM>,<NUM> | toyota honda merri 5 | ``
+          keyword_marker | keywords   | merries,pampers  | toyota honda merries 5 | toyota honda merri 5
+          """)
+  void splitsAWordList(
+      String type, String option, String words, String expectedTerms, String earlierTerms) {
+    IndexMetadata index =
+        createIndex(
+            "{'properties':{'title':{'type':'text','analyzer':'a'}}}",
+            """
+            {'analysis.filter.f.type':'%s', 'analysis.filter.f.%s':'%s',
+             'analysis.analyzer.a.tokenizer':'standard', 'analysis.analyzer.a.filter':'f,porter_stem'}"""
+                .formatted(type, option, words));
+    assertTerms(index, "toyota honda merries 5", expectedTerms, earlierTerms);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"standard", "indonesian"})
+  void indexesTheWordsBeforeATruncatedEmoji(String analyzer) {
+    IndexMetadata index =
+        createIndex("{'properties':{'title':{'type':'text','analyzer':'" + analyzer + "'}}}", "{}");
+    assertTerms(index, "motor 😀 honda \\ud83d", "motor 😀 honda", "");
+  }
+
+  private static void assertTerms(
+      IndexMetadata index, String text, String expectedTerms, String earlierTerms) {
+    String source = "{'title':'" + text + "'}";
+    assertThat(String.join(" ", listIndexedTerms(index, source))).isEqualTo(expectedTerms);
+    assertThat(String.join(" ", listIndexedTerms(toVersion2(index), source)))
+        .isEqualTo(earlierTerms);
+  }
+
+  private static IndexMetadata toVersion2(IndexMetadata index) {
+    return new IndexMetadata(
+        index.uuid(), index.name(), 1, 0, index.settings(), index.mapping(), index.aliases(), 2);
+  }
+}

@@ -1,0 +1,24 @@
+package wulan.master;
+
+import java.util.function.Supplier;
+
+/**
+ * Thrown by a handler, before it has changed anything, if its request needs work that is too slow
+ * for the state loop. The master runs the work on another thread and executes the request again. A
+ * failure of the work refuses the request.
+ */
+public final class DeferredRequestException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  private final transient Supplier<?> preparation;
+
+  /** The result of {@code preparation} stays reachable until the request has been answered. */
+  public DeferredRequestException(Supplier<?> preparation) {
+    super(null, null, false, false);
+    this.preparation = preparation;
+  }
+
+  public Supplier<?> getPreparation() {
+    return preparation;
+  }
+}
