@@ -4,6 +4,6 @@ A review of the storage manual found that a last copy could not overwrite or del
 The write needs the previous version, which it read from that header.
 
 A sole copy now takes `_version`, `_seq_no` and `_primary_term` from the segment's index. The last external version is not indexed, so `_version`, its upper bound, stands for it.
-A catch-up first rewrites damaged files, because its search for the first operation reads the headers of deleted records too.
+
 
 `CorruptStoreTest.lastCopyOverwritesADocumentWhoseRecordHeaderIsCorrupt` shows it.

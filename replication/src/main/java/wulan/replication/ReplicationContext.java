@@ -81,7 +81,7 @@ final class ReplicationContext {
     this.documents = documents;
     this.filters = filters;
     this.options = options;
-    this.nodeLog = new NodeLog(runtime, options.segmentBytes(), options.requestTableSize());
+    this.nodeLog = new NodeLog(runtime, stores, options.segmentBytes(), options.requestTableSize());
     this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
     this.copyExecutor = runtime.getExecutor(NodeRuntime.Pool.COPY, scheduler);

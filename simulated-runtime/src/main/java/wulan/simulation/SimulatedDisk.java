@@ -76,6 +76,11 @@ public final class SimulatedDisk {
     ((SimulatedFile) file).flipByte(position);
   }
 
+  /** Makes every read of a simulated file fail, or succeed again. */
+  public static void setUnreadable(DiskFile file, boolean unreadable) {
+    ((SimulatedFile) file).setUnreadable(unreadable);
+  }
+
   /** Returns a disk with the current content, all of it durable: a backup to restore later. */
   public SimulatedDisk copyDisk() {
     SimulatedDisk copy = new SimulatedDisk();

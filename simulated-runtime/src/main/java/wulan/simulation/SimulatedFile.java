@@ -24,6 +24,7 @@ final class SimulatedFile implements DiskFile {
   private byte[] content;
   private int size;
   private int durableSize;
+  private boolean unreadable;
 
   SimulatedFile(SimulatedDisk disk, byte[] content) {
     this.disk = disk;
@@ -39,6 +40,9 @@ final class SimulatedFile implements DiskFile {
 
   @Override
   public byte[] readBytes(long position, int length) throws IOException {
+    if (unreadable) {
+      throw new IOException("Input/output error");
+    }
     if (position + length > size) {
       throw new EOFException("cannot read " + length + " bytes at " + position + " of " + size);
     }
@@ -81,6 +85,10 @@ final class SimulatedFile implements DiskFile {
 
   @Override
   public void close() {}
+
+  void setUnreadable(boolean newUnreadable) {
+    unreadable = newUnreadable;
+  }
 
   void flipByte(long position) {
     content[(int) position] ^= (byte) 0xFF;

@@ -123,7 +123,7 @@ final class SegmentFiles {
     return disk.listFiles().contains(name);
   }
 
-  private static String formatName(long segment) {
+  static String formatName(long segment) {
     return String.format(Locale.ROOT, "%s%010d", SEGMENT_PREFIX, segment);
   }
 }

@@ -21,6 +21,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
+import wulan.runtime.codec.UnsupportedFormatException;
 
 /**
  * A node's append-only log of opaque records, with group commit. It belongs to the data loop,
@@ -43,6 +44,14 @@ public final class WriteAheadLog {
      * Reports that records which were durable, from {@code start} to {@code end}, are unreadable.
      */
     void onCorruption(long start, long end) throws IOException;
+
+    /**
+     * Reports, after the replay, a failed read before the last intact group. Its records were
+     * reported to {@link #onCorruption}, but a later read can succeed.
+     */
+    default void onReadFailure(IOException failure) throws IOException {
+      throw failure;
+    }
   }
 
   private record Waiter(long position, Runnable action) {}
@@ -214,11 +223,28 @@ public final class WriteAheadLog {
   private static long replaySegments(NavigableMap<Long, DiskFile> segments, Visitor visitor)
       throws IOException {
     Group lastGroup = null;
+    IOException readFailure = null;
+    long unreadablePosition = -1;
     for (Map.Entry<Long, DiskFile> entry : segments.entrySet()) {
       long segmentEnd = Positions.encodePosition(entry.getKey(), entry.getValue().getSize());
       long position = Positions.encodePosition(entry.getKey(), 0);
       while (position + Group.BLOCK_BYTES <= segmentEnd) {
-        Group group = Group.readGroup(entry.getValue(), position);
+        Group group = null;
+        try {
+          group = Group.readGroup(entry.getValue(), position);
+        } catch (UnsupportedFormatException exception) {
+          throw exception;
+        } catch (IOException exception) {
+          unreadablePosition = position;
+          readFailure =
+              new IOException(
+                  "cannot read offset %d of wal/%s: %s"
+                      .formatted(
+                          Positions.getOffset(position),
+                          SegmentFiles.formatName(entry.getKey()),
+                          exception.getMessage()),
+                  exception);
+        }
         if (group == null) {
           position += Group.BLOCK_BYTES;
           continue;
@@ -234,6 +260,12 @@ public final class WriteAheadLog {
         lastGroup = group;
         position = group.getEndPosition();
       }
+    }
+    if (readFailure != null) {
+      if (lastGroup == null || unreadablePosition > lastGroup.position) {
+        throw readFailure; // It can hide the end of the log, which would look like a torn write.
+      }
+      visitor.onReadFailure(readFailure);
     }
     if (lastGroup == null) {
       return 0;

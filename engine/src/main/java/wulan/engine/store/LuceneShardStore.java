@@ -25,7 +25,6 @@ import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
 import wulan.engine.store.segment.StoredRecord;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
-import wulan.replication.ReadFailedException;
 import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
 import wulan.replication.StoreRefusedException;
@@ -208,12 +207,6 @@ final class LuceneShardStore implements ShardStore {
 
   @Override
   public OperationReader openOperations(long afterSeqNo) throws IOException {
-    try {
-      // The search for the first operation also reads the headers of deleted records.
-      verifier.rewriteDamagedFiles();
-    } catch (CorruptRecordException | ReadFailedException | StoreRefusedException _) {
-      // The catch-up can still succeed if it does not need the damaged part.
-    }
     Checkpoint checkpoint = state.createCheckpoint();
     if (checkpoint.droppedSeqNo() > afterSeqNo || checkpoint.catchingUp()) {
       checkpoint.close();

@@ -128,15 +128,20 @@ final class StoreOperationReader implements ShardStore.OperationReader {
     return header.withSource(stored.readValuesAfter(checkpoint.segments().getValues(), afterSeqNo));
   }
 
+  /** Reads no deleted record, whose corruption must not fail a catch-up or a scan. */
   private int findFirstRecord(SegmentView view) throws IOException {
     int low = 0;
     int high = view.content().recordCount();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (view.segment().readRecord(middle, false).getHeader().seqNo() > afterSeqNo) {
+      int live = middle;
+      while (live < high && !view.isRecordLive(live)) {
+        live++;
+      }
+      if (live == high || view.segment().readRecord(live, false).getHeader().seqNo() > afterSeqNo) {
         high = middle;
       } else {
-        low = middle + 1;
+        low = live + 1;
       }
     }
     return low;

@@ -446,6 +446,19 @@ class LargeValueTest {
   }
 
   @Test
+  void catchUpsAndScansReadNoDeletedRecord() throws IOException {
+    store.applyOperations(INDEX, List.of(history.addOperation("id50", "price")));
+    // The record is in the middle of its segment, where a binary search starts.
+    corruptHeader("id50");
+
+    for (OperationReader reader : List.of(store.openOperations(9), store.openScan(9, false))) {
+      try (reader) {
+        assertThat(reader.readOperations(1 << 30)).hasSize(ID_COUNT - 10);
+      }
+    }
+  }
+
+  @Test
   void aCopyLosesNoValueWhileAnotherCopyIsInSync() throws IOException {
     store.close();
     corruptHeader("id71");

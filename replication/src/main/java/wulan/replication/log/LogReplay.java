@@ -3,11 +3,15 @@ package wulan.replication.log;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.replication.Operation;
+import wulan.replication.ShardStoreProvider;
 import wulan.runtime.ShardId;
 import wulan.wal.WriteAheadLog;
 
@@ -19,6 +23,8 @@ final class LogReplay implements WriteAheadLog.Visitor {
   private final long nowNanos;
   private final int requestTableSize;
   private final List<CorruptRangeFile.Range> corruptRanges = new ArrayList<>();
+
+  private @Nullable IOException readFailure;
 
   LogReplay(long nowNanos, int requestTableSize) {
     this.requestTableSize = requestTableSize;
@@ -66,6 +72,36 @@ final class LogReplay implements WriteAheadLog.Visitor {
     LOG.error("the WAL is corrupt from position {} to {}", start, end);
     corruptRanges.add(new CorruptRangeFile.Range(start, end));
     indexes.values().forEach(index -> index.damaged = true);
+  }
+
+  @Override
+  public void onReadFailure(IOException failure) {
+    readFailure = failure;
+  }
+
+  /**
+   * Throws if a read has failed, unless each shard's commit and the readable records are complete
+   * without that part. Otherwise a copy would lose operations that a later read can still return.
+   */
+  void checkReadFailure(ShardStoreProvider stores) throws IOException {
+    if (readFailure == null) {
+      return;
+    }
+    Set<ShardId> shardIds = new TreeSet<>(indexes.keySet());
+    shardIds.addAll(stores.listShards());
+    for (ShardId shardId : shardIds) {
+      LogIndex index = indexes.get(shardId);
+      ShardStoreProvider.StoreSummary store = stores.describeStore(shardId);
+      long commitSeqNo = store == null ? -1 : store.commit().seqNo();
+      if (index == null
+          ? !corruptRanges.isEmpty()
+          : index.damaged || index.positions.getStart() > commitSeqNo + 1) {
+        throw new IOException(
+            "%s; shard %s can have operations there".formatted(readFailure.getMessage(), shardId),
+            readFailure);
+      }
+    }
+    LOG.error("{}; no shard needs that part", readFailure.getMessage());
   }
 
   /**

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import wulan.replication.ShardStoreProvider;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeRuntime;
@@ -33,12 +34,15 @@ public final class NodeLog {
   private long cachedBytes;
   private boolean releasing;
 
-  /** Replays the WAL. Blocks. */
-  public NodeLog(NodeRuntime runtime, int segmentBytes, int requestTableSize) throws IOException {
+  /** Replays the WAL, before any of {@code stores} is open. Blocks. */
+  public NodeLog(
+      NodeRuntime runtime, ShardStoreProvider stores, int segmentBytes, int requestTableSize)
+      throws IOException {
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     format = runtime.getFormat();
     replay = new LogReplay(scheduler.getNanos(), requestTableSize);
     wal = new WriteAheadLog(runtime, segmentBytes, replay);
+    replay.checkReadFailure(stores);
     currentBootId = runtime.getIdentity().bootId();
     replayedShards = new TreeSet<>(replay.getIndexes().keySet());
     bootIdsAfterCorruption =

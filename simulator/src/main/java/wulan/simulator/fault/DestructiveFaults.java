@@ -201,14 +201,22 @@ final class DestructiveFaults {
       throws IOException {
     SimulatedDisk disk = node.getMachine().getDisk();
     Disk directory = disk.getRoot().openDirectory(directoryName);
-    DiskFile file =
-        directory.listFiles().isEmpty()
-            ? null
-            : directory.openFile(cluster.drawElement(directory.listFiles()));
-    if (file == null || file.getSize() == 0) {
+    // Temporary files and trailing zeros are reserved space, whose content is never used.
+    List<String> names =
+        directory.listFiles().stream().filter(name -> !name.endsWith(".tmp")).toList();
+    if (names.isEmpty()) {
       return null;
     }
-    SimulatedDisk.corruptByte(file, random.nextLong(file.getSize()));
+    DiskFile file = directory.openFile(cluster.drawElement(names));
+    byte[] content = file.readBytes(0, (int) file.getSize());
+    int length = content.length;
+    while (length > 0 && content[length - 1] == 0) {
+      length--;
+    }
+    if (length == 0) {
+      return null;
+    }
+    SimulatedDisk.corruptByte(file, random.nextLong(length));
     return new Replacement(disk, true);
   }
 }
