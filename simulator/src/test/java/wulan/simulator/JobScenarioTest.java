@@ -470,6 +470,29 @@ class JobScenarioTest {
     assertThat(searchCount.get()).isGreaterThanOrEqualTo(5);
   }
 
+  @Test
+  void newOwnerOpensTheDestinationAlthoughOneOfItsShardsIsUnavailable() {
+    submitRequest(checked.admin.describeIndex("partial", 2, 0, Settings.EMPTY));
+    checked.waitUntilGreen(_ -> true);
+    Job job =
+        startJob(
+            new JobAction.Mirror("partial", SourceFilter.ALL, "listings"),
+            Double.POSITIVE_INFINITY);
+    waitForPhase("old", Phase.REPLACED);
+    NodeId holderId =
+        getState().getIndex("partial").shards().getFirst().copies().getFirst().nodeId();
+    SimulatedNode holder = checked.cluster.getNode(getState().getNode(holderId).getAddress());
+    long startNanos = simulation.getNanos();
+
+    checked.supervisor.holdNode(holder);
+    holder.getMachine().losePower();
+    getClient().node().getMachine().losePower();
+
+    assertThat(waitForOutcome(job).swapped()).isTrue();
+    assertThat(getState().jobs().findJob(job.getId()).startCount()).isGreaterThan(1);
+    assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(20));
+  }
+
   private static JobAction createCopy(String destination) {
     return new JobAction.Copy(
         destination, SourceFilter.ALL, false, JobAction.VersionType.UNSET, "keep", false);
