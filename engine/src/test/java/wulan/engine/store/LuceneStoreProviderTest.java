@@ -64,6 +64,12 @@ class LuceneStoreProviderTest {
       }
       if (round < 2) {
         store.commitStore(new byte[0]);
+        // The merge that this commit starts must not overlap the reads below.
+        TestIndices.waitUntil(
+            () -> {
+              store.refreshReader();
+              return readFrequency() == 300;
+            });
       }
     }
     store.refreshReader();
