@@ -125,6 +125,25 @@ class RepositoryFaultScenarioTest {
   }
 
   @Test
+  void deletesAnAbortedSnapshotThatALateRegistrationListsAgain() throws IOException {
+    startCluster(1);
+    startHeldSnapshot("backups", "first");
+    BackupRun.Snapshot run = getState().backups().listRuns(BackupRun.Snapshot.class).getFirst();
+    submitRequest(new BackupRequest.DropSnapshots("backups", List.of(run.id()), DEFINITION));
+    checked.simulation.runFor(Nanos.ofSeconds(5));
+    assertThat(readStates()).isEmpty();
+
+    new Repository(DEFINITION, checked.cluster.getRepository(), FormatVersions.BASE)
+        .registerSnapshot(run, getState().clusterUuid());
+    holdTransfers(false);
+    startSnapshot("backups", "second");
+    waitUntilIdle();
+    checked.simulation.runFor(Nanos.ofSeconds(5));
+
+    assertThat(readStates()).containsExactly(SnapshotEntry.State.SUCCESS);
+  }
+
+  @Test
   void movesRestoredShardsOffADiskThatFillsAfterTheirPlacement() {
     startCluster(1);
     startHeldRestore("restored");

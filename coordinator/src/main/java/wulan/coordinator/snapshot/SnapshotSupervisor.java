@@ -11,10 +11,13 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.repository.Repository;
+import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Lane;
@@ -246,7 +249,7 @@ final class SnapshotSupervisor {
                 service.deleteSnapshots(
                     state,
                     definition.name(),
-                    snapshots -> SnapshotSchedules.listExpired(state, definition.name(), snapshots),
+                    snapshots -> listDeletable(state, definition.name(), snapshots),
                     REQUEST_TIMEOUT_NANOS,
                     end));
     client.runAction(
@@ -265,6 +268,26 @@ final class SnapshotSupervisor {
                 end.onSuccess(Unit.INSTANCE);
               }
             }));
+  }
+
+  /**
+   * Returns the snapshots that a policy no longer retains, and the aborted ones that a repeated
+   * registration has listed again. Those hold nothing, so a copy of the repository loses nothing.
+   */
+  private static List<SnapshotEntry> listDeletable(
+      ClusterState state, String repository, List<SnapshotEntry> snapshots) {
+    Set<Long> droppedRunIds =
+        state.backups().droppedSnapshots().stream()
+            .filter(drop -> drop.repository().equals(repository))
+            .map(BackupChange.DropSnapshot::runId)
+            .collect(Collectors.toSet());
+    return Stream.concat(
+            snapshots.stream()
+                .filter(entry -> entry.findContentName() == null)
+                .filter(entry -> droppedRunIds.contains(entry.runId())),
+            SnapshotSchedules.listExpired(state, repository, snapshots).stream())
+        .distinct()
+        .toList();
   }
 
   private void startScheduledSnapshot() {

@@ -105,7 +105,7 @@ public final class SnapshotClient {
             entry ->
                 backups.droppedSnapshots().stream()
                     .anyMatch(drop -> drop.runId() == entry.runId()))) {
-      return "a deletion has not ended: " + backups.droppedSnapshots();
+      return "a deletion has not ended: " + backups.droppedSnapshots() + ", " + readRoot();
     }
     return backups.runs().isEmpty()
         ? history.findUnansweredRequest()
