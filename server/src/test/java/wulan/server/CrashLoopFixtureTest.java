@@ -53,6 +53,16 @@ class CrashLoopFixtureTest {
       assertThat(
               sendOk("GET", "/costly/_count?q=title:(before%20after)", null).path("count").asInt())
           .isEqualTo(2);
+      if (kind.equals("ngram")) {
+        // The query reads every field, including the one whose value is too large to be indexed.
+        assertThat(
+                node.createClient()
+                    .sendRequest(
+                        "GET", node.http() + "/costly/_count?q=before", null, Duration.ofMinutes(2))
+                    .body()
+                    .toString())
+            .contains("incomplete_index_exception", "document [1]");
+      }
       for (int id = 1; id <= costlyCount; id++) {
         assertThat(sendOk("GET", "/costly/_doc/" + id, null).path("_source").toString())
             .hasSizeGreaterThan(70_000);
