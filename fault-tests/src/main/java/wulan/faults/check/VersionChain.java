@@ -60,6 +60,7 @@ final class VersionChain {
     checkBulkOrder();
     checkRetryableItems(writes);
     entries.values().forEach(this::checkPrecondition);
+    writes.forEach(this::checkTokenGeneration);
     observations.forEach(this::checkMergedContent);
   }
 
@@ -228,6 +229,23 @@ final class VersionChain {
               "the previous version contradicts the write's condition or result",
               Objects.toString(previous, "no known write of version " + previousVersion),
               entry));
+    }
+  }
+
+  /**
+   * A live reindex keeps versions, so the version of an outdated token can still be current. Only a
+   * response names the index that executed a write; a read can return a copy of it.
+   */
+  private void checkTokenGeneration(Write write) {
+    Revision revision = write.revision();
+    if (write.kind() == WriteKind.COMPARE_AND_SET
+        && revision != null
+        && revision.computeGeneration() != write.expectedGeneration()) {
+      violations.add(
+          Violation.createViolation(
+              Rule.WRONG_WRITE_RESULT,
+              "a compare-and-set succeeded with a token from another index",
+              write));
     }
   }
 

@@ -295,6 +295,7 @@ final class IndexClient {
             edit.writeId,
             edit.kind,
             unchanged ? parseRevision(json).version() : expectedVersion,
+            edit.expected == null ? 0 : edit.expected.computeGeneration(),
             outcome,
             !refresh.equals("false") && hasNoShardFailure(json),
             revision));

@@ -127,6 +127,12 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsASuccessfulCompareAndSetWithATokenFromBeforeALiveReindex() {
+    assertValid(FIRST, createCompareAndSetAfterSwap(1));
+    assertViolates(Rule.WRONG_WRITE_RESULT, FIRST, createCompareAndSetAfterSwap(0));
+  }
+
+  @Test
   void detectsAResultThatContradictsExistence() {
     assertValid(FIRST, createWrite(2, 102, CREATE, CONFLICT, 0));
     assertViolates(Rule.WRONG_WRITE_RESULT, createWrite(2, 102, CREATE, CONFLICT, 0));
@@ -367,6 +373,7 @@ class HistoryCheckerTest {
             102,
             INDEX,
             0,
+            0,
             APPLIED_TO_ABSENT,
             false,
             createRevision(1));
@@ -475,6 +482,7 @@ class HistoryCheckerTest {
         writeId,
         kind,
         0,
+        0,
         outcome,
         false,
         createRevision(version));
@@ -488,14 +496,28 @@ class HistoryCheckerTest {
         200,
         COMPARE_AND_SET,
         expectedVersion,
+        0,
         outcome,
         false,
         createRevision(version));
   }
 
+  private static Write createCompareAndSetAfterSwap(long expectedGeneration) {
+    return new Write(
+        createCall(2, 200),
+        KEY,
+        200,
+        COMPARE_AND_SET,
+        1,
+        expectedGeneration,
+        APPLIED_TO_EXISTING,
+        false,
+        new Revision(2, 77, 10_001));
+  }
+
   private static Write createFailedWrite(WriteKind kind, String errorType) {
     Call call = new Call("a", 20, 20, 25, 409, errorType + ": reason");
-    return new Write(call, KEY, 200, kind, 1, FAILED, false, null);
+    return new Write(call, KEY, 200, kind, 1, 0, FAILED, false, null);
   }
 
   private static Get createGetOfFirst(Revision revision) {
@@ -509,6 +531,7 @@ class HistoryCheckerTest {
         200,
         WriteKind.NO_OP_UPDATE,
         version,
+        0,
         Outcome.UNCHANGED,
         false,
         null);
