@@ -5,9 +5,11 @@ tokens. Shards then stayed red while one node was away.
 
 **Cause.** A node announced its stop only after its grace period and its clients, and a master waits 2 s for announcements.
 
-**Fix.** A node announces its stop first. A master that is needed for the quorum waits for as long as the steps of such a node can
+**Fix.** A node that sees the masters' quorum stopping announces its own stop at once. A master that is needed for the quorum waits for as long as the steps of such a node can
 take.
 
-**Cost.** Primaries and jobs leave a stopping node at the start of its grace period, and it gets no new shard during that period.
+The first fix announced every stop at its start. An independent test of it showed that the only data node then created no index and ran no job during its grace period.
 
-**Tests.** `GracefulStopTest.masterOutlastsTheDataNodesInAStopOfTheWholeCluster`.
+**Cost.** While the whole cluster stops, a node in its grace period gets no new shard and no job.
+
+**Tests.** `GracefulStopTest.masterOutlastsTheDataNodesInAStopOfTheWholeCluster` and `onlyNodeCreatesIndicesAndRunsJobsDuringItsGracePeriod`.

@@ -62,8 +62,6 @@ record GracefulStop(
 
   /** The copies stay in sync until the clients have left, which keeps their shards redundant. */
   void stopNode() {
-    // A master that stops at the same time waits only for the nodes that have announced their stop.
-    var _ = startOnDataLoop(this::announceStop);
     releaseClients();
     awaitStep("handing over primaries", startOnDataLoop(this::handOverPrimaries));
     MasterService masterService = services.getMasterService();
@@ -90,13 +88,37 @@ record GracefulStop(
     if (requests.getProbeAgeNanos() < PROBE_MEMORY_NANOS) {
       LOG.info(
           "not ready; serving for {} ms until load balancers notice", Nanos.toMillis(graceNanos));
-      waitWhile(() -> true, graceNanos);
+      serveWhile(() -> true, graceNanos);
     }
     httpListener.close().awaitUninterruptibly(Nanos.toMillis(STEP_TIMEOUT_NANOS));
-    waitWhile(
+    serveWhile(
         () -> requests.hasConnections() && requests.getIdleNanos() < QUIET_NANOS,
         STEP_TIMEOUT_NANOS);
     var _ = requests.closeConnections();
+  }
+
+  /**
+   * Waits as {@link #waitWhile} does. A node that has announced its stop gets no shard and no job,
+   * so it does that early only if the masters stop too, since they wait only for such nodes.
+   */
+  private void serveWhile(BooleanSupplier condition, long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    waitWhile(() -> condition.getAsBoolean() && !isQuorumStopping(), timeoutNanos);
+    if (isQuorumStopping()) {
+      var _ = startOnDataLoop(this::announceStop);
+    }
+    waitWhile(condition, timeoutNanos - (System.nanoTime() - startNanos));
+  }
+
+  private boolean isQuorumStopping() {
+    List<NodeId> masters =
+        services.getClusterService().getClusterView().getState().nodes().values().stream()
+            .filter(NodeInfo::masterEligible)
+            .map(NodeInfo::getId)
+            .toList();
+    return !remainsQuorum(masters)
+        && listOtherOnlineNodes().stream()
+            .anyMatch(node -> node.masterEligible() && node.shuttingDown());
   }
 
   /** A client repeats a request whose connection closes, so those that only wait are answered. */
@@ -177,7 +199,6 @@ record GracefulStop(
             done);
   }
 
-  /** Repeats the announcement, which fails while no master is elected. */
   private void handOverPrimaries(Callback<ClusterState> done) {
     announceStop(
         done.onResult(

@@ -50,6 +50,28 @@ class GracefulStopTest {
   }
 
   @Test
+  void onlyNodeCreatesIndicesAndRunsJobsDuringItsGracePeriod() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, "--shutdown-grace", "10s");
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      cluster.sendOk("PUT", "/listings/_doc/1", "{}");
+      cluster.sendOk("GET", "/_ready", null);
+      var stop =
+          executor.submit(
+              () -> {
+                cluster.stopNodeGracefully(0);
+                return null;
+              });
+      TestCluster.waitUntil(
+          () -> cluster.sendRequest("GET", "/_ready", null).body().contains("shutting_down"));
+
+      cluster.sendExpecting(201, "PUT", "/created/_doc/1", "{}");
+      cluster.sendExpecting(200, "POST", "/listings/_update_by_query", null);
+
+      stop.get();
+    }
+  }
+
+  @Test
   void servesWithConnectionCloseWhileReadinessFailsAndThenClosesIdleConnections() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 2, "--shutdown-grace", "3s")) {
       cluster.sendOk("PUT", "/listings/_doc/1", "{}");
