@@ -18,9 +18,11 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.repository.BlobStore;
+import wulan.coordinator.repository.RepositoryFormat;
 import wulan.runtime.CorruptDataException;
 
 /**
@@ -33,6 +35,11 @@ import wulan.runtime.CorruptDataException;
 final class FileBlobStore implements BlobStore {
   private static final String CURRENT_PREFIX = "current-";
   private static final String VALUE_PREFIX = "value-";
+
+  /** A file beside the root's value. Without it, a full repository could record no deletion. */
+  private static final String RESERVE_NAME = "reserve";
+
+  private static final int MIN_RESERVED_BYTES = 256 << 10;
   private static final int MAX_READ_ATTEMPTS = 100;
 
   /** The JDK copies a heap buffer to a native one of the same size, which each thread keeps. */
@@ -124,12 +131,48 @@ final class FileBlobStore implements BlobStore {
   @Override
   public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes)
       throws IOException {
+    boolean replaced = writeRegister(name, expectedTag, bytes);
+    if (replaced && name.equals(RepositoryFormat.ROOT_NAME)) {
+      reserveSpace(root.resolve(name).resolve(RESERVE_NAME), bytes.length);
+    }
+    return replaced;
+  }
+
+  /** The bytes are random, so that a file system cannot compress them. */
+  private static void reserveSpace(Path reserve, int valueLength) {
+    int length = MIN_RESERVED_BYTES + valueLength;
+    try {
+      if (Files.notExists(reserve) || Files.size(reserve) < length) {
+        byte[] bytes = new byte[length + valueLength + MIN_RESERVED_BYTES];
+        ThreadLocalRandom.current().nextBytes(bytes);
+        writeFile(reserve, bytes, bytes.length);
+      }
+    } catch (IOException _) {
+      // The file system is full. The part that was written is the reserve until the next write.
+    }
+  }
+
+  /** Writes a new value, and releases the reserve for it if that fails. */
+  private static void writeValue(Path path, byte[] bytes) throws IOException {
+    try {
+      writeFile(path, bytes, bytes.length);
+    } catch (IOException exception) {
+      Files.deleteIfExists(path);
+      if (!Files.deleteIfExists(path.resolveSibling(RESERVE_NAME))) {
+        throw exception;
+      }
+      writeFile(path, bytes, bytes.length);
+    }
+  }
+
+  private boolean writeRegister(String name, @Nullable String expectedTag, byte[] bytes)
+      throws IOException {
     String tag = UUID.randomUUID().toString();
     Path directory = root.resolve(name);
     if (expectedTag == null) {
       return createRegister(directory, tag, bytes);
     }
-    writeFile(directory.resolve(VALUE_PREFIX + tag), bytes, bytes.length);
+    writeValue(directory.resolve(VALUE_PREFIX + tag), bytes);
     syncDirectory(directory);
     try {
       Files.move(

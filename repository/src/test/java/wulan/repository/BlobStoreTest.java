@@ -122,6 +122,18 @@ class BlobStoreTest {
   }
 
   @Test
+  void reservesSpaceBesideTheRootOfADirectory() throws IOException {
+    BlobStore store = new FileBlobStore(directory);
+    byte[] bytes = new byte[1 << 20];
+
+    store.replaceRegister("root", null, new byte[1]);
+    store.replaceRegister("root", store.readRegister("root").tag(), bytes);
+
+    assertThat(directory.resolve("root/reserve").toFile().length()).isGreaterThan(bytes.length);
+    assertThat(store.readRegister("root").bytes()).isEqualTo(bytes);
+  }
+
+  @Test
   void reportsAnErrorOfTheServerWithoutTheCredentials() throws IOException {
     BlobStore store = openStore("s3", "absent-bucket");
 

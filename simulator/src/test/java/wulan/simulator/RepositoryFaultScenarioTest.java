@@ -144,6 +144,34 @@ class RepositoryFaultScenarioTest {
   }
 
   @Test
+  void deletesTheBlobsOfFailedUploadsInAFullRepository() throws IOException {
+    startCluster(1);
+    checked.cluster.getRepository().refuseWrites("-manifest-");
+
+    startSnapshot("backups", "first");
+    waitUntilIdle();
+
+    assertThat(readStates()).containsExactly(SnapshotEntry.State.FAILED);
+    assertThat(checked.cluster.getRepository().listBlobNames())
+        .noneMatch(name -> name.startsWith("shards/"));
+  }
+
+  @Test
+  void keepsASnapshotRestorableIfTheRootRefusesItsDeletion() {
+    startCluster(1);
+    long runId = startSnapshot("backups", "first");
+    waitUntilIdle();
+    checked.cluster.getRepository().refuseWrites("root");
+
+    submitRequest(new BackupRequest.DropSnapshots("backups", List.of(runId), DEFINITION));
+    checked.simulation.runFor(Nanos.ofSeconds(5));
+    startRestore("restored");
+
+    waitUntilIdle();
+    assertRestored("restored");
+  }
+
+  @Test
   void movesRestoredShardsOffADiskThatFillsAfterTheirPlacement() {
     startCluster(1);
     startHeldRestore("restored");
@@ -223,6 +251,11 @@ class RepositoryFaultScenarioTest {
     startSnapshot("backups", "first");
     waitUntilIdle();
     setAllocation("none");
+    startRestore(indexName);
+    return getState().backups().listRuns(BackupRun.Restore.class).getFirst();
+  }
+
+  private void startRestore(String indexName) {
     RestoreSpec spec =
         new RestoreSpec(
             "first",
@@ -245,7 +278,6 @@ class RepositoryFaultScenarioTest {
                 .startRestore(client.getState(), "backups", spec, Nanos.ofSeconds(30), callback),
         Callback.createCallback(_ -> {}, _ -> {}));
     checked.waitUntilAnswered();
-    return getState().backups().listRuns(BackupRun.Restore.class).getFirst();
   }
 
   private void assertRestored(String indexName) {

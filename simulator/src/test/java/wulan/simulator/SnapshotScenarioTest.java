@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,11 +21,13 @@ import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 import wulan.state.Settings;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
@@ -128,6 +131,33 @@ class SnapshotScenarioTest {
 
     assertThat(withData).hasSize(2);
     assertThat(listSnapshots()).containsAll(withData).hasSizeBetween(4, 5);
+  }
+
+  @Test
+  void expiresNoSnapshotThatACloneOfTheClusterHasStarted() throws IOException {
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(MINUTE_NANOS);
+    ClusterState state = checked.checker.getLatestState();
+    SnapshotEntry own = listSnapshots().getLast();
+    BackupRun.Snapshot foreign =
+        new BackupRun.Snapshot(
+            99,
+            "foreign",
+            state.backups().policies().get("minutely").spec(),
+            "minutely",
+            own.startMillis() + 1000,
+            state.version(),
+            new TreeMap<>(),
+            0,
+            new TreeMap<>());
+    Repository repository =
+        new Repository(DEFINITION, checked.cluster.getRepository(), FormatVersions.BASE);
+    long sequence = repository.registerSnapshot(foreign, state.clusterUuid()).sequence();
+    repository.commitSnapshot(foreign.withRegistration(sequence, new TreeMap<>()), state, 1, 0);
+
+    checked.simulation.runFor(3 * MINUTE_NANOS);
+
+    assertThat(listSnapshots()).extracting(SnapshotEntry::name).hasSize(2).contains("foreign");
   }
 
   @Test

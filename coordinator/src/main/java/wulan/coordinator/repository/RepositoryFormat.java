@@ -30,7 +30,7 @@ import wulan.state.backup.ShardOutcome;
  * so it is never used twice.
  */
 public final class RepositoryFormat {
-  static final String ROOT_NAME = "root";
+  public static final String ROOT_NAME = "root";
   static final String SNAPSHOT_DIRECTORY = "snapshots";
 
   /** The size of a part of a file, and about that of a pack of values. */

@@ -52,6 +52,7 @@ public final class ShardUpload extends ShardTransfer {
   private final List<StoredFile> files = new ArrayList<>();
   private final List<Blob> valueTables = new ArrayList<>();
   private final List<Blob> packs = new ArrayList<>();
+  private final List<String> writtenNames = new ArrayList<>();
 
   /** The current batch. */
   private List<StoreExport.Value> values = List.of();
@@ -60,7 +61,6 @@ public final class ShardUpload extends ShardTransfer {
   private @Nullable PackedValue[] positions = new PackedValue[0];
 
   private long valueBytes;
-  private int nameCount;
   private ShardOutcome.Size writtenSize = ShardOutcome.Size.ZERO;
 
   /** Takes ownership of {@code export}. It plans the values in batches of {@code maxHeapBytes}. */
@@ -83,6 +83,11 @@ public final class ShardUpload extends ShardTransfer {
   @Override
   public void close() throws IOException {
     export.close();
+  }
+
+  /** Returns the blobs that it has begun to write. After a failure, nothing refers to them. */
+  public List<String> listWrittenNames() {
+    return List.copyOf(writtenNames);
   }
 
   private long planUpload() throws IOException {
@@ -292,7 +297,9 @@ public final class ShardUpload extends ShardTransfer {
   }
 
   private String createBlobName(String kind) {
-    return attemptName + "-" + kind + "-" + nameCount++;
+    String name = attemptName + "-" + kind + "-" + writtenNames.size();
+    writtenNames.add(resolveBlob(name));
+    return name;
   }
 
   private Blob writeBlob(String kind, byte[] bytes, int length) throws IOException {

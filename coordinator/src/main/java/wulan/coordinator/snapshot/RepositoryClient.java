@@ -17,6 +17,7 @@ import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.CorruptDataException;
+import wulan.runtime.Failure;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
@@ -30,7 +31,8 @@ public final class RepositoryClient {
   /** The type of the failure to verify bytes of a repository or of a store. */
   static final String CORRUPT_DATA = "corrupt_index_exception";
 
-  static final String UNAVAILABLE = "repository_unavailable_exception";
+  /** The detail that marks a failure after which the same call can succeed. */
+  private static final String TRANSIENT_KEY = "transient";
 
   /** The indices that one sweep lists and deletes at a time. */
   private static final int SWEEP_TASK_COUNT = 3;
@@ -65,7 +67,7 @@ public final class RepositoryClient {
 
   /**
    * As {@link #runTask}, for a step of a transfer. It has no timeout, because it owns the buffers
-   * of the transfer until it returns. A failure that can pass has the type {@link #UNAVAILABLE}.
+   * of the transfer until it returns.
    */
   <T> void runTransferTask(RepositoryDefinition definition, Task<T> task, Callback<T> callback) {
     submitTask(definition, task, true, callback);
@@ -87,19 +89,30 @@ public final class RepositoryClient {
                 BlobStore store = new MonitoredBlobStore(openStore(definition), callCount);
                 return task.runTask(new Repository(definition, store, formatVersion));
               } catch (IOException exception) {
-                String type =
-                    switch (exception) {
-                      case CorruptDataException _ -> CORRUPT_DATA;
-                      case RepositoryUnavailableException _ when transfer -> UNAVAILABLE;
-                      default -> BackupFailures.REPOSITORY;
-                    };
-                throw new WulanException(
-                    500, type, "[" + definition.name() + "] " + describeException(exception));
+                String reason = "[" + definition.name() + "] " + describeException(exception);
+                throw switch (exception) {
+                  case RepositoryUnavailableException _ -> createTransientFailure(reason);
+                  case CorruptDataException _ -> new WulanException(500, CORRUPT_DATA, reason);
+                  default -> new WulanException(500, BackupFailures.REPOSITORY, reason);
+                };
               }
             },
             callCount,
             !transfer,
             callback);
+  }
+
+  static WulanException createTransientFailure(String reason) {
+    return new Failure(500, BackupFailures.REPOSITORY, reason)
+        .withDetail(TRANSIENT_KEY, "true")
+        .toException();
+  }
+
+  /**
+   * Returns whether {@code failure} is an outage or a stall, and not an error such as a full disk.
+   */
+  static boolean isTransient(WulanException failure) {
+    return failure.getFailure().details().containsKey(TRANSIENT_KEY);
   }
 
   private BlobStore openStore(RepositoryDefinition definition) throws IOException {

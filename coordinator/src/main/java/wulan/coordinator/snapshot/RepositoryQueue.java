@@ -8,8 +8,6 @@ import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
-import wulan.runtime.WulanException;
-import wulan.state.backup.BackupFailures;
 
 /**
  * Bounds the threads that one repository blocks, and the time for which a caller waits for one that
@@ -129,9 +127,7 @@ final class RepositoryQueue {
       }
       startTasks();
       callback.onFailure(
-          new WulanException(
-              500,
-              BackupFailures.REPOSITORY,
+          RepositoryClient.createTransientFailure(
               "[%s] has not responded for %d s".formatted(repositoryName, STALL_SECONDS)));
     }
   }

@@ -117,6 +117,10 @@ public record RestoreSpec(
     if (!Boolean.FALSE.equals(includeAliases)) {
       for (Alias alias : stored.aliases().values()) {
         String name = renameAlias.apply(alias.name());
+        if (aliases.containsKey(name)) {
+          throw WulanException.createIllegalArgument(
+              "several aliases of index [%s] are renamed to [%s]".formatted(stored.name(), name));
+        }
         aliases.put(
             name,
             new Alias(

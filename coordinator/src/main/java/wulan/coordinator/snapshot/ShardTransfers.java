@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -123,7 +122,7 @@ public final class ShardTransfers {
     for (BackupRun run : state.backups().runs().values()) {
       for (ShardId shardId : copies.listShards()) {
         ShardRouting routing = state.getShard(shardId);
-        ShardCopy copy = routing == null ? null : findResponsibleCopy(state, run, shardId, routing);
+        ShardCopy copy = run.findResponsibleCopy(state, shardId);
         if (routing != null
             && copy != null
             && copy.nodeId().equals(identity.id())
@@ -143,28 +142,9 @@ public final class ShardTransfers {
     startJobs();
   }
 
-  /** Returns the copy that must transfer a shard of {@code run} now, or null. */
-  private static @Nullable ShardCopy findResponsibleCopy(
-      ClusterState state, BackupRun run, ShardId shardId, ShardRouting routing) {
-    if (!run.indices().containsKey(shardId.index())
-        || state.backups().getOutcomes(run.id()).containsKey(shardId)) {
-      return null;
-    } else if (run instanceof BackupRun.Snapshot snapshot) {
-      return snapshot.sequence() == 0 ? null : routing.findActivePrimary(state);
-    }
-    return findDownloadingCopy(state, routing);
-  }
-
-  /** Returns the copy that downloads a shard of a restore, or null if none can. */
-  public static @Nullable ShardCopy findDownloadingCopy(ClusterState state, ShardRouting routing) {
-    return routing.copies().stream()
-        .filter(
-            copy ->
-                Optional.ofNullable(state.getNode(copy.nodeId()))
-                    .filter(NodeInfo::online)
-                    .isPresent())
-        .findFirst()
-        .orElse(null);
+  private long readStatusVersion() {
+    NodeInfo node = view.getState().getNode(identity.id());
+    return node == null ? 0 : node.statusVersion();
   }
 
   private void startJobs() {
@@ -212,6 +192,10 @@ public final class ShardTransfers {
     private @Nullable Cancellable stallTimer;
     private long outageDelayNanos = POLL_NANOS;
     private int failureCount;
+
+    /** It changes if the node has been offline, which voids the failed attempts. */
+    private long statusVersion = readStatusVersion();
+
     private long startMillis;
 
     /** The disk space that a download has reserved and not yet written. */
@@ -364,7 +348,7 @@ public final class ShardTransfers {
                 next.accept(result);
               },
               failure -> {
-                if (!failure.hasType(RepositoryClient.UNAVAILABLE) || isOutageExpired()) {
+                if (!RepositoryClient.isTransient(failure) || isOutageExpired()) {
                   failAttempt(failure);
                   return;
                 } else if (outageDelayNanos == POLL_NANOS) {
@@ -404,7 +388,8 @@ public final class ShardTransfers {
             run.snapshotName(),
             reason);
       }
-      endAttempt(
+      ShardTransfer failed = transfer;
+      Runnable next =
           () -> {
             // A corrupt store is repaired or replaced, but a corrupt blob stays so.
             boolean permanent =
@@ -415,6 +400,17 @@ public final class ShardTransfers {
               retryAfter(FIRST_RETRY_NANOS << (failureCount - 1));
             } else {
               reportOutcome(ShardOutcome.createFailure(reason));
+            }
+          };
+      endAttempt(
+          () -> {
+            if (failed instanceof ShardUpload upload) {
+              client.runAction(
+                  definition,
+                  repository -> repository.store().deleteBlobs(upload.listWrittenNames()),
+                  Callback.createCallback(_ -> next.run(), _ -> next.run()));
+            } else {
+              next.run();
             }
           });
     }
@@ -444,12 +440,22 @@ public final class ShardTransfers {
     private void reportOutcome(ShardOutcome outcome) {
       if (!isAssigned()) {
         return;
+      } else if (outcome.isFailed() && statusVersion != readStatusVersion()) {
+        statusVersion = readStatusVersion();
+        failureCount = 0;
+        outageStartNanos.remove(run.id());
+        retryAfter(0);
+        return;
       }
       Runnable repeat =
           () -> scheduler.scheduleTask(FIRST_RETRY_NANOS, () -> reportOutcome(outcome));
       masterClient.submitRequest(
           new BackupRequest.ReportOutcome(
-              run.id(), List.of(assignment.shardId), assignment.allocationId, outcome),
+              run.id(),
+              List.of(assignment.shardId),
+              assignment.allocationId,
+              outcome,
+              statusVersion),
           MasterClient.Completion.APPLIED_LOCALLY,
           REPORT_TIMEOUT_NANOS,
           Callback.createCallback(_ -> repeat.run(), _ -> repeat.run()));

@@ -85,7 +85,8 @@ public final class SnapshotSchedules {
               .filter(
                   entry ->
                       entry.clusterUuid() == state.clusterUuid()
-                          && policy.name().equals(entry.policyName()))
+                          && policy.name().equals(entry.policyName())
+                          && policy.hasStarted(entry.runId(), entry.startMillis()))
               .toList();
       Predicate<SnapshotEntry> hasIndex = entry -> !entry.indices().isEmpty();
       expired.addAll(

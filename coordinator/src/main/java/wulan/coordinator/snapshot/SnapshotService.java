@@ -194,19 +194,36 @@ public final class SnapshotService {
     client.runAction(
         definition,
         repository -> repository.dropSnapshots(runIds),
-        callback.onResult(
-            _ -> {
-              if (runtime.getFormat().getVersion()
-                  < BackupChange.DropSnapshot.MIN_ENDING_FORMAT_VERSION) {
-                callback.onSuccess(Unit.INSTANCE);
+        Callback.createCallback(
+            _ -> endDeletions(definition, runIds, timeoutNanos, callback),
+            failure -> {
+              if (RepositoryClient.isTransient(failure)) {
+                callback.onFailure(failure);
                 return;
               }
-              masterClient.submitRequest(
-                  new BackupRequest.EndDeletions(
-                      definition.name(), runIds.stream().sorted().toList()),
-                  MasterClient.Completion.APPLIED_LOCALLY,
+              // Nobody can finish the deletion, so the snapshots must stay restorable.
+              endDeletions(
+                  definition,
+                  runIds,
                   timeoutNanos,
-                  callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)));
+                  Callback.createCallback(
+                      _ -> callback.onFailure(failure), _ -> callback.onFailure(failure)));
             }));
+  }
+
+  private void endDeletions(
+      RepositoryDefinition definition,
+      Set<Long> runIds,
+      long timeoutNanos,
+      Callback<Unit> callback) {
+    if (runtime.getFormat().getVersion() < BackupChange.DropSnapshot.MIN_ENDING_FORMAT_VERSION) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    masterClient.submitRequest(
+        new BackupRequest.EndDeletions(definition.name(), runIds.stream().sorted().toList()),
+        MasterClient.Completion.APPLIED_LOCALLY,
+        timeoutNanos,
+        callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)));
   }
 }

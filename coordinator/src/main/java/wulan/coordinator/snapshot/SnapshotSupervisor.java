@@ -55,8 +55,10 @@ final class SnapshotSupervisor {
   /** Long enough for the restart of a node that has the only copy. */
   private static final long MAX_MISSING_PRIMARY_NANOS = Nanos.ofSeconds(180);
 
-  /** A client waits for the registration, and nothing is lost if it fails. */
-  private static final long REGISTRATION_RETRY_NANOS = Nanos.ofSeconds(2);
+  /**
+   * For a registration, for which a client waits, and for an error that does not pass by itself.
+   */
+  private static final long SHORT_RETRY_NANOS = Nanos.ofSeconds(2);
 
   /** Nobody repeats a scheduled snapshot, but its policy must report a broken repository soon. */
   private static final long SCHEDULED_RETRY_NANOS = Nanos.ofSeconds(60);
@@ -137,7 +139,7 @@ final class SnapshotSupervisor {
         runStep(
             run,
             runState,
-            run.policyName() == null ? REGISTRATION_RETRY_NANOS : SCHEDULED_RETRY_NANOS,
+            run.policyName() == null ? SHORT_RETRY_NANOS : SCHEDULED_RETRY_NANOS,
             repository -> registerSnapshot(repository, run, state));
       } else if (!runState.busy && backups.isFinished(run)) {
         long attemptId = Ids.generateId(scheduler.getRandom());
@@ -199,7 +201,8 @@ final class SnapshotSupervisor {
               long firstNanos = requireNonNullElse(runState.firstFailureNanos, nowNanos);
               runState.firstFailureNanos = firstNanos;
               if (failure.hasType(BackupFailures.REPOSITORY)
-                  && nowNanos - firstNanos < retryNanos) {
+                  && nowNanos - firstNanos
+                      < (RepositoryClient.isTransient(failure) ? retryNanos : SHORT_RETRY_NANOS)) {
                 scheduler.scheduleTask(TICK_NANOS, resume);
               } else {
                 submitRequest(
@@ -239,9 +242,8 @@ final class SnapshotSupervisor {
                   CLEANUP_RETRY_NANOS,
                   () -> {
                     dirtyRepositories.add(definition.name());
-                    advanceRuns();
+                    resume.run();
                   });
-              resume.run();
             });
     Callback<Unit> deleteExpired =
         end.onResult(
@@ -335,7 +337,7 @@ final class SnapshotSupervisor {
           if (!expired.isEmpty()) {
             ShardOutcome outcome =
                 ShardOutcome.createFailure("the shard had no primary for 3 minutes");
-            submitRequest(new BackupRequest.ReportOutcome(runId, expired, 0, outcome), () -> {});
+            submitRequest(new BackupRequest.ReportOutcome(runId, expired, 0, outcome, 0), () -> {});
           }
         });
   }

@@ -109,7 +109,12 @@ public final class BackupComponent implements MasterComponent {
           applyChange(builder, new BackupChange.PutRun(run.withRegistration(sequence, parents)));
         }
       }
-      case EndSnapshot end -> endSnapshot(builder, end);
+      case EndSnapshot end -> {
+        // The failure of a deposed master can be that of its own network.
+        if (end.failure() == null || sender.id().equals(state.masterId())) {
+          endSnapshot(builder, end);
+        }
+      }
       case BackupRequest.DropSnapshots drop -> dropSnapshots(builder, drop);
       case BackupRequest.EndDeletions(String repository, List<Long> runIds) ->
           endDeletions(state, repository, Set.copyOf(runIds)::contains)
@@ -178,7 +183,12 @@ public final class BackupComponent implements MasterComponent {
       return new BackupChange.PutPolicy(put.name(), null);
     }
     backups.getRepository(policy.spec().repository()).checkWritable();
-    return new BackupChange.PutPolicy(put.name(), policy.withLastStart(getWallMillis(), null));
+    SnapshotPolicy previous = backups.policies().get(put.name());
+    return new BackupChange.PutPolicy(
+        put.name(),
+        policy
+            .withStarts(previous == null ? List.of() : previous.starts())
+            .withLastStart(getWallMillis(), null));
   }
 
   private void startScheduledSnapshot(StateBuilder builder, StartScheduledSnapshot start) {
@@ -191,6 +201,10 @@ public final class BackupComponent implements MasterComponent {
     try {
       startSnapshot(state, start.runId(), start.snapshotName(), policy.spec(), policy.name())
           .forEach(builder::applyChange);
+      BackupRun run = builder.getState().backups().runs().get(start.runId());
+      if (run != null && state.formatVersion() >= SnapshotPolicy.MIN_STARTS_FORMAT_VERSION) {
+        policy = policy.addStart(new SnapshotPolicy.Start(run.id(), run.startMillis()));
+      }
     } catch (WulanException refusal) {
       failure = refusal.getFailure().reason();
       LOG.warn("policy [{}] cannot start its snapshot: {}", policy.name(), failure);
@@ -330,7 +344,9 @@ public final class BackupComponent implements MasterComponent {
       return;
     }
     ShardOutcome outcome = report.outcome();
-    if (run instanceof BackupRun.Restore && !outcome.isFailed()) {
+    if (outcome.isFailed() && !canFailShard(state, sender, report, run, shardId)) {
+      return;
+    } else if (run instanceof BackupRun.Restore && !outcome.isFailed()) {
       ShardRouting routing = state.getShard(shardId);
       ShardCopy copy = routing == null ? null : routing.findAllocation(report.allocationId());
       NodeInfo node = state.findProcess(sender);
@@ -355,6 +371,24 @@ public final class BackupComponent implements MasterComponent {
                       copy.allocationId())));
     }
     applyChange(builder, new BackupChange.PutOutcome(run.id(), shardId, outcome));
+  }
+
+  /** A node or a master that was isolated must not fail what another one is completing. */
+  private static boolean canFailShard(
+      ClusterState state,
+      NodeIdentity sender,
+      ReportOutcome report,
+      BackupRun run,
+      ShardId shardId) {
+    ShardCopy copy = run.findResponsibleCopy(state, shardId);
+    if (report.allocationId() == 0) {
+      return copy == null && sender.id().equals(state.masterId());
+    }
+    NodeInfo node = state.findProcess(sender);
+    return copy != null
+        && copy.allocationId() == report.allocationId()
+        && node != null
+        && (report.statusVersion() == 0 || report.statusVersion() == node.statusVersion());
   }
 
   /** A snapshot lacks the final mapping of a deleted index, so its uploaded shards fail too. */

@@ -7,9 +7,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.master.allocation.ModelMaster;
+import wulan.runtime.Failure;
 import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
@@ -21,6 +23,7 @@ import wulan.state.IndexMetadata;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 import wulan.state.Settings;
+import wulan.state.ShardCopy;
 import wulan.state.StateChange;
 import wulan.state.Template;
 import wulan.state.admin.AliasAction;
@@ -185,6 +188,50 @@ class BackupComponentTest {
     assertThat(countCopies(node)).isEqualTo(2);
   }
 
+  @Test
+  void ignoresTheFailuresThatANodeHadWhileItWasOffline() {
+    executeRequest(createRestore(List.of()));
+    ShardId shardId = new ShardId(RESTORED, 0);
+    long allocationId = master.getState().getShard(shardId).copies().getFirst().allocationId();
+    LongFunction<MasterRequest> createReport =
+        statusVersion ->
+            new BackupRequest.ReportOutcome(
+                RESTORE_RUN_ID,
+                List.of(shardId),
+                master.getState().getShard(shardId).copies().stream()
+                    .mapToLong(ShardCopy::allocationId)
+                    .findFirst()
+                    .orElse(allocationId),
+                ShardOutcome.createFailure("the mount is gone"),
+                statusVersion);
+    master.setOnline(List.of(node), true);
+    long oldVersion = master.getState().getNode(node.getId()).statusVersion();
+
+    master.setOnline(List.of(node), false);
+    executeRequest(createReport.apply(oldVersion));
+    master.setOnline(List.of(node), true);
+    executeRequest(createReport.apply(oldVersion));
+
+    assertThat(master.getState().backups().getOutcomes(RESTORE_RUN_ID)).isEmpty();
+    executeRequest(createReport.apply(master.getState().getNode(node.getId()).statusVersion()));
+    assertThat(master.getState().backups().getOutcomes(RESTORE_RUN_ID)).hasSize(1);
+  }
+
+  @Test
+  void ignoresTheFailuresOfADeposedMaster() {
+    ShardId shardId = new ShardId(master.createIndex("cars", 1, 0), 0);
+    startSnapshot();
+
+    executeRequest(
+        new BackupRequest.ReportOutcome(
+            1, List.of(shardId), 0, ShardOutcome.createFailure("no primary"), 0));
+    executeRequest(
+        new BackupRequest.EndSnapshot(1, new Failure(500, "repository_exception", "gone")));
+
+    assertThat(master.getState().backups().runs()).containsOnlyKeys(1L);
+    assertThat(master.getState().backups().getOutcomes(1)).isEmpty();
+  }
+
   /** Each disk has 100 bytes. */
   private void reportDiskUsage(Map<NodeInfo, Integer> usedBytes) {
     usedBytes.forEach(master::setDiskUsage);
@@ -265,7 +312,7 @@ class BackupComponentTest {
     ShardId shardId = new ShardId(RESTORED, 0);
     long allocationId = master.getState().getShard(shardId).copies().getFirst().allocationId();
     executeRequest(
-        new BackupRequest.ReportOutcome(RESTORE_RUN_ID, List.of(shardId), allocationId, STORED));
+        new BackupRequest.ReportOutcome(RESTORE_RUN_ID, List.of(shardId), allocationId, STORED, 0));
   }
 
   private void putRepository(RepositoryDefinition definition) {

@@ -114,7 +114,7 @@ record RecoveryTable(AdminContext context) implements CatTable<RecoveryTable.Row
           }
           BackupRun.RestoredIndex restored = requireNonNull(run.indices().get(shardId.index()));
           ShardTransfers.Progress transfer = progress.transfers().get(shardId);
-          ShardCopy copy = ShardTransfers.findDownloadingCopy(state, routing);
+          ShardCopy copy = run.findResponsibleCopy(state, shardId);
           String runningStage = transfer == null ? "init" : "index";
           rows.add(
               new Row(

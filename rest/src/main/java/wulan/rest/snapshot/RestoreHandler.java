@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import wulan.coordinator.snapshot.RestoreSpec;
@@ -22,18 +23,21 @@ import wulan.rest.http.RestResponse;
 import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
+import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.BoundedPattern;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.ClusterState;
 import wulan.state.Settings;
+import wulan.state.ShardRouting;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.backup.StagedIndex;
 
 /** {@code POST /_snapshot/{repository}/{snapshot}/_restore}. */
 record RestoreHandler(AdminContext context, SnapshotService service) implements RestHandler {
+  private static final long FAILOVER_TIMEOUT_NANOS = Nanos.ofSeconds(10);
   private static final List<String> KEYS =
       List.of(
           "indices",
@@ -75,12 +79,39 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
 
   private void awaitEnd(
       RestRequest request, BackupRun.Restore run, Callback<RestResponse> callback) {
+    Consumer<ClusterState> respond =
+        state -> callback.onSuccess(RestResponse.ofJson(200, renderResult(state, run)));
     SnapshotRoutes.awaitState(
         context,
         request,
-        state -> hasEnded(state, run.id()),
+        state ->
+            hasEnded(state, run.id())
+                || (state.backups().isFinished(run) && hasLostPrimary(state, run)),
         callback.onResult(
-            state -> callback.onSuccess(RestResponse.ofJson(200, renderResult(state, run)))));
+            state -> {
+              if (!hasLostPrimary(state, run)) {
+                respond.accept(state);
+                return;
+              }
+              context
+                  .clusterView()
+                  .awaitState(
+                      later -> !hasLostPrimary(later, run),
+                      FAILOVER_TIMEOUT_NANOS,
+                      Callback.createCallback(
+                          _ -> awaitEnd(request, run, callback),
+                          _ -> respond.accept(context.clusterView().getState())));
+            }));
+  }
+
+  private static boolean hasLostPrimary(ClusterState state, BackupRun.Restore run) {
+    return run.listShardIds().stream().anyMatch(shardId -> hasLostPrimary(state, shardId));
+  }
+
+  /** The node of a restored shard can fail before the shard has a replica. */
+  private static boolean hasLostPrimary(ClusterState state, ShardId shardId) {
+    ShardRouting routing = state.getShard(shardId);
+    return routing != null && routing.primaryTerm() > 0 && routing.findActivePrimary(state) == null;
   }
 
   private static boolean hasEnded(ClusterState state, long runId) {
@@ -108,6 +139,10 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
               .getOutcomes(run.id())
               .getOrDefault(shardId, index.shards().get(shardId.number()));
       String reason = state.getShard(shardId) == null ? "the index was deleted" : outcome.failure();
+      if (reason == null && hasLostPrimary(state, shardId)) {
+        reason =
+            "the shard was restored, but its node has failed since; wait for that node, or restore the index again";
+      }
       if (reason != null) {
         failures
             .addObject()

@@ -26,6 +26,7 @@ public final class MemoryBlobStore implements BlobStore {
   private final NavigableMap<String, byte[]> blobs = new TreeMap<>();
   private final Map<String, Register> registers = new TreeMap<>();
   private final Set<String> stalledNames = new TreeSet<>();
+  private @Nullable String refusedNamePart;
   private double failureProbability;
   private boolean ignoresConditions;
   private long nextTag;
@@ -56,6 +57,13 @@ public final class MemoryBlobStore implements BlobStore {
     return this;
   }
 
+  /**
+   * Makes each write of a blob or register whose name has {@code namePart} fail for lack of space.
+   */
+  public void refuseWrites(String namePart) {
+    refusedNamePart = namePart;
+  }
+
   public Set<String> listBlobNames() {
     return Collections.unmodifiableSet(blobs.keySet());
   }
@@ -63,6 +71,7 @@ public final class MemoryBlobStore implements BlobStore {
   @Override
   public void writeBlob(String name, byte[] bytes, int length) throws IOException {
     injectFailure();
+    checkSpace(name);
     byte[] previous = blobs.put(name, Arrays.copyOf(bytes, length));
     Checks.checkCondition(
         previous == null || length == 0, () -> "blob " + name + " was written twice");
@@ -114,6 +123,7 @@ public final class MemoryBlobStore implements BlobStore {
   public boolean replaceRegister(String name, @Nullable String expectedTag, byte[] bytes)
       throws IOException {
     Register current = readRegister(name);
+    checkSpace(name);
     if (!ignoresConditions
         && !Objects.equals(expectedTag, current == null ? null : current.tag())) {
       return false;
@@ -126,6 +136,12 @@ public final class MemoryBlobStore implements BlobStore {
   @Override
   public void deleteRegister(String name) {
     registers.remove(name);
+  }
+
+  private void checkSpace(String name) throws IOException {
+    if (refusedNamePart != null && name.contains(refusedNamePart)) {
+      throw new IOException("No space left on device");
+    }
   }
 
   private void injectFailure() throws IOException {

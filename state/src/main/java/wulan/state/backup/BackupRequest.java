@@ -52,7 +52,7 @@ public sealed interface BackupRequest extends MasterRequest {
       @Since(value = 3, droppable = true) @Nullable RepositoryDefinition definition)
       implements BackupRequest {}
 
-  /** Records that the root of {@code repository} has dropped the snapshots of {@code runIds}. */
+  /** Records that the root of {@code repository} has dropped {@code runIds}, or cannot do so. */
   @TypeId(28813)
   @Since(3)
   record EndDeletions(String repository, List<Long> runIds) implements BackupRequest {}
@@ -63,10 +63,18 @@ public sealed interface BackupRequest extends MasterRequest {
 
   /**
    * Records how the transfers of {@code shardIds} have ended. A restored copy on the sender becomes
-   * the primary if it still has {@code allocationId}, which other outcomes leave 0.
+   * the primary if it still has {@code allocationId}, which the master's own reports leave 0.
+   *
+   * @param statusVersion that of the sender's node before its first attempt, or 0. A failure counts
+   *     only if it is unchanged, because the attempts of an isolated node say nothing of the shard
    */
   @TypeId(28807)
-  record ReportOutcome(long runId, List<ShardId> shardIds, long allocationId, ShardOutcome outcome)
+  record ReportOutcome(
+      long runId,
+      List<ShardId> shardIds,
+      long allocationId,
+      ShardOutcome outcome,
+      @Since(value = 3, droppable = true) long statusVersion)
       implements BackupRequest {}
 
   /**

@@ -11,9 +11,13 @@ import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.Alias;
+import wulan.state.ClusterState;
 import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
+import wulan.state.NodeInfo;
 import wulan.state.Settings;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
 
 /** A snapshot or a restore that has started. Each of its shards gets one {@link ShardOutcome}. */
 public sealed interface BackupRun {
@@ -42,6 +46,23 @@ public sealed interface BackupRun {
     return IntStream.range(0, member == null ? 0 : member.getShardCount())
         .mapToObj(number -> new ShardId(index, number))
         .toList();
+  }
+
+  /** Returns the copy that must transfer a shard of this run now, or null. */
+  default @Nullable ShardCopy findResponsibleCopy(ClusterState state, ShardId shardId) {
+    ShardRouting routing = indices().containsKey(shardId.index()) ? state.getShard(shardId) : null;
+    if (routing == null || state.backups().getOutcomes(id()).containsKey(shardId)) {
+      return null;
+    } else if (this instanceof Snapshot snapshot) {
+      return snapshot.sequence() == 0 ? null : routing.findActivePrimary(state);
+    }
+    for (ShardCopy copy : routing.copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (node != null && node.online()) {
+        return copy;
+      }
+    }
+    return null;
   }
 
   /** An index of a run. */

@@ -1,0 +1,74 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the response of a restore reports. */
+class RestoreResultTest {
+  private static final String RESTORE_PATH = "/_snapshot/backups/monday/_restore";
+
+  @Test
+  void namesARestoredShardWhoseOnlyNodeHasFailed(@TempDir Path directory) throws Exception {
+    try (SnapshotCluster backups = new SnapshotCluster(directory, 2)) {
+      backups.send(
+          200, "PUT", "/cars", "{'settings':{'number_of_shards':2,'number_of_replicas':0}}");
+      backups.cluster.waitForGreen();
+      backups.takeSnapshot("backups/monday", "cars");
+      backups.send(200, "DELETE", "/cars", null);
+      // Without its mount, the first node waits, while the second restores its shard.
+      backups.cluster.stopNode(0);
+      Path mountPoint = backups.repositoryPath.resolveSibling("mount-point");
+      backups.cluster.getOptions(0).repositoryPath = mountPoint;
+      backups.cluster.startNode(0);
+      backups.cluster.waitForGreen();
+      backups.putSetting("cluster.routing.rebalance.enable", "'none'");
+      int thirdNode = backups.cluster.addNode();
+      backups.putSetting("cluster.routing.allocation.exclude._name", "'node-" + thirdNode + "'");
+      CompletableFuture<JsonNode> response =
+          CompletableFuture.supplyAsync(
+              () ->
+                  backups.cluster.sendOk(
+                      thirdNode, "POST", RESTORE_PATH + "?wait_for_completion=true", null));
+      TestCluster.waitUntil(
+          () ->
+              backups
+                      .send(200, "GET", "/_snapshot/_progress", null)
+                      .at("/runs/0/done_shards")
+                      .asInt()
+                  == 1);
+
+      backups.cluster.stopNode(1);
+      backups.send(200, "GET", "/_cluster/health?wait_for_nodes=2&timeout=90s", null);
+      Files.createSymbolicLink(mountPoint, backups.repositoryPath);
+
+      JsonNode shards = response.get().at("/snapshot/shards");
+      assertThat(shards.path("failed").asInt()).isOne();
+      assertThat(shards.at("/failures/0/reason").asText()).contains("its node has failed since");
+    }
+  }
+
+  @Test
+  void refusesToRenameTwoAliasesOfAnIndexToOneName(@TempDir Path directory) throws IOException {
+    try (SnapshotCluster backups = new SnapshotCluster(directory, 1)) {
+      backups.createIndex("cars", "'cheap':{'filter':{'term':{'price':1}}},'all':{}");
+      backups.takeSnapshot("backups/monday", "cars");
+      backups.send(200, "DELETE", "/cars", null);
+
+      JsonNode error =
+          backups.send(
+              400,
+              "POST",
+              RESTORE_PATH,
+              "{'rename_alias_pattern':'.+','rename_alias_replacement':'one'}");
+
+      assertThat(error.toString()).contains("several aliases of index [cars] are renamed to [one]");
+    }
+  }
+}
