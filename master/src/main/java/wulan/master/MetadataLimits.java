@@ -31,10 +31,18 @@ public final class MetadataLimits {
   /** Settings and snapshot requests up to this size work even if the metadata exceeds its limit. */
   private static final int SMALL_REQUEST_BYTES = 4096;
 
+  private static final String REMEDY = "; delete indices, aliases or templates, or raise it";
+
   /**
    * At least the size of the metadata, or -1 if unknown. Measuring takes time linear in that size.
    */
   private long upperBoundBytes = -1;
+
+  /**
+   * Set if the metadata was measured within 1% of its limit, and no client has changed it since.
+   * Documents keep bringing new fields, and measuring for each of them would stall the state loop.
+   */
+  private boolean full;
 
   /** Returns {@code request} in {@link StateEncoding}, or throws a 400 if it is too large. */
   public static byte[] encodeBoundedRequest(
@@ -65,6 +73,10 @@ public final class MetadataLimits {
   public int checkChanges(
       MasterRequest request, List<StateChange> changes, ClusterState before, ClusterState after) {
     long limit = ClusterSettings.MAX_METADATA_SIZE.getValue(after);
+    if (full && request instanceof PutMappingRequest put && put.dynamic() && !changes.isEmpty()) {
+      throw createRefusal(
+          "the cluster's metadata has no room for new fields within", limit, REMEDY);
+    }
     // A single index can always change, or one that is too large could not shrink.
     boolean bounded =
         isBounded(request)
@@ -90,11 +102,13 @@ public final class MetadataLimits {
         upperBoundBytes < 0 ? -1 : upperBoundBytes + estimateGrowth(changes, after);
     if ((newBoundBytes < 0 || newBoundBytes > limit) && addsDefinitions(request)) {
       newBoundBytes = MetadataSize.estimateState(after);
-      if (newBoundBytes > limit && newBoundBytes > MetadataSize.estimateState(before)) {
+      long oldBytes = newBoundBytes > limit ? MetadataSize.estimateState(before) : Long.MAX_VALUE;
+      if (newBoundBytes > oldBytes) {
+        full = oldBytes >= limit - limit / 100;
         throw createRefusal(
             "the cluster's metadata would take " + newBoundBytes + " bytes of heap, more than",
             limit,
-            "; delete indices, aliases or templates, or raise it");
+            REMEDY);
       }
     }
     try {
@@ -104,6 +118,12 @@ public final class MetadataLimits {
           "the change cannot be stored in the cluster state: " + exception.getMessage());
     }
     upperBoundBytes = newBoundBytes;
+    if (!changes.isEmpty()
+        && (request instanceof MetadataRequest
+            || request instanceof BackupRequest
+            || isBounded(request))) {
+      full = false;
+    }
     return data.length;
   }
 

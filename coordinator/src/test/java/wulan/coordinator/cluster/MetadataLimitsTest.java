@@ -102,6 +102,28 @@ class MetadataLimitsTest {
   }
 
   @Test
+  void fullClusterRefusesNewFieldsWithoutMeasuringAgainUntilItHasRoom() {
+    List<IndexUuid> indices = createIndices(3);
+    for (IndexUuid index : indices) {
+      updateSettings(index, createSynonyms(index.toString(), 5000));
+    }
+    putLimit("1mb");
+    PutMappingRequest newField =
+        new PutMappingRequest(
+            indices.subList(0, 1),
+            Json.parseJson("{\"properties\":{\"a\":{\"type\":\"long\"}}}"),
+            true);
+
+    assertRefused(newField, 400, "metadata would take");
+    assertRefused(newField, 400, "no room for new fields");
+
+    submitRequest(new MetadataRequest.DeleteIndices(indices.subList(1, 3)));
+    assertThat(
+            submitRequest(newField).getIndex(indices.getFirst()).metadata().mapping().getField("a"))
+        .isNotNull();
+  }
+
+  @Test
   void templatesAreRefusedOnceTheirSumExceedsTheLimit() {
     putLimit("1mb");
     for (int i = 0; i < 5; i++) {
