@@ -27,7 +27,7 @@ import wulan.runtime.codec.RecordCodec;
  * layout 1, which release 0.1.0 wrote, a record names no version. Each frame is fsynced before the
  * next is written, so only the last one can be torn.
  */
-final class FrameFile<T> {
+public final class FrameFile<T> {
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameFile.class);
   private static final int LAYOUT_VERSION = 2;
   private static final int FRAME_HEADER_BYTES = 12;
@@ -38,7 +38,7 @@ final class FrameFile<T> {
    *
    * @param damaged whether a frame that was once durable is invalid
    */
-  record Content<T>(List<T> records, boolean damaged) {}
+  public record Content<T>(List<T> records, boolean damaged) {}
 
   private final Disk disk;
   private final String name;
@@ -57,7 +57,7 @@ final class FrameFile<T> {
    * as much is allocated for the next rewrite. Records within that size can then be written on a
    * full disk.
    */
-  FrameFile(Disk disk, String name, Class<T> type, int reservedBytes) {
+  public FrameFile(Disk disk, String name, Class<T> type, int reservedBytes) {
     this.reservedBytes = reservedBytes;
     this.disk = disk;
     this.name = name;
@@ -65,7 +65,7 @@ final class FrameFile<T> {
   }
 
   /** Reads the file, and makes what it read durable. The next write must be a rewrite. */
-  Content<T> readRecords() throws IOException {
+  public Content<T> readRecords() throws IOException {
     if (!disk.listFiles().contains(name)) {
       return new Content<>(List.of(), false);
     }
@@ -108,7 +108,7 @@ final class FrameFile<T> {
    * Appends {@code record} or, with {@code rewrite}, atomically replaces the file by one that holds
    * only {@code record}. It is durable on return.
    */
-  void writeRecord(T record, boolean rewrite) throws IOException {
+  public void writeRecord(T record, boolean rewrite) throws IOException {
     if (rewrite) {
       rewriteFile(record);
     } else {

@@ -1,5 +1,9 @@
 package wulan.coordinator;
 
+import wulan.coordinator.cluster.WalMarkReader;
+import wulan.coordinator.cluster.WalMarkStore;
+import wulan.master.shard.WalWitnessAssigner;
+import wulan.master.shard.WalWitnessComponent;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -112,7 +116,9 @@ public final class NodeServices {
                         new BackupComponent(context, dependencies.validator),
                         new JobComponent(context, dependencies.validator),
                         new Allocator(context),
-                        new ShardSupervisor(context)))
+                        new WalWitnessComponent(),
+ new ShardSupervisor(context),
+ new WalWitnessAssigner()))
             : null;
     cluster =
         new ClusterService(
@@ -135,6 +141,8 @@ public final class NodeServices {
                       .map(NodeInfo::getAddress)
                       .toList());
     }
+    WalMarkStore.registerHandlers(runtime, view);
+    WalMarkReader.startReading(runtime, view, masterClient);
     snapshots = new SnapshotService(runtime, masterClient, dependencies.repositories);
     if (master != null) {
       snapshots.startSupervisor(view);

@@ -41,6 +41,7 @@ final class InSyncTracker {
   private final ReplicationContext context;
   private final TermState term;
   private final Runnable onRequestCompleted;
+  private final WitnessedLog witnessedLog;
   private List<ReplicaProgress> replicas = List.of();
 
   /** In-sync copies whose process has ended. They confirm nothing, so they block every request. */
@@ -60,6 +61,7 @@ final class InSyncTracker {
     this.context = context;
     this.term = term;
     this.onRequestCompleted = onRequestCompleted;
+    this.witnessedLog = new WitnessedLog(context.walMarks, term.log, onRequestCompleted);
   }
 
   /** Returns the other copies that the primary streams to, required or not. */
@@ -70,12 +72,13 @@ final class InSyncTracker {
   /**
    * Returns the highest sequence number that is durable on the primary and on every required copy
    * except {@code excluded}. That is the commit point while one of them has not matched its log.
+   * The only in-sync copy also requires a mark on its witnesses, which this call requests.
    */
   long computeCommitLimit(@Nullable ReplicaProgress excluded) {
     if (!areAllCopiesKnown()) {
       return term.log.getCommitPoint();
     }
-    long seqNo = term.log.getDurableSeqNo();
+    long seqNo = countInSyncCopies() == 1 ? witnessedLog.advanceMark() : term.log.getDurableSeqNo();
     for (ReplicaProgress replica : replicas) {
       if (replica != excluded && replica.isRequiredForCommit()) {
         seqNo = Math.min(seqNo, replica.isStreaming() ? replica.getDurableSeqNo() : -1);
@@ -198,7 +201,7 @@ final class InSyncTracker {
     if (!additions.isEmpty() || !removals.isEmpty()) {
       submitRequest(
           new ChangeInSyncRequest(
-              term.shardId, term.primaryTerm, routing.epoch(), additions, removals),
+              term.shardId, term.primaryTerm, routing.epoch(), additions, removals, context.nodeLog.getWal().getDurablePosition()),
           () -> {});
     } else if (!unreportedReplicas.isEmpty()) {
       reportSilentReplicas(unreportedReplicas);

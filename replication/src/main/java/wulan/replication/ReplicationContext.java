@@ -53,6 +53,7 @@ final class ReplicationContext {
   final FileCopyAdmission fileCopies;
   final DiskMonitor diskMonitor;
   final PeerProber peerProber;
+  final WalMarkWriter walMarks;
 
   long inFlightWriteBytes;
   long inFlightImportBytes;
@@ -94,6 +95,7 @@ final class ReplicationContext {
     this.pacer = new WritePacer(scheduler);
     this.peerProber = new PeerProber(runtime);
     this.removalAcknowledgements = new RemovalAcknowledgements(scheduler, masterClient);
+    this.walMarks = new WalMarkWriter(identity, dataLane, clusterView, masterClient, nodeLog.getWal());
     this.refreshTimer = new AlignedTimer(scheduler);
     this.throttle = new RecoveryThrottle(scheduler);
     this.fileCopies = new FileCopyAdmission(clusterView);

@@ -274,6 +274,7 @@ final class ReplicationGroup {
     }
     if (!term.isEstablished()
         && log.getDurableSeqNo() >= term.inheritedSeqNo
+        && log.getCommitPoint() >= term.inheritedSeqNo
         && inSync.matchesAllRequired(replica -> replica.getDurableSeqNo() >= term.inheritedSeqNo)) {
       term.markEstablished();
       store.applier.startServing(term.inheritedSeqNo);

@@ -53,6 +53,7 @@ public final class ReplicationService {
               ReplicationContext.TICK_NANOS,
               () -> {
                 copies.handleTick();
+                context.walMarks.handleTick();
                 replayReporter.handleTick();
                 conversions.handleTick();
               });

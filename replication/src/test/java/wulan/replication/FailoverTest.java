@@ -108,7 +108,8 @@ final class FailoverTest {
             routing.primaryTerm(),
             routing.epoch(),
             List.of(),
-            List.of(fixture.getCopy(second).allocationId()));
+            List.of(fixture.getCopy(second).allocationId()),
+            0);
     first.machine.losePower();
     fixture.master.commitBatch(
         builder -> {

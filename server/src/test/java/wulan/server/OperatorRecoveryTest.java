@@ -61,10 +61,10 @@ class OperatorRecoveryTest {
     cluster.startNode(1);
     JsonNode health = fetchHealth("wait_for_nodes=2", 1);
     assertThat(health.path("cluster_name").asText()).isEqualTo("production");
-    assertThat(health.at("/waiting_for/0/reason").asText()).contains("`wulan admin forget node-2`");
+    assertThat(health.at("/waiting_for/0/reason").asText()).contains("`wulan admin forget node-2 --accept-data-loss`");
 
-    // The command is refused until node-1 has opened its copy.
-    TestCluster.waitUntil(() -> runAdmin("forget", "node-2") == 0);
+    assertThat(runAdmin("forget", "node-2")).isNotZero();
+    assertThat(runAdmin("forget", "node-2", "--accept-data-loss")).isZero();
 
     assertThat(countListings()).isEqualTo(10);
   }

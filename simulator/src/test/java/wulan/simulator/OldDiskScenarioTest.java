@@ -1,5 +1,6 @@
 package wulan.simulator;
 
+import wulan.state.witness.WalWitnesses;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,7 +65,7 @@ class OldDiskScenarioTest {
     cluster.listMasters().forEach(this::startNode);
     restoreDisk(replica, image);
 
-    assertShardWaits("node [" + primary + "]", "`wulan admin forget " + primary + "`");
+    assertShardWaits("node [" + primary + "]", "`wulan admin forget " + primary + " --accept-data-loss`");
 
     startNode(primary);
     assertPromoted(primary, true);
@@ -172,14 +173,15 @@ class OldDiskScenarioTest {
   }
 
   @Test
-  void forgetEndsTheWaitWithoutAConfirmation() {
+  void forgetEndsTheWaitOnlyWithAConfirmation() {
     createShard(1);
     NodeId primaryId = primary.getProcess().getIdentity().id();
     stopNodes(primary, replica);
     startNode(replica);
-    assertShardWaits("`wulan admin forget " + primary + "`");
+    assertShardWaits("`wulan admin forget " + primary + " --accept-data-loss`");
 
-    forgetNode(primaryId);
+    assertThatThrownBy(() -> forgetNode(primaryId, false)).hasMessageContaining("--accept-data-loss");
+    forgetNode(primaryId, true);
 
     assertPromoted(replica, false);
   }
@@ -194,7 +196,7 @@ class OldDiskScenarioTest {
     startNode(replica);
     assertShardWaits("node [" + primary + "]", "accept-data-loss --index listings --shard 0");
 
-    assertThatThrownBy(() -> forgetNode(primaryId))
+    assertThatThrownBy(() -> forgetNode(primaryId, false))
         .hasMessageContaining("[listings][0]")
         .hasMessageContaining("--accept-data-loss");
   }
@@ -220,6 +222,111 @@ class OldDiskScenarioTest {
     assertPromoted(primary, false);
   }
 
+  /** Without a mark on a witness, nothing outside the disk knows of the last write. */
+  @Test
+  void onlyCopyRolledBackDuringAMasterOutageWaits() {
+    createShard(1);
+    stopNodes(replica);
+    writeDocument();
+    simulation.runFor(Nanos.ofSeconds(2));
+    SimulatedDisk image = copyDisk(primary);
+    writeWithoutMasters();
+
+    assertImageIsRefused(image);
+  }
+
+  @Test
+  void onlyCopyRolledBackWithinAHeartbeatWaits() {
+    createShard(0);
+    SimulatedDisk image = copyDisk(primary);
+    writeDocumentAndStopAtOnce();
+
+    assertImageIsRefused(image);
+  }
+
+  @Test
+  void onlyCopyRecoversFromAPowerLossOfAllNodesWithoutOneWitness() {
+    createShard(0);
+    writeWithoutMasters();
+    cluster.listDataNodes().forEach(node -> node.getMachine().losePower());
+    stopNodes(cluster.listDataNodes().toArray(SimulatedNode[]::new));
+
+    cluster.listMasters().forEach(this::startNode);
+    startNode(findNodeOtherThan(primary, primary));
+    startNode(primary);
+
+    assertPromoted(primary, false);
+  }
+
+  /** The new witnesses have no mark of the write, so the replacement must carry its position. */
+  @Test
+  void replacedWitnessesStillExposeAnOldDisk() {
+    createShard(0);
+    SimulatedDisk image = copyDisk(primary);
+    writeDocument();
+    List<SimulatedNode> witnesses = listDataNodeWitnesses();
+    stopNodes(witnesses.toArray(SimulatedNode[]::new));
+    checked.waitUntilSolved(() -> listDataNodeWitnesses().isEmpty() ? null : "no replacement");
+    assertThat(getWitnesses().walPosition()).isPositive();
+    witnesses.forEach(this::startNode);
+
+    assertImageIsRefused(image);
+  }
+
+  @Test
+  void onlyCopyWaitsForItsWitnessesUntilTheOperatorConfirms() {
+    createShard(0);
+    List<SimulatedNode> witnesses = listDataNodeWitnesses();
+    List<NodeId> ids = witnesses.stream().map(node -> node.getProcess().getIdentity().id()).toList();
+    stopNodes(cluster.listDataNodes().toArray(SimulatedNode[]::new));
+    startNode(primary);
+    assertShardWaits("the witnesses", witnesses.getFirst().getName(), "--accept-data-loss");
+    forgetNode(ids.getFirst(), false);
+    assertShardWaits("the witnesses [" + witnesses.getLast() + "]");
+
+    assertThatThrownBy(() -> forgetNode(ids.getLast(), false))
+        .hasMessageContaining("[listings][0]");
+    forgetNode(ids.getLast(), true);
+
+    assertPromoted(primary, false);
+  }
+
+  /** Restarts the only in-sync copy on {@code image}, and then on its current disk. */
+  private void assertImageIsRefused(SimulatedDisk image) {
+    stopNodes(primary);
+    SimulatedDisk currentDisk = copyDisk(primary);
+    cluster.listMasters().stream().filter(restarts::containsKey).forEach(this::startNode);
+    restoreDisk(primary, image);
+    assertShardWaits("instead of an old one");
+    stopNodes(primary);
+    startNode(primary);
+    assertShardWaits("instead of an old one");
+    stopNodes(primary);
+
+    restoreDisk(primary, currentDisk);
+
+    assertPromoted(primary, false);
+  }
+
+  /** No heartbeat follows the write. */
+  private void writeDocumentAndStopAtOnce() {
+    WriteCall write = startWrite();
+    simulation.tryRunUntil(() -> write.getResult() != null, Nanos.ofSeconds(5));
+    primary.getMachine().killProcess();
+    assertThat(write.getResult()).isInstanceOf(WriteResult.Success.class);
+  }
+
+  private WalWitnesses getWitnesses() {
+    return getRouting().findSoleInSyncCopy().findUnreadWitnesses(getState());
+  }
+
+  private List<SimulatedNode> listDataNodeWitnesses() {
+    return getWitnesses().nodeIds().stream()
+        .map(nodeId -> cluster.getNode(getState().getNode(nodeId).getAddress()))
+        .filter(SimulatedNode::isDataNode)
+        .toList();
+  }
+
   private void createShard(int replicaCount) {
     checked.supervisor.superviseNodes();
     checked.waitUntilGreen(_ -> true);
@@ -240,13 +347,16 @@ class OldDiskScenarioTest {
     simulation.runFor(Nanos.ofSeconds(2));
   }
 
-  private void writeDocument() {
-    WriteCall write =
-        checked
+  private WriteCall startWrite() {
+    return checked
             .documents
             .indexDocuments(
                 primary.getProcess(), index, List.of("id" + writeCount++), WriteOptions.DEFAULT)
             .getFirst();
+  }
+
+  private void writeDocument() {
+    WriteCall write = startWrite();
     checked.waitUntilAnswered();
     assertThat(write.getResult()).isInstanceOf(WriteResult.Success.class);
   }
@@ -266,13 +376,13 @@ class OldDiskScenarioTest {
         Nanos.ofSeconds(3));
   }
 
-  private void forgetNode(NodeId nodeId) {
+  private void forgetNode(NodeId nodeId, boolean acceptDataLoss) {
     simulation.<ClusterState>awaitResult(
         done ->
             getClient()
                 .getMasterClient()
                 .submitRequest(
-                    new ForgetNodeRequest(List.of(nodeId), false),
+                    new ForgetNodeRequest(List.of(nodeId), acceptDataLoss),
                     MasterClient.Completion.APPLIED_LOCALLY,
                     Nanos.ofSeconds(5),
                     done),
@@ -282,7 +392,7 @@ class OldDiskScenarioTest {
   private void stopNodes(SimulatedNode... nodes) {
     for (SimulatedNode node : nodes) {
       node.getMachine().killProcess();
-      restarts.put(node, checked.supervisor.holdNode(node));
+      restarts.computeIfAbsent(node, checked.supervisor::holdNode);
     }
   }
 

@@ -202,6 +202,11 @@ class StateLeaseScenarioTest {
   @Test
   void writeWaitsOnlyUntilTheNodeOfTheRemovedCopyHasAppliedTheRemoval() {
     otherNodes.forEach(this::stopNode);
+    simulation.runUntil(
+        () ->
+            checked.checker.getLatestState().nodes().values().stream().filter(node -> !node.online()).count()
+                == otherNodes.size(),
+        Nanos.ofSeconds(15));
     checked.admin.updateIndexSetting(
         primary.getProcess(), indices.getFirst().uuid(), IndexSettings.REPLICA_COUNT.key(), 0);
     simulation.runUntil(() -> getRouting().copies().size() == 1, Nanos.ofSeconds(1));

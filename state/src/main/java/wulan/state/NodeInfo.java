@@ -1,5 +1,7 @@
 package wulan.state;
 
+import java.util.stream.Stream;
+import wulan.state.witness.WalWitnesses;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeAddress;
@@ -22,6 +24,8 @@ import wulan.runtime.codec.Since;
  * @param maxFormatVersion the highest format version that the release of this process supports
  * @param slow whether the master has found this process lastingly slower than the other data nodes
  * @param replaying whether this process has yet to apply the logs that it found to its stores
+ * @param walWitnesses those of this process, and of each earlier one that the disk has yet to be
+ *     compared with
  */
 public record NodeInfo(
     NodeIdentity identity,
@@ -39,7 +43,8 @@ public record NodeInfo(
     @Since(2) @Nullable BootSummary cleanShutdown,
     @Since(value = 2, defaultValue = "1") int maxFormatVersion,
     @Since(2) boolean slow,
-    @Since(2) boolean replaying) {
+    @Since(2) boolean replaying,
+    @Since(3) List<WalWitnesses> walWitnesses) {
 
   /** Describes a node that has not joined yet. */
   public NodeInfo(
@@ -67,7 +72,8 @@ public record NodeInfo(
         null,
         FormatVersions.getLatest(),
         false,
-        false);
+        false,
+        List.of());
   }
 
   public NodeId getId() {
@@ -88,6 +94,20 @@ public record NodeInfo(
         .filter(boot -> boot.summary().bootId() == bootId)
         .findFirst()
         .orElse(null);
+  }
+
+  public @Nullable WalWitnesses findWalWitnesses(long bootId) {
+    return walWitnesses.stream()
+        .filter(witnesses -> witnesses.bootId() == bootId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether another node ID is online with the name and address of this offline node. */
+  public boolean hasEmptyDisk(ClusterState state) {
+    return state.nodes().values().stream()
+        .anyMatch(
+            other -> other.online && other.getAddress().equals(getAddress()) && other.name.equals(name));
   }
 
   /** Returns how much of the writes of the process {@code bootId} this process has on its disk. */
@@ -119,7 +139,8 @@ public record NodeInfo(
         cleanShutdown,
         maxFormatVersion,
         slow,
-        replaying);
+        replaying,
+        walWitnesses);
   }
 
   /** Returns this node with the outcome of the first join of its process. */
@@ -141,18 +162,43 @@ public record NodeInfo(
         cleanShutdown,
         maxFormatVersion,
         slow,
-        replaying);
+        replaying,
+        walWitnesses);
   }
 
   public NodeInfo withSlow(boolean newSlow) {
-    return withCondition(newSlow, replaying);
+    return withCondition(newSlow, replaying, walWitnesses);
   }
 
   public NodeInfo withReplaying(boolean newReplaying) {
-    return withCondition(slow, newReplaying);
+    return withCondition(slow, newReplaying, walWitnesses);
   }
 
-  private NodeInfo withCondition(boolean newSlow, boolean newReplaying) {
+  /** Replaces the witnesses of the process {@code bootId}, or removes them if they are null. */
+  public NodeInfo withWalWitnesses(long bootId, @Nullable WalWitnesses witnesses) {
+    return withCondition(
+        slow,
+        replaying,
+        Stream.concat(
+                walWitnesses.stream().filter(other -> other.bootId() != bootId),
+                Stream.ofNullable(witnesses))
+            .toList());
+  }
+
+  /** Takes the witnesses of this process and of its {@link #earlierBoots} from {@code previous}. */
+  public NodeInfo inheritWalWitnesses(NodeInfo previous) {
+    return withCondition(
+        slow,
+        replaying,
+        previous.walWitnesses.stream()
+            .filter(
+                witnesses ->
+                    witnesses.bootId() == identity.bootId()
+                        || findEarlierBoot(witnesses.bootId()) != null)
+            .toList());
+  }
+
+  private NodeInfo withCondition(boolean newSlow, boolean newReplaying, List<WalWitnesses> newWalWitnesses) {
     return new NodeInfo(
         identity,
         name,
@@ -169,7 +215,8 @@ public record NodeInfo(
         cleanShutdown,
         maxFormatVersion,
         newSlow,
-        newReplaying);
+        newReplaying,
+        newWalWitnesses);
   }
 
   public NodeInfo withShuttingDown() {
@@ -194,6 +241,7 @@ public record NodeInfo(
         summary,
         maxFormatVersion,
         slow,
-        replaying);
+        replaying,
+        walWitnesses);
   }
 }

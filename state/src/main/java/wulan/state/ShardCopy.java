@@ -1,5 +1,7 @@
 package wulan.state;
 
+import wulan.state.witness.WalWitnesses;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
 
 /**
@@ -60,6 +62,22 @@ public record ShardCopy(
     return node != null
         && isInSync()
         && node.getDiskStatus(getInSyncBootId()) == EarlierBoot.DiskStatus.OLD;
+  }
+
+  /**
+   * Returns the witnesses that can know of more writes than this in-sync copy has after a restart.
+   * Returns null if there are none, or if a clean shutdown or a comparison has made them needless.
+   */
+  public @Nullable WalWitnesses findUnreadWitnesses(ClusterState state) {
+    NodeInfo node = state.getNode(nodeId);
+    if (node == null) {
+      return null;
+    }
+    boolean stoppedCleanly =
+        isInSyncSince(node.identity().bootId())
+            ? node.cleanShutdown() != null
+            : node.getDiskStatus(getInSyncBootId()) == EarlierBoot.DiskStatus.COMPLETE;
+    return stoppedCleanly ? null : node.findWalWitnesses(getInSyncBootId());
   }
 
   /** Returns this copy as {@link SyncState#IN_SYNC} in the process {@code bootId}. */

@@ -70,6 +70,12 @@ public record ShardRouting(
     return null;
   }
 
+  /** Returns the in-sync copy if there is exactly one, and null otherwise. */
+  public @Nullable ShardCopy findSoleInSyncCopy() {
+    List<ShardCopy> inSyncCopies = copies.stream().filter(ShardCopy::isInSync).toList();
+    return inSyncCopies.size() == 1 ? inSyncCopies.getFirst() : null;
+  }
+
   public List<ShardCopy> listActiveCopies(ClusterState state) {
     return copies.stream().filter(copy -> copy.isActive(state)).toList();
   }

@@ -1,5 +1,6 @@
 package wulan.master.protocol;
 
+import wulan.state.witness.WalWitnessRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -55,7 +56,8 @@ public final class MasterCalls {
           PutCredentialRequest.class,
           PutMappingRequest.class,
           RecordShutdownRequest.class,
-          ShardRequest.class);
+          ShardRequest.class,
+          WalWitnessRequest.class);
 
   /**
    * One attempt of a {@link MasterRequest}, which takes effect at most once. Format version 2 sends

@@ -243,6 +243,7 @@ final class NodeMembership implements MasterComponent {
                       ? version
                       : registered.registeredVersion(),
                   disk.earlierBoots())
+              .inheritWalWitnesses(registered)
               .withReplaying(node.dataNode() && !disk.earlierBoots().isEmpty());
     }
     for (NodeInfo other : state.nodes().values()) {

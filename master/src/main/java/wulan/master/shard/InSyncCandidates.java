@@ -40,19 +40,6 @@ record InSyncCandidates(
     return candidates;
   }
 
-  /**
-   * Returns whether another node ID is online with the name and address of the offline {@code
-   * node}.
-   */
-  static boolean hasEmptyDisk(ClusterState state, NodeInfo node) {
-    return state.nodes().values().stream()
-        .anyMatch(
-            other ->
-                other.online()
-                    && other.getAddress().equals(node.getAddress())
-                    && other.name().equals(node.name()));
-  }
-
   /** Returns whether the shard's one tolerated bad disk is known, so that the others are sound. */
   boolean hasBadDisk() {
     return !oldDisks.isEmpty() || !emptyDisks.isEmpty();

@@ -49,17 +49,11 @@ final class RestartElection {
     reportsByAllocationId.put(report.allocationId(), new ProcessReport(report, bootId));
   }
 
-  /** Returns whether an in-sync copy that is online has opened its store, and found it intact. */
-  boolean hasIntactCopy(ClusterState state, ShardRouting routing, InSyncCandidates candidates) {
-    return listReportedCopies(state, routing, candidates).stream()
-        .anyMatch(candidate -> candidate.report.status() == Status.INTACT);
-  }
-
   /**
    * Promotes the intact copy with the highest {@code (last term, seqNo)}, or returns {@code
    * routing} itself. Two intact copies, or one that is known to be complete, prove that it has
    * every acknowledged write. A single one starts a new history, and needs to be the only in-sync
-   * copy or to have another that is ruled out.
+   * copy and to have been compared with its witnesses, or to have another that is ruled out.
    */
   ShardRouting electPrimary(ClusterState state, ShardRouting routing, InSyncCandidates candidates) {
     List<Candidate> reported = listReportedCopies(state, routing, candidates);
@@ -71,7 +65,8 @@ final class RestartElection {
     Report best =
         Collections.max(intact, Comparator.comparing(Candidate::report, LOG_ORDER)).report;
     boolean proven = intact.size() > 1 || intact.getFirst().isComplete();
-    boolean onlyCopy = candidates.present().size() == 1 && candidates.absent().isEmpty();
+    ShardCopy soleCopy = routing.findSoleInSyncCopy();
+    boolean onlyCopy = soleCopy != null && soleCopy.findUnreadWitnesses(state) == null;
     if (!proven
         && !onlyCopy
         && !candidates.hasBadDisk()

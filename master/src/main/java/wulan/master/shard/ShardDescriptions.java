@@ -1,5 +1,6 @@
 package wulan.master.shard;
 
+import wulan.state.witness.WalWitnesses;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -47,13 +48,22 @@ public final class ShardDescriptions {
     }
     InSyncCandidates candidates =
         InSyncCandidates.classifyCopies(
-            state, routing, node -> InSyncCandidates.hasEmptyDisk(state, node));
+            state, routing, node -> node.hasEmptyDisk(state));
     if (candidates.present().size() == 1
         && !candidates.absent().isEmpty()
         && !candidates.hasBadDisk()
         && candidates.present().getFirst().getSyncState() == ShardCopy.SyncState.IN_SYNC
         && isUnproven(state, candidates.present().getFirst())) {
       return explainSecondCopy(state, candidates);
+    }
+    ShardCopy soleCopy = routing.findSoleInSyncCopy();
+    WalWitnesses witnesses = soleCopy == null ? null : soleCopy.findUnreadWitnesses(state);
+    if (soleCopy != null && witnesses != null && !candidates.present().isEmpty()) {
+      List<NodeInfo> offlineNodes =
+          witnesses.listRemainingNodes(state).stream().filter(node -> !node.online()).toList();
+      if (!offlineNodes.isEmpty()) {
+        return explainWitnesses(state, soleCopy, offlineNodes);
+      }
     }
     List<String> waits = new ArrayList<>();
     for (ShardCopy copy : candidates.present()) {
@@ -125,11 +135,26 @@ public final class ShardDescriptions {
         + " to return, because the copy on "
         + describeHolder(state, candidates.present().getFirst())
         + " has restarted without a clean shutdown and could be on an old disk. To promote that copy"
-        + " without the comparison, run `wulan admin forget "
+        + " without the comparison, which can lose acknowledged writes, run `wulan admin forget "
         + candidates.absent().stream()
             .map(copy -> formatOfflineNode(state, requireNonNull(state.getNode(copy.nodeId()))))
             .collect(Collectors.joining(" "))
-        + "`";
+        + " --accept-data-loss`";
+  }
+
+  private static String explainWitnesses(
+      ClusterState state, ShardCopy copy, List<NodeInfo> offlineNodes) {
+    return "the shard waits for the witnesses "
+        + offlineNodes.stream().map(NodeInfo::name).toList()
+        + " to return, because its only in-sync copy, on "
+        + describeHolder(state, copy)
+        + ", has restarted without a clean shutdown and could be on an old disk. To promote that"
+        + " copy without the comparison, which can lose acknowledged writes, run `wulan admin"
+        + " forget "
+        + offlineNodes.stream()
+            .map(node -> formatOfflineNode(state, node))
+            .collect(Collectors.joining(" "))
+        + " --accept-data-loss`";
   }
 
   private static boolean isUnproven(ClusterState state, ShardCopy copy) {

@@ -1,5 +1,6 @@
 package wulan.master.shard;
 
+import wulan.state.witness.WalWitnesses;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -72,7 +73,7 @@ public final class ShardSupervisor implements MasterComponent {
     return RoutingChanges.dropCopy(routing, allocationId);
   }
 
-  /** Refuses to forget the last usable in-sync copy of a shard without a confirmation. */
+  /** Refuses, without a confirmation, to forget a node that a shard without a primary needs. */
   @Override
   public void checkRequest(ClusterState state, MasterRequest request) {
     if (!(request instanceof ForgetNodeRequest forget)) {
@@ -85,14 +86,14 @@ public final class ShardSupervisor implements MasterComponent {
             .toList();
     if (!shards.isEmpty() && !forget.acceptDataLoss()) {
       throw WulanException.createIllegalArgument(
-          "no other in-sync copy is online and open for the shards "
+          "no other in-sync copy is online and known to be current for the shards "
               + String.join(", ", shards.subList(0, Math.min(shards.size(), MAX_NAMED_SHARD_COUNT)))
               + (shards.size() > MAX_NAMED_SHARD_COUNT
                   ? " and " + (shards.size() - MAX_NAMED_SHARD_COUNT) + " more"
                   : "")
               + ", so acknowledged writes can be lost; see store_copies in"
-              + " _cluster/allocation/explain, and wait for a copy that is opening, bring a node"
-              + " with an in-sync copy back, or confirm with --accept-data-loss"
+              + " _cluster/allocation/explain, and wait for a copy that is opening, bring the node"
+              + " back, or confirm with --accept-data-loss"
               + " (accept_data_loss=true)");
     } else if (!shards.isEmpty()) {
       LOG.warn("an operator accepted the loss of in-sync copies of the shards {}", shards);
@@ -140,21 +141,19 @@ public final class ShardSupervisor implements MasterComponent {
   }
 
   /**
-   * Returns whether the offline {@code nodeIds} have an in-sync copy, and no other one is known to
-   * work. A restarted copy can turn out to be corrupt until it has reported itself intact.
+   * Returns whether no copy is active, and the offline {@code nodeIds} have an in-sync copy, or are
+   * needed to show that the only one is current.
    */
-  private boolean dependsOnNodes(ClusterState state, ShardId shardId, List<NodeId> nodeIds) {
+  private static boolean dependsOnNodes(ClusterState state, ShardId shardId, List<NodeId> nodeIds) {
     ShardRouting routing = requireNonNull(state.getShard(shardId));
-    if (routing.copies().stream()
-            .noneMatch(copy -> copy.isInSync() && nodeIds.contains(copy.nodeId()))
-        || !routing.listActiveCopies(state).isEmpty()) {
+    if (!routing.listActiveCopies(state).isEmpty()) {
       return false;
     }
-    RestartElection election = elections.get(shardId);
-    return election == null
-        || election.getPrimaryTerm() != routing.primaryTerm()
-        || !election.hasIntactCopy(
-            state, routing, InSyncCandidates.classifyCopies(state, routing, _ -> false));
+    ShardCopy soleCopy = routing.findSoleInSyncCopy();
+    WalWitnesses witnesses = soleCopy == null ? null : soleCopy.findUnreadWitnesses(state);
+    return routing.copies().stream()
+            .anyMatch(copy -> copy.isInSync() && nodeIds.contains(copy.nodeId()))
+        || (witnesses != null && witnesses.needsAnyNode(state, nodeIds));
   }
 
   private void collectChanges(StateBuilder builder) {
@@ -326,7 +325,7 @@ public final class ShardSupervisor implements MasterComponent {
 
   private boolean hasEmptyDisk(ClusterState state, NodeInfo node) {
     return emptyDisks.computeIfAbsent(
-        node.getId(), _ -> InSyncCandidates.hasEmptyDisk(state, node));
+        node.getId(), _ -> node.hasEmptyDisk(state));
   }
 
   private void handleReport(StateBuilder builder, NodeIdentity sender, Report report) {

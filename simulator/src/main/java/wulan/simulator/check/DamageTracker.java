@@ -1,5 +1,7 @@
 package wulan.simulator.check;
 
+import wulan.state.NodeInfo;
+import wulan.state.witness.WalWitnesses;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ public final class DamageTracker {
   /** For each process whose disk was damaged later: whether the system must notice the damage. */
   private final Map<Long, Boolean> detectabilityByBootId = new HashMap<>();
 
+  private final Set<NodeId> damagedNodeIds = new TreeSet<>();
   private final Set<ShardId> lostShards = new TreeSet<>();
   private final Set<ShardId> rolledBackShards = new TreeSet<>();
 
@@ -30,6 +33,7 @@ public final class DamageTracker {
   public void recordDamage(List<NodeIdentity> processes, boolean detectable, ClusterState state) {
     processes.forEach(
         process -> detectabilityByBootId.merge(process.bootId(), detectable, Boolean::logicalAnd));
+    processes.forEach(process -> damagedNodeIds.add(process.id()));
     examineState(state);
   }
 
@@ -43,8 +47,8 @@ public final class DamageTracker {
 
   /**
    * Returns the shards that reached the documented limit: a disk that was rolled back without a
-   * trace may have been promoted, because no intact in-sync copy was left, or because none was
-   * active and a second in-sync disk was bad too.
+   * trace may have been promoted, because no intact copy was active and a second disk was bad too,
+   * of an in-sync copy or a witness, or because the cluster has no second data node.
    */
   public Set<ShardId> getRolledBackShards() {
     return Collections.unmodifiableSet(rolledBackShards);
@@ -85,9 +89,17 @@ public final class DamageTracker {
     if (lost) {
       lostShards.add(shardId);
     }
-    if (hidesDamage && (lost || electsAmongBadDisks)) {
+    if (hidesDamage && (electsAmongBadDisks || lacksSoundWitnesses(state, routing))) {
       rolledBackShards.add(shardId);
     }
+  }
+
+  private boolean lacksSoundWitnesses(ClusterState state, ShardRouting routing) {
+    ShardCopy copy = routing.findSoleInSyncCopy();
+    WalWitnesses witnesses = copy == null ? null : copy.findUnreadWitnesses(state);
+    return witnesses != null
+        && (witnesses.nodeIds().stream().anyMatch(damagedNodeIds::contains)
+            || state.nodes().values().stream().filter(NodeInfo::dataNode).count() < 2);
   }
 
   boolean isDamaged(long bootId) {

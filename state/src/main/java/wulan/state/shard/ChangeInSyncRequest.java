@@ -1,5 +1,6 @@
 package wulan.state.shard;
 
+import wulan.runtime.codec.Since;
 import java.util.List;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
@@ -8,6 +9,8 @@ import wulan.runtime.codec.TypeId;
  * A primary's compare-and-set of the in-sync set. Refused unless the sender is the primary of
  * {@code primaryTerm}. Does nothing unless the epoch is {@code expectedEpoch}; otherwise increments
  * the epoch, and makes those of the changes that are still valid.
+ *
+ * @param walPosition the durable end of the sender's WAL
  */
 @TypeId(217)
 public record ChangeInSyncRequest(
@@ -15,7 +18,8 @@ public record ChangeInSyncRequest(
     long primaryTerm,
     long expectedEpoch,
     List<Addition> additions,
-    List<Long> removedAllocationIds)
+    List<Long> removedAllocationIds,
+    @Since(value = 3, droppable = true) long walPosition)
     implements ShardRequest {
   /** A copy that holds every committed operation, in the process with {@code bootId}. */
   public record Addition(long allocationId, long bootId) {}

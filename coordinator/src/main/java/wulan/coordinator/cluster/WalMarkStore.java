@@ -1,0 +1,164 @@
+package wulan.coordinator.cluster;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.consensus.FrameFile;
+import wulan.runtime.BlockingExecutor;
+import wulan.runtime.Callback;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Lane;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.NodeInfo;
+import wulan.state.witness.WalMark;
+import wulan.state.witness.WalWitnesses;
+
+/**
+ * Stores the WAL positions of the processes that have this node among their {@link WalWitnesses}.
+ * Runs on every node, on the data loop.
+ */
+public final class WalMarkStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WalMarkStore.class);
+
+  /** Each record holds all marks, so the file is rewritten only to bound its size. */
+  private static final int MAX_RECORD_COUNT = 128;
+
+  /** Holds that many records of a few marks, so that a full disk still stores them. */
+  private static final int RESERVED_BYTES = 16 << 10;
+
+  record StoredMark(NodeId nodeId, long bootId, long stateVersion, long walPosition) {}
+
+  record StoredMarks(List<StoredMark> marks) {}
+
+  private final NodeId localId;
+  private final ClusterView clusterView;
+  private final BlockingExecutor executor;
+  private final FrameFile<StoredMarks> file;
+  private final Map<Long, StoredMark> marksByBootId = new TreeMap<>();
+  private List<Callback<Unit>> pendingReplies = new ArrayList<>();
+  private boolean writing;
+  private int recordCount;
+
+  /** Reads the stored marks and starts to serve other nodes. Blocks. */
+  public static void registerHandlers(NodeRuntime runtime, ClusterView clusterView)
+      throws IOException {
+    WalMarkStore store = new WalMarkStore(runtime, clusterView);
+    Lane lane = runtime.getLane(Lane.Kind.DATA);
+    lane.rpc().registerHandler(WalMark.Store.class, store::storeMark);
+    lane.rpc().registerHandler(WalMark.Read.class, store::readMark);
+  }
+
+  private WalMarkStore(NodeRuntime runtime, ClusterView clusterView) throws IOException {
+    this.clusterView = clusterView;
+    localId = runtime.getIdentity().id();
+    executor =
+        runtime.getExecutor(NodeRuntime.Pool.SYNC, runtime.getLane(Lane.Kind.DATA).scheduler());
+    file =
+        new FrameFile<>(
+            runtime.getDisk().openDirectory("witness"),
+            "wal-marks",
+            StoredMarks.class,
+            RESERVED_BYTES);
+    readStoredMarks().forEach(mark -> marksByBootId.put(mark.bootId(), mark));
+    try {
+      // Allocates the file now, because a node can become a witness when its disk is already full.
+      file.writeRecord(new StoredMarks(List.copyOf(marksByBootId.values())), true);
+      recordCount = 1;
+    } catch (IOException exception) {
+      LOGGER.warn("cannot store WAL marks: {}", exception.getMessage());
+    }
+  }
+
+  /** A corrupt file is the one bad disk that a shard tolerates, so its readable marks suffice. */
+  private List<StoredMark> readStoredMarks() throws IOException {
+    try {
+      FrameFile.Content<StoredMarks> content = file.readRecords();
+      if (content.damaged()) {
+        LOGGER.warn("the file of WAL marks is corrupt; its latest marks are lost");
+      }
+      return content.records().isEmpty() ? List.of() : content.records().getLast().marks();
+    } catch (CorruptDataException exception) {
+      LOGGER.warn("the WAL marks are lost: {}", exception.getMessage());
+      return List.of();
+    }
+  }
+
+  private void readMark(NodeIdentity sender, WalMark.Read request, Callback<WalMark> reply) {
+    checkWitnessId(request.witnessId());
+    StoredMark mark = marksByBootId.get(request.bootId());
+    reply.onSuccess(
+        new WalMark(mark != null && mark.nodeId().equals(sender.id()) ? mark.walPosition() : 0));
+  }
+
+  private void storeMark(NodeIdentity sender, WalMark.Store request, Callback<WalMark> reply) {
+    checkWitnessId(request.witnessId());
+    marksByBootId.merge(
+        sender.bootId(),
+        new StoredMark(sender.id(), sender.bootId(), request.stateVersion(), request.walPosition()),
+        (known, received) ->
+            new StoredMark(
+                known.nodeId(),
+                known.bootId(),
+                Math.max(known.stateVersion(), received.stateVersion()),
+                Math.max(known.walPosition(), received.walPosition())));
+    pendingReplies.add(reply.onResult(_ -> reply.onSuccess(new WalMark(request.walPosition()))));
+    writeMarks();
+  }
+
+  private void checkWitnessId(NodeId witnessId) {
+    if (!witnessId.equals(localId)) {
+      throw new WulanException(
+          503,
+          "node_not_connected_exception",
+          "witnessId is " + witnessId + ", but node " + localId + " runs at this address");
+    }
+  }
+
+  private void writeMarks() {
+    if (writing || pendingReplies.isEmpty()) {
+      return;
+    }
+    writing = true;
+    List<Callback<Unit>> replies = pendingReplies;
+    pendingReplies = new ArrayList<>();
+    ClusterState state = clusterView.getState();
+    marksByBootId.values().removeIf(mark -> isObsolete(state, mark));
+    StoredMarks content = new StoredMarks(List.copyOf(marksByBootId.values()));
+    boolean rewrite = recordCount == 0;
+    recordCount = (recordCount + 1) % MAX_RECORD_COUNT;
+    executor.submitTask(
+        () -> {
+          file.writeRecord(content, rewrite);
+          return Unit.INSTANCE;
+        },
+        Callback.createCallback(
+            result -> {
+              writing = false;
+              replies.forEach(reply -> reply.onSuccess(result));
+              writeMarks();
+            },
+            failure -> {
+              writing = false;
+              recordCount = 0; // The next write replaces the file.
+              LOGGER.warn("cannot store WAL marks: {}", failure.getMessage());
+              replies.forEach(reply -> reply.onFailure(failure));
+              writeMarks();
+            }));
+  }
+
+  private static boolean isObsolete(ClusterState state, StoredMark mark) {
+    NodeInfo node = state.getNode(mark.nodeId());
+    return state.version() >= mark.stateVersion()
+        && (node == null || node.findWalWitnesses(mark.bootId()) == null);
+  }
+}

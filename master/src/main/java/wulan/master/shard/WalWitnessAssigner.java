@@ -1,0 +1,86 @@
+package wulan.master.shard;
+
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import wulan.master.ChangeCursor;
+import wulan.master.MasterComponent;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
+import wulan.state.ClusterState;
+import wulan.state.MasterRequest;
+import wulan.state.NodeInfo;
+import wulan.state.ShardCopy;
+import wulan.state.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.witness.WalWitnesses;
+
+/**
+ * Gives a process {@link WalWitnesses} in the state version in which it gets the only in-sync copy
+ * of a shard. It must follow every component that changes a routing.
+ */
+public final class WalWitnessAssigner implements MasterComponent {
+  private final ShardLocations locations = new ShardLocations();
+  private final ChangeCursor changeCursor = new ChangeCursor();
+  private boolean scanned;
+
+  @Override
+  public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
+    return false;
+  }
+
+  @Override
+  public void reconcileState(StateBuilder builder) {
+    ClusterState state = builder.getState();
+    if (state.formatVersion() < WalWitnesses.MIN_FORMAT_VERSION) {
+      return;
+    }
+    Set<ShardId> shardIds = new TreeSet<>(scanned ? Set.of() : state.listShardIds());
+    scanned = true;
+    for (StateChange change : changeCursor.readChanges(builder)) {
+      switch (change) {
+        case StateChange.PutShard putShard -> shardIds.add(putShard.shardId());
+        case StateChange.PutNode(NodeInfo node) ->
+            shardIds.addAll(locations.listShards(state, node.getId()));
+        case StateChange.RemoveIndex(IndexUuid index) -> locations.removeIndex(index);
+        default -> {}
+      }
+    }
+    for (ShardId shardId : shardIds) {
+      ShardRouting routing = state.getShard(shardId);
+      if (routing == null) {
+        continue;
+      }
+      locations.addShard(shardId, routing);
+      ShardCopy copy = routing.findSoleInSyncCopy();
+      NodeInfo node = copy == null ? null : builder.getState().getNode(copy.nodeId());
+      if (copy != null && node != null && copy.isInSyncSince(node.identity().bootId())) {
+        assignWitnesses(builder, node, 0, _ -> true);
+      }
+    }
+  }
+
+  /**
+   * Ensures that the registered process of {@code node} has witnesses, selected among the {@code
+   * usable} nodes, and that the state has at least {@code walPosition} of it.
+   */
+  static void assignWitnesses(
+      StateBuilder builder, NodeInfo node, long walPosition, Predicate<NodeInfo> usable) {
+    long bootId = node.identity().bootId();
+    WalWitnesses known = node.findWalWitnesses(bootId);
+    if (known != null && known.walPosition() >= walPosition) {
+      return;
+    }
+    WalWitnesses witnesses =
+        known != null
+            ? new WalWitnesses(bootId, known.version(), walPosition, known.nodeIds())
+            : new WalWitnesses(
+                bootId,
+                builder.getBaseState().version() + 1,
+                walPosition,
+                WalWitnesses.selectNodes(builder.getState(), node, usable));
+    builder.applyChange(new StateChange.PutNode(node.withWalWitnesses(bootId, witnesses)));
+  }
+}

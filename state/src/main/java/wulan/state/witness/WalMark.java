@@ -1,0 +1,32 @@
+package wulan.state.witness;
+
+import wulan.runtime.Message;
+import wulan.runtime.NodeId;
+import wulan.runtime.Request;
+import wulan.runtime.codec.Since;
+import wulan.runtime.codec.TypeId;
+
+/** The highest WAL position that one of the {@link WalWitnesses} has of a process, or 0. */
+@Since(3)
+@TypeId(8303)
+public record WalMark(long walPosition) implements Message {
+  /**
+   * Stores a position of the sending process. The reply follows the fsync.
+   *
+   * @param witnessId any other node refuses the request
+   * @param stateVersion a state version in which the sender has witnesses
+   */
+  @Since(3)
+  @TypeId(8304)
+  public record Store(NodeId witnessId, long stateVersion, long walPosition)
+      implements Request<WalMark> {}
+
+  /**
+   * Reads the mark of the process {@code bootId} of the sending node.
+   *
+   * @param witnessId any other node refuses the request
+   */
+  @Since(3)
+  @TypeId(8305)
+  public record Read(NodeId witnessId, long bootId) implements Request<WalMark> {}
+}
