@@ -246,6 +246,10 @@ final class CheckedCluster {
     idsByShard.keySet().removeIf(shardId -> !checker.isChecked(shardId));
     List<String> ids = List.copyOf(idsByShard.values());
     documents.takeFailures();
+    // The first message to a restarted node resets the connection. For a write, that causes a retry
+    // which a request table of fewer entries than the concurrent writes cannot deduplicate.
+    processes.forEach(process -> documents.getDocuments(process, index, ids));
+    waitUntilAnswered();
     processes.forEach(
         process -> documents.indexDocuments(process, index, ids, WriteOptions.DEFAULT));
     waitUntilAnswered();
