@@ -14,7 +14,7 @@ the data nodes delete every newer index.
 | promote after a timeout | Loses writes, as above. A longer timeout only changes the schedule that loses them. |
 | trust a flag that says "clean shutdown" | Accepts an image from before the shutdown. |
 | trust a token of any boot | Accepts a cold backup after later writes. |
-| store each commit point on a third node before the acknowledgement | Safe and automatic, but adds a round trip and an fsync to every write. Not built. |
+| store each commit point on a third node before the acknowledgement | Safe and automatic, but adds a round trip and an fsync to every write. Built later for sole copies only; see `sole-copy-on-a-rolled-back-disk.md`. |
 | **two reports, or the token of the boot in the in-sync entry, or an operator** | Chosen. It costs nothing while writing. |
 
 The price is availability: if both copies crash and only one returns, the shard is red until `forget`. `OldDiskScenarioTest` has

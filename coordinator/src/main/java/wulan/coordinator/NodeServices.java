@@ -1,9 +1,5 @@
 package wulan.coordinator;
 
-import wulan.coordinator.cluster.WalMarkReader;
-import wulan.coordinator.cluster.WalMarkStore;
-import wulan.master.shard.WalWitnessAssigner;
-import wulan.master.shard.WalWitnessComponent;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -12,6 +8,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.coordinator.cluster.ClusterService;
+import wulan.coordinator.cluster.WalMarkReader;
+import wulan.coordinator.cluster.WalMarkStore;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.DrainingMasterClient;
 import wulan.coordinator.job.JobService;
@@ -30,6 +28,8 @@ import wulan.master.metadata.MetadataComponent;
 import wulan.master.protocol.MasterCalls;
 import wulan.master.service.MasterService;
 import wulan.master.shard.ShardSupervisor;
+import wulan.master.shard.WalWitnessAssigner;
+import wulan.master.shard.WalWitnessComponent;
 import wulan.replication.DocumentProcessor;
 import wulan.replication.FilterCompiler;
 import wulan.replication.ReplicationOptions;
@@ -117,8 +117,8 @@ public final class NodeServices {
                         new JobComponent(context, dependencies.validator),
                         new Allocator(context),
                         new WalWitnessComponent(),
- new ShardSupervisor(context),
- new WalWitnessAssigner()))
+                        new ShardSupervisor(context),
+                        new WalWitnessAssigner()))
             : null;
     cluster =
         new ClusterService(

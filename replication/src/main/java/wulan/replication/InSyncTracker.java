@@ -201,7 +201,12 @@ final class InSyncTracker {
     if (!additions.isEmpty() || !removals.isEmpty()) {
       submitRequest(
           new ChangeInSyncRequest(
-              term.shardId, term.primaryTerm, routing.epoch(), additions, removals, context.nodeLog.getWal().getDurablePosition()),
+              term.shardId,
+              term.primaryTerm,
+              routing.epoch(),
+              additions,
+              removals,
+              context.nodeLog.getWal().getDurablePosition()),
           () -> {});
     } else if (!unreportedReplicas.isEmpty()) {
       reportSilentReplicas(unreportedReplicas);

@@ -95,7 +95,8 @@ final class ReplicationContext {
     this.pacer = new WritePacer(scheduler);
     this.peerProber = new PeerProber(runtime);
     this.removalAcknowledgements = new RemovalAcknowledgements(scheduler, masterClient);
-    this.walMarks = new WalMarkWriter(identity, dataLane, clusterView, masterClient, nodeLog.getWal());
+    this.walMarks =
+        new WalMarkWriter(identity, dataLane, clusterView, masterClient, nodeLog.getWal());
     this.refreshTimer = new AlignedTimer(scheduler);
     this.throttle = new RecoveryThrottle(scheduler);
     this.fileCopies = new FileCopyAdmission(clusterView);

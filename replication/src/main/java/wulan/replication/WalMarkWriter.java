@@ -213,7 +213,8 @@ final class WalMarkWriter {
             Callback.createCallback(
                 mark -> {
                   witness.storedPosition = mark.walPosition();
-                  finishMark(witness, lane.scheduler().getNanos() - witness.sendNanos > OVERDUE_NANOS);
+                  finishMark(
+                      witness, lane.scheduler().getNanos() - witness.sendNanos > OVERDUE_NANOS);
                 },
                 _ -> finishMark(witness, true)));
   }
@@ -229,7 +230,8 @@ final class WalMarkWriter {
     if (replacement == null
         && current != null
         && !preferredNodeIds.equals(current.nodeIds())
-        && preferredNodeIds.stream().allMatch(nodeId -> getStoredPosition(nodeId) >= 0 && !isFailing(nodeId))) {
+        && preferredNodeIds.stream()
+            .allMatch(nodeId -> getStoredPosition(nodeId) >= 0 && !isFailing(nodeId))) {
       replacement =
           new WalWitnessRequest.Replace(
               current.version(), wal.getDurablePosition(), preferredNodeIds);
@@ -245,8 +247,7 @@ final class WalMarkWriter {
   }
 
   private void finishReplacement() {
-    lane.scheduler()
-        .scheduleTask(ReplicationContext.TICK_NANOS, () -> replacementInFlight = false);
+    lane.scheduler().scheduleTask(ReplicationContext.TICK_NANOS, () -> replacementInFlight = false);
     lane.scheduler().executeTask(this::advanceMarks);
   }
 }

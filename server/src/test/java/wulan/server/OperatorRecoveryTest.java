@@ -61,7 +61,8 @@ class OperatorRecoveryTest {
     cluster.startNode(1);
     JsonNode health = fetchHealth("wait_for_nodes=2", 1);
     assertThat(health.path("cluster_name").asText()).isEqualTo("production");
-    assertThat(health.at("/waiting_for/0/reason").asText()).contains("`wulan admin forget node-2 --accept-data-loss`");
+    assertThat(health.at("/waiting_for/0/reason").asText())
+        .contains("`wulan admin forget node-2 --accept-data-loss`");
 
     assertThat(runAdmin("forget", "node-2")).isNotZero();
     assertThat(runAdmin("forget", "node-2", "--accept-data-loss")).isZero();

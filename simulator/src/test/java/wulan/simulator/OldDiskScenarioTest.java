@@ -1,6 +1,5 @@
 package wulan.simulator;
 
-import wulan.state.witness.WalWitnesses;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import wulan.state.MasterClient;
 import wulan.state.Settings;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.witness.WalWitnesses;
 
 /**
  * The counterexamples to simpler rules for promoting a restarted copy. Each test ends with all
@@ -65,7 +65,8 @@ class OldDiskScenarioTest {
     cluster.listMasters().forEach(this::startNode);
     restoreDisk(replica, image);
 
-    assertShardWaits("node [" + primary + "]", "`wulan admin forget " + primary + " --accept-data-loss`");
+    assertShardWaits(
+        "node [" + primary + "]", "`wulan admin forget " + primary + " --accept-data-loss`");
 
     startNode(primary);
     assertPromoted(primary, true);
@@ -180,7 +181,8 @@ class OldDiskScenarioTest {
     startNode(replica);
     assertShardWaits("`wulan admin forget " + primary + " --accept-data-loss`");
 
-    assertThatThrownBy(() -> forgetNode(primaryId, false)).hasMessageContaining("--accept-data-loss");
+    assertThatThrownBy(() -> forgetNode(primaryId, false))
+        .hasMessageContaining("--accept-data-loss");
     forgetNode(primaryId, true);
 
     assertPromoted(replica, false);
@@ -277,7 +279,8 @@ class OldDiskScenarioTest {
   void onlyCopyWaitsForItsWitnessesUntilTheOperatorConfirms() {
     createShard(0);
     List<SimulatedNode> witnesses = listDataNodeWitnesses();
-    List<NodeId> ids = witnesses.stream().map(node -> node.getProcess().getIdentity().id()).toList();
+    List<NodeId> ids =
+        witnesses.stream().map(node -> node.getProcess().getIdentity().id()).toList();
     stopNodes(cluster.listDataNodes().toArray(SimulatedNode[]::new));
     startNode(primary);
     assertShardWaits("the witnesses", witnesses.getFirst().getName(), "--accept-data-loss");
@@ -349,10 +352,10 @@ class OldDiskScenarioTest {
 
   private WriteCall startWrite() {
     return checked
-            .documents
-            .indexDocuments(
-                primary.getProcess(), index, List.of("id" + writeCount++), WriteOptions.DEFAULT)
-            .getFirst();
+        .documents
+        .indexDocuments(
+            primary.getProcess(), index, List.of("id" + writeCount++), WriteOptions.DEFAULT)
+        .getFirst();
   }
 
   private void writeDocument() {

@@ -204,7 +204,9 @@ class StateLeaseScenarioTest {
     otherNodes.forEach(this::stopNode);
     simulation.runUntil(
         () ->
-            checked.checker.getLatestState().nodes().values().stream().filter(node -> !node.online()).count()
+            checked.checker.getLatestState().nodes().values().stream()
+                    .filter(node -> !node.online())
+                    .count()
                 == otherNodes.size(),
         Nanos.ofSeconds(15));
     checked.admin.updateIndexSetting(

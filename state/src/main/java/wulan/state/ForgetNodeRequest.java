@@ -9,7 +9,8 @@ import wulan.runtime.codec.TypeId;
  * that their processes have stopped. An online node gives a 400; an unknown node succeeds, as a
  * retry must.
  *
- * @param acceptDataLoss whether to proceed although a shard then has no copy that is known to be current
+ * @param acceptDataLoss whether to proceed although a shard then has no copy that is known to be
+ *     current
  */
 @TypeId(202)
 public record ForgetNodeRequest(List<NodeId> nodeIds, boolean acceptDataLoss)

@@ -1,14 +1,14 @@
 package wulan.state;
 
-import java.util.stream.Stream;
-import wulan.state.witness.WalWitnesses;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.Since;
+import wulan.state.witness.WalWitnesses;
 
 /**
  * A registered node. It stays registered while offline, until an operator forgets it.
@@ -107,7 +107,8 @@ public record NodeInfo(
   public boolean hasEmptyDisk(ClusterState state) {
     return state.nodes().values().stream()
         .anyMatch(
-            other -> other.online && other.getAddress().equals(getAddress()) && other.name.equals(name));
+            other ->
+                other.online && other.getAddress().equals(getAddress()) && other.name.equals(name));
   }
 
   /** Returns how much of the writes of the process {@code bootId} this process has on its disk. */
@@ -198,7 +199,8 @@ public record NodeInfo(
             .toList());
   }
 
-  private NodeInfo withCondition(boolean newSlow, boolean newReplaying, List<WalWitnesses> newWalWitnesses) {
+  private NodeInfo withCondition(
+      boolean newSlow, boolean newReplaying, List<WalWitnesses> newWalWitnesses) {
     return new NodeInfo(
         identity,
         name,

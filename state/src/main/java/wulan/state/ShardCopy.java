@@ -1,8 +1,8 @@
 package wulan.state;
 
-import wulan.state.witness.WalWitnesses;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
+import wulan.state.witness.WalWitnesses;
 
 /**
  * One copy of a shard on one node.

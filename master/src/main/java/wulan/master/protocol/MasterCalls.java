@@ -1,6 +1,5 @@
 package wulan.master.protocol;
 
-import wulan.state.witness.WalWitnessRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -29,6 +28,7 @@ import wulan.state.admin.MoveCopyRequest;
 import wulan.state.backup.BackupRequest;
 import wulan.state.job.JobRequest;
 import wulan.state.shard.ShardRequest;
+import wulan.state.witness.WalWitnessRequest;
 
 /** The calls that only the elected master serves, on the state lane. */
 public final class MasterCalls {

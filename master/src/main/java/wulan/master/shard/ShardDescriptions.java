@@ -1,6 +1,5 @@
 package wulan.master.shard;
 
-import wulan.state.witness.WalWitnesses;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.ShardOutcome;
+import wulan.state.witness.WalWitnesses;
 
 /** Describes shards to operators, in API responses and in the log. */
 public final class ShardDescriptions {
@@ -47,8 +47,7 @@ public final class ShardDescriptions {
       return "the shard is new and waits for a data node to be allocated";
     }
     InSyncCandidates candidates =
-        InSyncCandidates.classifyCopies(
-            state, routing, node -> node.hasEmptyDisk(state));
+        InSyncCandidates.classifyCopies(state, routing, node -> node.hasEmptyDisk(state));
     if (candidates.present().size() == 1
         && !candidates.absent().isEmpty()
         && !candidates.hasBadDisk()

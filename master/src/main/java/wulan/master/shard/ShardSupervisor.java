@@ -1,6 +1,5 @@
 package wulan.master.shard;
 
-import wulan.state.witness.WalWitnesses;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
@@ -38,6 +37,7 @@ import wulan.state.shard.ReportCopiesRequest;
 import wulan.state.shard.ReportCopiesRequest.Report;
 import wulan.state.shard.ReportCopiesRequest.Status;
 import wulan.state.shard.ShardRequest;
+import wulan.state.witness.WalWitnesses;
 
 /** Makes every change of a primary term or an in-sync set, on the elected master (P1, P2). */
 public final class ShardSupervisor implements MasterComponent {
@@ -324,8 +324,7 @@ public final class ShardSupervisor implements MasterComponent {
   }
 
   private boolean hasEmptyDisk(ClusterState state, NodeInfo node) {
-    return emptyDisks.computeIfAbsent(
-        node.getId(), _ -> node.hasEmptyDisk(state));
+    return emptyDisks.computeIfAbsent(node.getId(), _ -> node.hasEmptyDisk(state));
   }
 
   private void handleReport(StateBuilder builder, NodeIdentity sender, Report report) {

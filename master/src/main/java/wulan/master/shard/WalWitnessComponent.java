@@ -91,8 +91,7 @@ public final class WalWitnessComponent implements MasterComponent {
     NodeInfo updated = node.withWalWitnesses(request.bootId(), null);
     long position = Math.max(known.walPosition(), request.walPosition());
     if (position > boot.summary().walPosition()) {
-      LOG.warn(
-          "node {} has an old disk: its WAL had reached position {}", node.name(), position);
+      LOG.warn("node {} has an old disk: its WAL had reached position {}", node.name(), position);
       EarlierBoot oldBoot =
           new EarlierBoot(
               new BootSummary(request.bootId(), position, boot.summary().shutdownToken()),

@@ -1,7 +1,5 @@
 package wulan.simulator.check;
 
-import wulan.state.NodeInfo;
-import wulan.state.witness.WalWitnesses;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -13,8 +11,10 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.IndexState;
+import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.witness.WalWitnesses;
 
 /**
  * Knows which copies the faults have destroyed, and from that which shards are outside the

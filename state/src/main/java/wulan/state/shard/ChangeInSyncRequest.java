@@ -1,8 +1,8 @@
 package wulan.state.shard;
 
-import wulan.runtime.codec.Since;
 import java.util.List;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**

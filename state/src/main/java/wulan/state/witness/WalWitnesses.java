@@ -33,7 +33,8 @@ public record WalWitnesses(long bootId, long version, long walPosition, List<Nod
 
   /**
    * Selects the witnesses of {@code owner} among the online nodes: those that are {@code usable}
-   * and not avoided, or else all. If there is a data node that is not master-eligible, a write quorum needs no master.
+   * and not avoided, or else all. If there is a data node that is not master-eligible, a write
+   * quorum needs no master.
    */
   public static List<NodeId> selectNodes(
       ClusterState state, NodeInfo owner, Predicate<NodeInfo> usable) {
@@ -47,7 +48,8 @@ public record WalWitnesses(long bootId, long version, long walPosition, List<Nod
                         node -> node.getAddress().host().equals(owner.getAddress().host()))
                     .thenComparingLong(node -> computeRank(owner, node)))
             .toList();
-    List<NodeInfo> usableNodes = onlineNodes.stream().filter(node -> !node.isAvoided() && usable.test(node)).toList();
+    List<NodeInfo> usableNodes =
+        onlineNodes.stream().filter(node -> !node.isAvoided() && usable.test(node)).toList();
     List<NodeInfo> candidates = usableNodes.isEmpty() ? onlineNodes : usableNodes;
     List<NodeInfo> dataNodes = candidates.stream().filter(node -> !node.masterEligible()).toList();
     Stream<NodeInfo> masters = candidates.stream().filter(NodeInfo::masterEligible);
