@@ -6,7 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +57,35 @@ class RestoreResultTest {
       JsonNode shards = response.get().at("/snapshot/shards");
       assertThat(shards.path("failed").asInt()).isOne();
       assertThat(shards.at("/failures/0/reason").asText()).contains("its node has failed since");
+    }
+  }
+
+  /** A node applies a state soon after another, so only some rounds can show a stale one. */
+  @Test
+  void servesARestoredIndexOnEveryNodeAfterTheResponse(@TempDir Path directory) throws Exception {
+    try (SnapshotCluster backups = new SnapshotCluster(directory, 3);
+        ExecutorService executor = Executors.newFixedThreadPool(4)) {
+      backups.createIndex("cars", "");
+      backups.takeSnapshot("backups/monday", "cars");
+      List<Callable<JsonNode>> rounds = new ArrayList<>();
+      for (int round = 0; round < 100; round++) {
+        String index = "restored-" + round;
+        int otherNode = 1 + round % 2;
+        rounds.add(
+            () -> {
+              backups.restoreSnapshot(
+                  "backups/monday", "{'rename_pattern':'.+','rename_replacement':'" + index + "'}");
+              JsonNode count =
+                  backups.cluster.sendOk(otherNode, "GET", "/" + index + "/_count", null);
+              backups.send(200, "DELETE", "/" + index, null);
+              return count;
+            });
+      }
+
+      for (Future<JsonNode> count : executor.invokeAll(rounds)) {
+        assertThat(count.get().at("/_shards/failed").asInt()).as("%s", count.get()).isZero();
+        assertThat(count.get().path("count").asInt()).isOne();
+      }
     }
   }
 

@@ -38,6 +38,7 @@ import wulan.state.backup.StagedIndex;
 /** {@code POST /_snapshot/{repository}/{snapshot}/_restore}. */
 record RestoreHandler(AdminContext context, SnapshotService service) implements RestHandler {
   private static final long FAILOVER_TIMEOUT_NANOS = Nanos.ofSeconds(10);
+  private static final long ACKNOWLEDGEMENT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
   private static final List<String> KEYS =
       List.of(
           "indices",
@@ -79,8 +80,7 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
 
   private void awaitEnd(
       RestRequest request, BackupRun.Restore run, Callback<RestResponse> callback) {
-    Consumer<ClusterState> respond =
-        state -> callback.onSuccess(RestResponse.ofJson(200, renderResult(state, run)));
+    Consumer<ClusterState> respond = state -> sendResult(state, run, callback);
     SnapshotRoutes.awaitState(
         context,
         request,
@@ -102,6 +102,21 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
                           _ -> awaitEnd(request, run, callback),
                           _ -> respond.accept(context.clusterView().getState())));
             }));
+  }
+
+  /**
+   * Waits until no node serves from a state in which the shards have no primary. The result is
+   * final, so it is sent after a timeout too.
+   */
+  private void sendResult(
+      ClusterState state, BackupRun.Restore run, Callback<RestResponse> callback) {
+    Runnable send = () -> callback.onSuccess(RestResponse.ofJson(200, renderResult(state, run)));
+    context
+        .masterClient()
+        .awaitAcknowledgement(
+            state.version(),
+            ACKNOWLEDGEMENT_TIMEOUT_NANOS,
+            Callback.createCallback(_ -> send.run(), _ -> send.run()));
   }
 
   private static boolean hasLostPrimary(ClusterState state, BackupRun.Restore run) {
