@@ -47,7 +47,7 @@ final class DocumentVersions {
       return copied.version();
     }
     if (findExternalVersion(condition)
-        instanceof WriteItem.ExternalVersion(long externalVersion, _, long version)) {
+        instanceof WriteItem.ExternalVersion(long externalVersion, _, long version, _)) {
       if (latest == null || version > latest.version()) {
         return version;
       }
@@ -68,7 +68,8 @@ final class DocumentVersions {
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
       return copied.externalVersion();
     }
-    if (findExternalVersion(condition) instanceof WriteItem.ExternalVersion(long version, _, _)) {
+    if (findExternalVersion(condition)
+        instanceof WriteItem.ExternalVersion(long version, _, _, _)) {
       return version;
     }
     return latest == null ? Operation.NO_EXTERNAL_VERSION : latest.externalVersion();
@@ -77,7 +78,8 @@ final class DocumentVersions {
   /** Returns whether the write is an event of a feed, or the copy of one that nothing followed. */
   static boolean isExternalWrite(WriteItem.Condition condition) {
     return switch (condition) {
-      case WriteItem.ExternalVersion external -> external.version() == external.documentVersion();
+      case WriteItem.ExternalVersion external ->
+          external.externalWrite() || external.version() == external.documentVersion();
       case WriteItem.Copied copied ->
           copied.externalWrite() || copied.version() == copied.externalVersion();
       default -> false;
@@ -98,7 +100,8 @@ final class DocumentVersions {
     return switch (condition) {
       case WriteItem.ExternalVersion external -> external;
       case WriteItem.Copied copied when copied.externalVersion() >= 0 ->
-          new WriteItem.ExternalVersion(copied.externalVersion(), true, copied.version());
+          new WriteItem.ExternalVersion(
+              copied.externalVersion(), true, copied.version(), copied.externalWrite());
       default -> null;
     };
   }
@@ -120,7 +123,8 @@ final class DocumentVersions {
     return copied.externalVersion() < 0
         ? null
         : findExternalConflict(
-            new WriteItem.ExternalVersion(copied.externalVersion(), !deletes, copied.version()),
+            new WriteItem.ExternalVersion(
+                copied.externalVersion(), !deletes, copied.version(), copied.externalWrite()),
             latest);
   }
 

@@ -182,6 +182,49 @@ class WriteByQueryTest {
         .contains("alias [cars] was removed from [cars-1]");
   }
 
+  @Test
+  void reindexFailsIfItsDestinationAliasGetsAnotherWriteIndex() {
+    createListings("rolled", "{}");
+    cluster.sendExpecting(200, "PUT", "/vans-1", "{'aliases':{'vans':{}}}");
+    String task =
+        cluster
+            .sendExpecting(
+                200,
+                "POST",
+                "/_reindex?wait_for_completion=false&requests_per_second=0.001",
+                "{'source':{'index':'rolled','size':1},'dest':{'index':'vans'}}")
+            .path("task")
+            .asText();
+    cluster.sendExpecting(200, "PUT", "/vans-2", "{'aliases':{'vans':{'is_write_index':true}}}");
+
+    cluster.sendRequest("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(
+            cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion=true", null).toString())
+        .contains("alias [vans] was removed from [vans-1], or has another write index");
+  }
+
+  @Test
+  void copyWithExternalVersionsAcceptsARepetitionOfItsLastEvent() {
+    String event = "/_doc/1?version_type=external_gte&version=";
+    cluster.sendExpecting(201, "PUT", "/fed" + event + 10, "{}");
+    cluster.sendExpecting(200, "POST", "/fed/_update/1", "{'doc':{'price':1}}");
+    cluster.sendExpecting(200, "PUT", "/fed" + event + 11, "{}");
+
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'fed'},'dest':{'index':'fed-copy','version_type':'external'}}");
+
+    assertThat(
+            cluster
+                .sendExpecting(200, "PUT", "/fed-copy" + event + 11, "{}")
+                .path("_version")
+                .asInt())
+        .isEqualTo(12);
+  }
+
   private static void renewListing(String index) {
     String update = "{'doc':{'start':%d}}".formatted(System.currentTimeMillis());
     cluster.sendExpecting(200, "POST", "/" + index + "/_update/4", update);

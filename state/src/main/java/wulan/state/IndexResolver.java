@@ -114,7 +114,7 @@ public final class IndexResolver {
     }
     for (IndexState index : indices) {
       Alias alias = requireNonNull(index.metadata().aliases().get(name));
-      if (Objects.requireNonNullElse(alias.writeIndex(), indices.size() == 1)) {
+      if (isWriteIndex(alias, indices.size())) {
         return applyIndexRouting(index, alias, routing);
       }
     }
@@ -122,6 +122,18 @@ public final class IndexResolver {
         "no write index is defined for alias ["
             + name
             + "]. The write index may be explicitly disabled using is_write_index=false or the alias points to multiple indices without one being designated as a write index");
+  }
+
+  /** Returns whether a write to {@code name} goes to {@code index}. */
+  public static boolean isWriteTarget(ClusterState state, String name, IndexState index) {
+    Alias alias = index.metadata().aliases().get(name);
+    return alias == null
+        ? index.metadata().name().equals(name)
+        : isWriteIndex(alias, state.getAliasedIndices(name).size());
+  }
+
+  private static boolean isWriteIndex(Alias alias, int indexCount) {
+    return Objects.requireNonNullElse(alias.writeIndex(), indexCount == 1);
   }
 
   /** Returns the index of a get. A missing name is a 404, an alias of several indices a 400. */

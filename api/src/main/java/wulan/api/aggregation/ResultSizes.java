@@ -45,7 +45,7 @@ public final class ResultSizes {
     return byteCount;
   }
 
-  private static long estimateKeyBytes(@Nullable Object key) {
+  public static long estimateKeyBytes(@Nullable Object key) {
     return BYTES_PER_OBJECT + (key instanceof String text ? text.length() : 0);
   }
 }

@@ -75,12 +75,17 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    *
    * @param documentVersion the {@code _version} to write. It exceeds {@code version} in the copy of
    *     a document that has had unversioned writes, and then decides between equal versions
+   * @param externalWrite as in {@link Copied}
    */
   @TypeId(3)
-  public record ExternalVersion(long version, boolean allowEqual, long documentVersion)
+  public record ExternalVersion(
+      long version,
+      boolean allowEqual,
+      long documentVersion,
+      @Since(value = 3, droppable = true) boolean externalWrite)
       implements Condition {
     public ExternalVersion(long version, boolean allowEqual) {
-      this(version, allowEqual, version);
+      this(version, allowEqual, version, false);
     }
 
     /**
@@ -88,9 +93,12 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
      * external version, which is then negative, its {@code _version} becomes one.
      */
     public static ExternalVersion createForCopy(
-        long documentVersion, long externalVersion, boolean allowEqual) {
+        long documentVersion, long externalVersion, boolean allowEqual, boolean externalWrite) {
       return new ExternalVersion(
-          externalVersion < 0 ? documentVersion : externalVersion, allowEqual, documentVersion);
+          externalVersion < 0 ? documentVersion : externalVersion,
+          allowEqual,
+          documentVersion,
+          externalWrite);
     }
   }
 

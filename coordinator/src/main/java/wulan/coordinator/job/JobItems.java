@@ -96,7 +96,8 @@ final class JobItems {
           WriteItem.ExternalVersion.createForCopy(
               operation.version(),
               operation.externalVersion(),
-              type == JobAction.VersionType.EXTERNAL_GTE);
+              type == JobAction.VersionType.EXTERNAL_GTE,
+              operation.externalWrite());
     };
   }
 

@@ -20,6 +20,7 @@ import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexMetadata;
+import wulan.state.IndexResolver;
 import wulan.state.IndexState;
 import wulan.state.job.Job;
 
@@ -111,12 +112,11 @@ final class StreamScheduler {
     IndexState destination = job.destination() == null ? null : state.getIndex(job.destination());
     if (destination != null
         && job.parameters().action() instanceof JobAction.Copy copy
-        && !destination.metadata().name().equals(copy.destination())
-        && !destination.metadata().aliases().containsKey(copy.destination())) {
+        && !IndexResolver.isWriteTarget(state, copy.destination(), destination)) {
       throw new WulanException(
           409,
           "illegal_state_exception",
-          "alias [%s] was removed from [%s] while the job wrote to it; start the job again"
+          "alias [%s] was removed from [%s], or has another write index, while the job wrote to it; start the job again"
               .formatted(copy.destination(), destination.metadata().name()));
     }
     historySums.forEach(

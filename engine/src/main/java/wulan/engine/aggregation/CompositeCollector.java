@@ -13,6 +13,7 @@ import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.Bucket;
+import wulan.api.aggregation.ResultSizes;
 import wulan.api.aggregation.TermsRefinement;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.index.DocSet;
@@ -163,13 +164,16 @@ final class CompositeCollector implements BucketCollector {
       ordinal = ordinalCount++;
       counts = context.growArray(counts, ordinalCount);
       ordinals.put(key, ordinal);
+      context.reserveBytes(estimateKeyBytes(key));
       if (ordinals.size() > type.size()) {
-        ordinals.pollLastEntry();
-      } else {
-        context.reserveBytes(100 + 24L * key.size());
+        context.reserveBytes(-estimateKeyBytes(ordinals.pollLastEntry().getKey()));
       }
     }
     return ordinal + 1;
+  }
+
+  private static long estimateKeyBytes(List<@Nullable Object> key) {
+    return 100 + key.stream().mapToLong(ResultSizes::estimateKeyBytes).sum();
   }
 
   private NavigableMap<List<@Nullable Object>, Integer> getOrdinals(int parent) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -73,6 +74,39 @@ class SearchMemoryApiTest {
   static void stopCluster() throws IOException {
     cluster.sendExpecting(200, "PUT", "/_cluster/settings", LIMITS.formatted(null, null));
     cluster.close();
+  }
+
+  @Test
+  void countsTheKeysOfACompositeAggregation() {
+    new SearchServer(cluster.getUri(0))
+        .loadIndex(
+            "long-keys",
+            "{\"settings\":{\"number_of_replicas\":0},\"mappings\":{\"properties\":{\"key\":{\"type\":\"keyword\"}}}}",
+            IntStream.range(0, 100)
+                .mapToObj(
+                    id -> Json.createObject().put("id", id).put("key", id + "x".repeat(1_000)))
+                .toList());
+    String sources =
+        IntStream.range(0, 30)
+            .mapToObj("{'s%d':{'terms':{'field':'key'}}}"::formatted)
+            .collect(Collectors.joining(","));
+    String limit = "{'transient':{'search.max_aggregation_memory':%s}}";
+    cluster.sendExpecting(200, "PUT", "/_cluster/settings", limit.formatted("'1500kb'"));
+    try {
+      assertThat(
+              cluster
+                  .sendExpecting(
+                      429,
+                      "POST",
+                      "/long-keys/_search",
+                      "{'size':0,'aggs':{'keys':{'composite':{'size':100,'sources':["
+                          + sources
+                          + "]}}}}")
+                  .toString())
+          .contains("search.max_aggregation_memory");
+    } finally {
+      cluster.sendExpecting(200, "PUT", "/_cluster/settings", limit.formatted("null"));
+    }
   }
 
   /** The nodes' buckets have 10 MB of sources, of which the response has a twenty-fifth. */
