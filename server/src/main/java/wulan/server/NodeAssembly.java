@@ -80,7 +80,7 @@ final class NodeAssembly implements Closeable {
             ? null
             : new NodeServices.Storage(
                 stores,
-                new SourceProcessor(schemas),
+                new SourceProcessor(schemas, runtime.getFormat()::getVersion),
                 new SourceMatcher(schemas),
                 createSearcher(stores, schemas),
                 ReplicationOptions.createForMemory(memory),

@@ -24,6 +24,6 @@ public record PutMappingRequest(
 
   /** Returns {@code mapping} with the patch, or {@code mapping} itself if nothing changes. */
   public Mapping applyPatch(Mapping mapping) {
-    return dynamic ? mapping.addDynamicFields(patch) : mapping.mergePatch(patch);
+    return dynamic ? mapping.addDynamicFields(patch) : mapping.mergeUpdate(patch);
   }
 }

@@ -165,8 +165,10 @@ public final class AggregationReducer {
     List<ValueFormat> formats = new ArrayList<>();
     for (int i = 0; i < type.sources().size(); i++) {
       formats.add(chooseFormat(left.formats().get(i), right.formats().get(i)));
-      if (formats.get(i).kind()
-          != chooseFormat(right.formats().get(i), left.formats().get(i)).kind()) {
+      // The keys of a histogram are doubles, whatever the type of its field.
+      if (!(type.sources().get(i).rounding() instanceof Rounding.Numeric)
+          && formats.get(i).kind()
+              != chooseFormat(right.formats().get(i), left.formats().get(i)).kind()) {
         throw WulanException.createIllegalArgument(
             "the composite source ["
                 + type.sources().get(i).name()

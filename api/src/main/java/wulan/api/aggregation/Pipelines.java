@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import wulan.api.aggregation.AggregationResult.PipelineValue;
@@ -88,9 +89,15 @@ final class Pipelines {
         sorted.sort(BucketComparators.createComparator(List.of(order), children));
       } else {
         ToDoubleFunction<Bucket> getter = resolveValue(order.path(), children, sort.insertsZeros());
-        sorted.removeIf(bucket -> Double.isNaN(getter.applyAsDouble(bucket)));
+        Predicate<Bucket> hasGap = bucket -> Double.isNaN(getter.applyAsDouble(bucket));
+        // A gap in the first key skips a bucket, and one in a later key ranks it last.
+        if (order.equals(sort.order().getFirst())) {
+          sorted.removeIf(hasGap);
+        }
         Comparator<Bucket> ascending = Comparator.comparingDouble(getter);
-        sorted.sort(order.ascending() ? ascending : ascending.reversed());
+        sorted.sort(
+            Comparator.comparing(hasGap::test)
+                .thenComparing(order.ascending() ? ascending : ascending.reversed()));
       }
     }
     return sorted.stream().skip(sort.from()).limit(sort.size()).toList();

@@ -14,7 +14,11 @@ import wulan.runtime.Limit;
 
 /** Turns one fully merged result into the buckets of the response, within the bucket limit. */
 final class ResultFinisher {
+  /** The buckets of aggregations such as {@code filter} have this multiple of the limit. */
+  private static final int SINGLE_BUCKET_FACTOR = 4;
+
   private int bucketCount;
+  private int singleBucketCount;
 
   List<AggregationResult> finishAll(
       List<Aggregation> aggregations, List<AggregationResult> results) {
@@ -145,9 +149,15 @@ final class ResultFinisher {
   }
 
   private List<Bucket> finishBuckets(Aggregation aggregation, List<Bucket> buckets) {
-    bucketCount += buckets.size();
-    if (bucketCount > Limit.BUCKET_COUNT.getCount()) {
-      throw Aggregation.createTooManyBucketsFailure(bucketCount);
+    if (BucketPaths.isSingleBucket(aggregation.type())) {
+      singleBucketCount += buckets.size();
+    } else {
+      bucketCount += buckets.size();
+    }
+    int limitedCount = Math.max(bucketCount, singleBucketCount / SINGLE_BUCKET_FACTOR);
+    if (limitedCount > Limit.BUCKET_COUNT.getCount()) {
+      throw Aggregation.createTooManyBucketsFailure(
+          limitedCount == bucketCount ? bucketCount : singleBucketCount);
     }
     if (aggregation.children().isEmpty()) {
       return buckets;

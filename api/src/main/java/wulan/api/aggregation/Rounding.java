@@ -73,7 +73,14 @@ public sealed interface Rounding {
       for (int i = 0; i < 1000 && getKey(value) <= key; i++) {
         value += step;
       }
-      return getKey(value);
+      double nextKey = getKey(value);
+      // The last step can have passed a bucket that such a change has shortened.
+      for (double earlier = getKey(nextKey - 1);
+          earlier > key && earlier < nextKey;
+          earlier = getKey(nextKey - 1)) {
+        nextKey = earlier;
+      }
+      return nextKey;
     }
 
     private long roundToInterval(long millis, ZoneRules rules) {

@@ -81,7 +81,7 @@ public record SearchBody(
     return new SearchBody(
         groupQuery,
         postFilter,
-        minScore,
+        null,
         innerHits,
         null,
         innerCollapse,

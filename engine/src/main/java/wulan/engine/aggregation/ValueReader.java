@@ -53,6 +53,7 @@ final class ValueReader {
 
   private final AggregationContext context;
   private final @Nullable SchemaField field;
+  private final DateFormat dateFormat;
   private final boolean hasMissingValue;
   private final boolean readsIds;
   private final @Nullable GeoFunction geoFunction;
@@ -99,12 +100,10 @@ final class ValueReader {
                 ? findInteger(missing) == null
                 : kind == Kind.DOUBLE && field != null && field.getType() != FieldType.DOUBLE);
     String pattern = source.format();
+    DateFormat fieldFormat = field == null ? DateFormat.DEFAULT : field.getDateFormat();
+    dateFormat = kind == Kind.DATE ? fieldFormat.withRequestPattern(pattern) : DateFormat.DEFAULT;
     if (kind == Kind.DATE) {
-      pattern =
-          pattern != null
-              ? pattern
-              : field == null ? DateFormat.DEFAULT_PATTERN : field.getDateFormat().getPattern();
-      DateFormat.compilePattern(pattern);
+      pattern = dateFormat.getPrintPattern();
       DateMath.parseZone(Objects.requireNonNullElse(source.timeZone(), "Z"));
     } else if (pattern != null && kind != Kind.UNMAPPED) {
       ValueSources.checkDecimalPattern(source.field(), kind, pattern);
@@ -113,7 +112,8 @@ final class ValueReader {
         new ValueFormat(
             convertsToDouble ? Kind.DOUBLE : kind,
             kind == Kind.UNMAPPED ? null : pattern,
-            source.timeZone());
+            source.timeZone(),
+            dateFormat.getLocaleTag());
     columnReader = new ColumnReader(context);
     pointConverter = geoFunction == null ? null : GeoValues.createConverter(geoFunction);
     if (!hasStringKeys() || usage == Usage.PRESENCE) {
@@ -412,7 +412,6 @@ final class ValueReader {
     if (value == null || value instanceof Number) {
       return value == null ? defaultValue : ((Number) value).doubleValue();
     } else if (format.kind() == Kind.DATE) {
-      DateFormat dateFormat = DateFormat.compilePattern(requireNonNull(format.pattern()));
       return (double) context.compiler.parseDate(value, dateFormat, format.timeZone(), false);
     }
     try {

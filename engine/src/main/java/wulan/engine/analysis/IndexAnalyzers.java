@@ -61,7 +61,7 @@ public final class IndexAnalyzers {
                     .close());
   }
 
-  AnalysisSettings getSettings() {
+  public AnalysisSettings getSettings() {
     return settings;
   }
 

@@ -42,7 +42,6 @@ public final class IndexSchema {
   private final SchemaField root;
   private final Map<String, SchemaField> fields = new HashMap<>();
   private final boolean nestedFields;
-  private final boolean ignoresMalformed;
   private final int maxNestedObjectCount;
   private final int maxFieldCount;
   private final SourceCostTable costTable;
@@ -65,7 +64,6 @@ public final class IndexSchema {
       fields.put(definition.path(), field);
     }
     nestedFields = mapping.hasNestedFields();
-    ignoresMalformed = fields.values().stream().anyMatch(field -> field.ignoresObjects);
     maxNestedObjectCount = IndexSettings.MAX_NESTED_OBJECT_COUNT.getValue(settings);
     maxFieldCount = Math.max(fields.size(), IndexSettings.MAX_FIELD_COUNT.getValue(settings));
     costTable = new SourceCostTable(root, fields);
@@ -126,10 +124,6 @@ public final class IndexSchema {
       }
     }
     return matches;
-  }
-
-  public boolean ignoresMalformedValues() {
-    return ignoresMalformed;
   }
 
   public boolean hasNestedFields() {

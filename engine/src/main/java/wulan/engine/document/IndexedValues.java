@@ -12,10 +12,13 @@ record IndexedValues(SchemaField root) implements ValueSelector {
   @Override
   public boolean selectsValue(List<String> keys, byte firstByte) {
     SchemaField field = root;
+    boolean hasDottedKey = keys.stream().anyMatch(key -> key.contains("."));
     for (String name : String.join(".", keys).split("\\.", -1)) {
       SchemaField child = field.properties.get(name);
       if (!field.enabled) {
         return false;
+      } else if (hasDottedKey && field.getType() == FieldType.NESTED) {
+        return true; // A dotted name that leads into a nested object is refused.
       } else if (child == null) {
         return name.isBlank() || !ignoresUnmappedMembers(field);
       }
@@ -27,9 +30,11 @@ record IndexedValues(SchemaField root) implements ValueSelector {
               && (firstByte == '"'
                   || field.getType() == FieldType.NESTED
                   || !field.properties.isEmpty()
+                  || field.getMapping().isAddedLater()
                   || !ignoresUnmappedMembers(field));
       case TEXT, KEYWORD, BINARY ->
           field.isIndexed()
+              || mayBeRefused(field, firstByte)
               || field.hasDocValues()
               || field.listedInFieldNames
               || field.ignoreAbove != Integer.MAX_VALUE
@@ -49,6 +54,12 @@ record IndexedValues(SchemaField root) implements ValueSelector {
           ALIAS ->
           true;
     };
+  }
+
+  /** Returns whether a stored value of a leaf field can be one that is skipped as malformed. */
+  private static boolean mayBeRefused(SchemaField field, byte firstByte) {
+    return (field.ignoresObjects || field.getMapping().isAddedLater())
+        && (firstByte != '"' || field.getType() == FieldType.BINARY);
   }
 
   private static boolean ignoresUnmappedMembers(SchemaField field) {

@@ -10,8 +10,6 @@ import java.util.Objects;
 import org.apache.lucene.document.InetAddressPoint;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.search.BooleanClause;
-import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.Query;
@@ -63,6 +61,7 @@ public final class SchemaField {
   final boolean normalized;
   final boolean listedInFieldNames;
   final int ignoreAbove;
+  final int analysisVersion;
 
   /** That of a {@code scaled_float}, or 0. */
   private final double scalingFactor;
@@ -81,7 +80,8 @@ public final class SchemaField {
         parent == null
             ? null
             : parent.getType() == FieldType.NESTED ? parent.getPath() : parent.nestedPath;
-    dateFormat = mapping.getDateFormat();
+    analysisVersion = analyzers.getSettings().analysisVersion();
+    dateFormat = mapping.getDateFormat(analysisVersion);
     indexed = mapping.isIndexed();
     docValues = mapping.hasDocValues();
     copyToPaths = mapping.getList("copy_to");
@@ -349,20 +349,12 @@ public final class SchemaField {
     return address.getHostAddress();
   }
 
-  /** Returns a query for the documents that have a value; for an object, in any of its fields. */
+  /** Returns a query for the documents that have a value in this leaf field. */
   public Query createExistsQuery() {
     if (listedInFieldNames) {
       return new ConstantScoreQuery(
           new TermQuery(new Term(IndexSchema.FIELD_NAMES_FIELD, getPath())));
     }
-    if (!getType().isContainer()) {
-      return new FieldExistsQuery(getPath());
-    }
-    BooleanQuery.Builder anyField = new BooleanQuery.Builder();
-    properties
-        .values()
-        .forEach(
-            property -> anyField.add(property.createExistsQuery(), BooleanClause.Occur.SHOULD));
-    return new ConstantScoreQuery(anyField.build());
+    return new FieldExistsQuery(getPath());
   }
 }

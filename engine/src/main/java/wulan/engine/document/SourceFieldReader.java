@@ -35,7 +35,7 @@ public final class SourceFieldReader {
     }
     this.field = field;
     this.sourcePaths = schema.listSourcePaths(field);
-    this.dateFormat = format == null ? field.getDateFormat() : DateFormat.compilePattern(format);
+    this.dateFormat = field.getDateFormat().withRequestPattern(format);
   }
 
   public List<String> getSourcePaths() {
@@ -71,7 +71,13 @@ public final class SourceFieldReader {
 
   /** Throws a 400 for a value that was not indexed. */
   private JsonNode convertValue(JsonNode value) {
-    String text = value.asText();
+    // A date such as 1700000000.5 would otherwise be printed with an exponent.
+    String text =
+        field.getType() == FieldType.DATE
+                && value.isDouble()
+                && Double.isFinite(value.doubleValue())
+            ? value.decimalValue().toPlainString()
+            : value.asText();
     if (value.isContainerNode() && field.getType() != FieldType.GEO_POINT) {
       throw WulanException.createIllegalArgument("expected a value, but found an object");
     }

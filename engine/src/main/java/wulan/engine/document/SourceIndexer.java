@@ -1,6 +1,5 @@
 package wulan.engine.document;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.document.Document;
@@ -8,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.NodeMemory;
-import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 
 /**
  * Converts committed sources into Lucene documents. It applies no limit of a request. A source that
@@ -48,34 +47,16 @@ final class SourceIndexer {
     return documents;
   }
 
-  /**
-   * The values of a stored source that a new document must not have.
-   *
-   * @param refusedValues those that a mapping refuses which has changed since they were stored
-   */
-  record StoredValues(
-      Set<ValueParser.FieldValue> misreadableValues,
-      Set<SourceParser.RefusedValue> refusedValues) {}
-
-  /** Adds a stored source to {@code cost}. */
-  static StoredValues walkStoredSource(IndexSchema schema, byte[] source, IndexingCost cost) {
+  /** Adds a stored source to {@code cost}, and returns its values that could be misread. */
+  static Set<ValueParser.FieldValue> walkStoredSource(
+      IndexSchema schema, byte[] source, IndexingCost cost) {
     ValueParser values = new ValueParser(cost, false);
-    Set<SourceParser.RefusedValue> refusedValues = new HashSet<>();
-    try {
-      SourceParser.checkSource(
-          schema,
-          "",
-          source,
-          values,
-          value -> {
-            refusedValues.add(value);
-            return true;
-          },
-          null);
-    } catch (WulanException _) {
-      // A few refusals cannot be skipped. The values before them have been counted.
-    }
-    return new StoredValues(values.getMisreadableValues().keySet(), refusedValues);
+    // One budget for all values bounds the time of the walk, and a failing value is skipped.
+    return StepBudget.runInRequestScope(
+        () -> {
+          SourceParser.checkSource(schema, "", source, values, RefusalPolicy.SKIP_ALL, null);
+          return values.getMisreadableValues().keySet();
+        });
   }
 
   /** Each test is more exact and more expensive than the previous one. */

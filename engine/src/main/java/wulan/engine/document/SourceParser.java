@@ -1,6 +1,5 @@
 package wulan.engine.document;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
@@ -10,9 +9,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.apache.lucene.document.Document;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.document.RefusalPolicy.Reason;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldNames;
@@ -31,17 +30,13 @@ final class SourceParser {
   private record Scope(
       @Nullable String nestedPath, @Nullable Document document, @Nullable Scope parent) {}
 
-  /** A value that the mapping refuses, with its path and its JSON text or scalar text. */
-  record RefusedValue(String path, String text) {}
-
   private final IndexSchema schema;
   private final String id;
-  private final byte[] source;
   private final JsonParser parser;
   private final ValueParser valueParser;
 
   /** Decides whether a refused value is skipped; otherwise the walk throws a 400. */
-  private final Predicate<RefusedValue> skipsRefusal;
+  private final RefusalPolicy refusalPolicy;
 
   /** Collects unmapped fields; if null, they are skipped. */
   private final @Nullable DynamicFields dynamicFields;
@@ -54,17 +49,15 @@ final class SourceParser {
   private SourceParser(
       IndexSchema schema,
       String id,
-      byte[] source,
       JsonParser parser,
       ValueParser valueParser,
-      Predicate<RefusedValue> skipsRefusal,
+      RefusalPolicy refusalPolicy,
       @Nullable DynamicFields dynamicFields,
       @Nullable FieldBudgets budgets) {
     this.schema = schema;
     this.id = id;
-    this.source = source;
     this.parser = parser;
-    this.skipsRefusal = skipsRefusal;
+    this.refusalPolicy = refusalPolicy;
     this.valueParser = valueParser;
     this.dynamicFields = dynamicFields;
     this.budgets = budgets;
@@ -79,14 +72,13 @@ final class SourceParser {
       String id,
       byte[] source,
       ValueParser valueParser,
-      Predicate<RefusedValue> skipsRefusal,
+      RefusalPolicy refusalPolicy,
       @Nullable DynamicFields dynamicFields) {
     SourceJson.readSource(
         dynamicFields == null ? Json.MAPPER : Json.getRequestMapper(),
         source,
         parser ->
-            new SourceParser(
-                    schema, id, source, parser, valueParser, skipsRefusal, dynamicFields, null)
+            new SourceParser(schema, id, parser, valueParser, refusalPolicy, dynamicFields, null)
                 .parseObject(schema.getRoot(), new Scope(null, null, null)));
   }
 
@@ -109,7 +101,8 @@ final class SourceParser {
           // The primary has refused duplicate keys.
           parser.disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION.mappedFeature());
           SourceParser walk =
-              new SourceParser(schema, id, source, parser, valueParser, _ -> true, null, budgets);
+              new SourceParser(
+                  schema, id, parser, valueParser, RefusalPolicy.SKIP_ALL, null, budgets);
           walk.parseObject(schema.getRoot(), new Scope(null, root, null));
           documents.addAll(walk.nestedDocuments);
         });
@@ -145,9 +138,23 @@ final class SourceParser {
       if (field != null) {
         parseField(field, scope);
       } else {
-        parseUnresolved(object, FieldNames.splitName(name), scope);
+        parseUnresolved(object, name, scope);
       }
     }
+  }
+
+  private void parseUnresolved(SchemaField object, String name, Scope scope) throws IOException {
+    List<String> segments;
+    try {
+      segments = FieldNames.splitName(name);
+    } catch (WulanException refusal) {
+      if (!isSkipped(Reason.REFUSED_SINCE_FORMAT_3, findContainerOffset())) {
+        throw refusal;
+      }
+      parser.skipChildren();
+      return;
+    }
+    parseUnresolved(object, segments, scope);
   }
 
   /**
@@ -199,7 +206,7 @@ final class SourceParser {
       }
       if (child.getType() != FieldType.OBJECT
           && !(allowNested && child.getType() == FieldType.NESTED)) {
-        if (isSkipped(child.getPath(), findContainerOffset())) {
+        if (isSkipped(Reason.REFUSED, findContainerOffset())) {
           return null;
         }
         throw MappingErrors.createParsingError(
@@ -225,10 +232,10 @@ final class SourceParser {
   }
 
   private boolean acceptsNewField(SchemaField object, String name) throws IOException {
-    boolean skipped =
-        object.dynamic.startsWith("strict")
-            && isSkipped(FieldNames.joinPath(object.getPath(), name), findContainerOffset());
-    if (skipped || dynamicFields == null) {
+    if (dynamicFields == null
+        || isSkipped(
+            object.dynamic.startsWith("strict") ? Reason.REFUSED : Reason.UNMAPPED,
+            findContainerOffset())) {
       return false;
     }
     if (FieldNames.isMetadataField(FieldNames.joinPath(object.getPath(), name))) {
@@ -262,7 +269,7 @@ final class SourceParser {
         parseObject(field, scope);
       }
     } else if (token != JsonToken.VALUE_NULL && field.enabled) {
-      if (isSkipped(field.getPath(), NO_CONTAINER)) {
+      if (isSkipped(Reason.REFUSED, NO_CONTAINER)) {
         markIgnored(field, scope);
         return;
       }
@@ -290,11 +297,16 @@ final class SourceParser {
   }
 
   private void parseLeaf(SchemaField field, Scope scope) throws IOException {
-    if (field.getType() == FieldType.ALIAS) {
-      throw MappingErrors.createParsingError(
-          "Cannot write to a field alias [" + field.getPath() + "].");
-    }
     long containerOffset = findContainerOffset();
+    if (field.getType() == FieldType.ALIAS) {
+      if (!isSkipped(Reason.REFUSED_SINCE_FORMAT_3, containerOffset)) {
+        throw MappingErrors.createParsingError(
+            "Cannot write to a field alias [" + field.getPath() + "].");
+      }
+      parser.skipChildren();
+      markIgnored(field, scope);
+      return;
+    }
     boolean scalar = containerOffset == NO_CONTAINER;
     if (dynamicFields != null) {
       dynamicFields.recordValue(field, parser);
@@ -306,10 +318,12 @@ final class SourceParser {
         parser.skipChildren();
       }
     } catch (WulanException cause) {
-      // Indexing does not repeat the checks of a text's tokens, so it could not skip such a text.
-      boolean skippable = !scalar || field.getType() != FieldType.TEXT;
+      Reason reason =
+          scalar && field.getType() == FieldType.TEXT
+              ? Reason.REFUSED_SINCE_FORMAT_3
+              : Reason.REFUSED;
       if (!(scalar ? field.ignoreMalformed : field.ignoresObjects)
-          && !(skippable && isSkipped(field.getPath(), containerOffset))) {
+          && !isSkipped(reason, containerOffset)) {
         throw createValueFailure(field, id, scalar ? parser.getText() : "{...}", cause);
       }
       parser.skipChildren();
@@ -329,16 +343,8 @@ final class SourceParser {
   }
 
   /** Returns whether the refused container at an offset, or else the current scalar, is skipped. */
-  private boolean isSkipped(String path, long containerOffset) throws IOException {
-    if (containerOffset == NO_CONTAINER) {
-      return skipsRefusal.test(new RefusedValue(path, parser.getText()));
-    }
-    int start = Math.toIntExact(containerOffset);
-    try (JsonParser value = Json.MAPPER.createParser(source, start, source.length - start)) {
-      value.nextToken();
-      int length = Math.toIntExact(value.skipChildren().currentLocation().getByteOffset());
-      return skipsRefusal.test(new RefusedValue(path, new String(source, start, length, UTF_8)));
-    }
+  private boolean isSkipped(Reason reason, long containerOffset) throws IOException {
+    return refusalPolicy.skipsValue(reason, parser, containerOffset);
   }
 
   private static void markIgnored(SchemaField field, Scope scope) {
@@ -381,6 +387,9 @@ final class SourceParser {
       targetScope = targetScope.parent();
     }
     if (targetScope == null || target.getType().isContainer()) {
+      if (isSkipped(Reason.REFUSED_SINCE_FORMAT_3, NO_CONTAINER)) {
+        return;
+      }
       throw MappingErrors.createParsingError(
           "[copy_to] target ["
               + targetPath

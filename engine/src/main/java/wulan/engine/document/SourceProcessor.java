@@ -2,26 +2,36 @@ package wulan.engine.document;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.DocumentProcessor;
 import wulan.replication.Operation;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.Json;
+import wulan.runtime.codec.FormatVersions;
 import wulan.state.IndexMetadata;
 
 /** Validates and merges sources for primaries. Thread-safe. */
 public final class SourceProcessor implements DocumentProcessor {
   private final IndexSchemas schemas;
+  private final IntSupplier formatVersion;
 
+  /** For a cluster of the latest format version. */
   public SourceProcessor(IndexSchemas schemas) {
+    this(schemas, FormatVersions::getLatest);
+  }
+
+  public SourceProcessor(IndexSchemas schemas, IntSupplier formatVersion) {
     this.schemas = schemas;
+    this.formatVersion = formatVersion;
   }
 
   @Override
   public @Nullable JsonNode validateDocument(
       IndexMetadata index, String id, byte[] source, Supplier<byte @Nullable []> storedSource) {
-    return new SourceValidator(schemas.getSchema(index), id, source, storedSource).validateSource();
+    return new SourceValidator(schemas.getSchema(index), id, source, storedSource)
+        .validateSource(formatVersion.getAsInt());
   }
 
   @Override

@@ -39,12 +39,7 @@ final class SourceValidator {
   private final long maxBytes = Limit.INDEXING_MEMORY.getValue();
   private final NumberKinds numberKinds = new NumberKinds();
 
-  /**
-   * The stored values that the mapping has come to refuse; empty until a walk has met a refusal.
-   */
-  private Set<SourceParser.RefusedValue> skippedValues = Set.of();
-
-  private boolean hasRefusedValue;
+  private RefusalPolicy refusalPolicy = RefusalPolicy.SKIP_NONE;
 
   /** The cost of the last walk that passed its maximum. */
   private @Nullable IndexingCost exceededCost;
@@ -61,8 +56,39 @@ final class SourceValidator {
   }
 
   /** Returns a mapping patch with the new fields, or null if there are none. Throws a 400. */
-  @Nullable JsonNode validateSource() {
-    Walk walk = walkSkippingStoredRefusals();
+  @Nullable JsonNode validateSource(int formatVersion) {
+    WulanException failure;
+    try {
+      return validateOnce();
+    } catch (WulanException refusal) {
+      failure = refusal;
+    }
+    byte[] storedSource = storedSourceSupplier.get();
+    if (storedSource == null) {
+      throw failure;
+    }
+    StoredValueSet storedValues = new StoredValueSet(storedSource);
+    // The last attempt maps no field for a stored value, since that can exceed a limit.
+    for (boolean mapsStoredValues : new boolean[] {true, false}) {
+      refusalPolicy =
+          (reason, parser, containerOffset) ->
+              switch (reason) {
+                    case REFUSED -> true;
+                    case REFUSED_SINCE_FORMAT_3 -> formatVersion >= 3;
+                    case UNMAPPED -> !mapsStoredValues;
+                  }
+                  && storedValues.containsValue(parser, source, containerOffset);
+      try {
+        return validateOnce();
+      } catch (WulanException refusal) {
+        failure = refusal;
+      }
+    }
+    throw failure;
+  }
+
+  private @Nullable JsonNode validateOnce() {
+    Walk walk = walkWithinLimit();
     if (walk.cost().getNestedObjectCount() > schema.getMaxNestedObjectCount()
         || !walk.values().getMisreadableValues().isEmpty()) {
       checkAgainstStoredSource(walk);
@@ -90,29 +116,6 @@ final class SourceValidator {
     } catch (WulanException _) {
       return false;
     }
-  }
-
-  private Walk walkSkippingStoredRefusals() {
-    try {
-      return walkWithinLimit();
-    } catch (WulanException failure) {
-      byte[] storedSource = hasRefusedValue ? storedSourceSupplier.get() : null;
-      if (storedSource != null) {
-        skippedValues =
-            SourceIndexer.walkStoredSource(
-                    schema, storedSource, IndexingCost.createUpperBound(Long.MAX_VALUE, 0))
-                .refusedValues();
-      }
-      if (skippedValues.isEmpty()) {
-        throw failure;
-      }
-      return walkWithinLimit();
-    }
-  }
-
-  private boolean skipsRefusal(SourceParser.RefusedValue value) {
-    hasRefusedValue = true;
-    return skippedValues.contains(value);
   }
 
   private Walk walkWithinLimit() {
@@ -172,7 +175,7 @@ final class SourceValidator {
             StepBudget.runInRequestScope(
                 () -> {
                   SourceParser.checkSource(
-                      schema, id, source, values, this::skipsRefusal, dynamicFields);
+                      schema, id, source, values, refusalPolicy, dynamicFields);
                   return new Walk(cost, values, dynamicFields);
                 });
         if (!dynamicFields.isOutdated()) {
@@ -196,7 +199,7 @@ final class SourceValidator {
     Set<ValueParser.FieldValue> storedValues =
         storedSource == null
             ? Set.of()
-            : SourceIndexer.walkStoredSource(schema, storedSource, storedCost).misreadableValues();
+            : SourceIndexer.walkStoredSource(schema, storedSource, storedCost);
     if (walk.cost().getNestedObjectCount()
         > Math.max(schema.getMaxNestedObjectCount(), storedCost.getNestedObjectCount())) {
       throw MappingErrors.createParsingError(

@@ -131,6 +131,14 @@ final class ValueParser {
   private boolean parseText(String text, SchemaField field, @Nullable Document document) {
     countValue(field, field.isAnalyzed() ? text.length() : 0);
     if (document != null) {
+      // The primary accepts a text whose analysis fails if it was stored before its field was
+      // mapped.
+      if (!format1
+          && field.isAnalyzed()
+          && field.getMapping().isAddedLater()
+          && !field.getIndexAnalyzer().knownIndexable().test(text)) {
+        TokenChecker.checkTokens(field, text, _ -> {});
+      }
       LuceneFields.addText(document, field, text);
     } else if (cost != null && field.isAnalyzed()) {
       checkTokens(text, field, cost);
@@ -304,8 +312,19 @@ final class ValueParser {
         addPoint(GeoPoint.parsePoint(field.nullValue), field, document);
       }
     } else if (json.isArray() && !json.path(0).isNumber()) {
+      WulanException firstFailure = null;
       for (JsonNode element : json) {
-        parsePointTree(element, field, document);
+        try {
+          parsePointTree(element, field, document);
+        } catch (WulanException failure) {
+          if (field.analysisVersion < 3) {
+            throw failure;
+          }
+          firstFailure = firstFailure == null ? failure : firstFailure;
+        }
+      }
+      if (firstFailure != null) {
+        throw firstFailure;
       }
     } else {
       addPoint(

@@ -38,7 +38,9 @@ public final class Highlighter {
     for (Highlight.Field options : highlight.fields()) {
       Query fieldQuery =
           options.query() == null ? compiled : compiler.compileQuery(options.query(), nestedPath);
-      for (SchemaField field : schema.findFields(options.pattern())) {
+      for (Map.Entry<String, SchemaField> match :
+          schema.findFieldsByName(options.pattern()).entrySet()) {
+        SchemaField field = match.getValue();
         if (options.type() == Highlight.Type.FVH
             && !"with_positions_offsets".equals(field.getMapping().findString("term_vector"))) {
           if (!Wildcards.isPattern(options.pattern())) {
@@ -48,10 +50,9 @@ public final class Highlighter {
                     + "] should be indexed with term vector with position offsets to be used with fast vector highlighter");
           }
         } else if (field.getType().isString()) {
-          String name =
-              Wildcards.isPattern(options.pattern()) ? field.getPath() : options.pattern();
           sourcePaths.addAll(schema.listSourcePaths(field));
-          highlightersByField.put(name, createHighlighter(schema, field, options, fieldQuery));
+          highlightersByField.put(
+              match.getKey(), createHighlighter(schema, field, options, fieldQuery));
         }
       }
     }

@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
@@ -62,6 +65,31 @@ public final class CombinedScoreQuery extends Query {
   /** Returns whether the query has the matches of {@link #getQuery}, whatever their scores are. */
   public boolean keepsAllMatches() {
     return options.minScore() == null;
+  }
+
+  /**
+   * Returns a query with the matches of {@code query} under {@code boost}, in which each boost that
+   * affects a {@code min_score} is inside its {@code function_score}.
+   */
+  static Query moveBoostsInside(Query query, float boost) {
+    return switch (query) {
+      case BoostQuery boosted -> moveBoostsInside(boosted.getQuery(), boost * boosted.getBoost());
+      case CombinedScoreQuery combined when !combined.keepsAllMatches() ->
+          new CombinedScoreQuery(
+              Compilation.applyBoost(combined.query, boost), combined.combination);
+      case BooleanQuery bool -> {
+        BooleanQuery.Builder builder =
+            new BooleanQuery.Builder()
+                .setMinimumNumberShouldMatch(bool.getMinimumNumberShouldMatch());
+        for (BooleanClause clause : bool.clauses()) {
+          builder.add(
+              clause.isScoring() ? moveBoostsInside(clause.query(), boost) : clause.query(),
+              clause.occur());
+        }
+        yield builder.build();
+      }
+      default -> query;
+    };
   }
 
   @Override

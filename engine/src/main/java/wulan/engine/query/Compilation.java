@@ -17,6 +17,7 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.join.ScoreMode;
+import org.apache.lucene.search.join.ToChildBlockJoinQuery;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.MatchOptions;
 import wulan.api.query.Query.Bool;
@@ -181,13 +182,18 @@ final class Compilation {
     countLeaf();
     if (MetaFieldQueries.isMetaField(pattern)) {
       return MetaFieldQueries.createExistsQuery(pattern);
-    } else if (!Wildcards.isPattern(pattern)) {
+    }
+    String leafPattern = pattern;
+    if (!Wildcards.isPattern(pattern)) {
       SchemaField field = schema.findField(pattern);
-      return field == null ? MATCH_NONE : new ConstantScoreQuery(field.createExistsQuery());
+      if (field == null || !field.getType().isContainer()) {
+        return field == null ? MATCH_NONE : new ConstantScoreQuery(field.createExistsQuery());
+      }
+      leafPattern = pattern + ".*";
     }
     BooleanQuery.Builder anyField = new BooleanQuery.Builder();
     schema
-        .findFields(pattern)
+        .findFields(leafPattern)
         .forEach(field -> anyField.add(field.createExistsQuery(), Occur.SHOULD));
     return new ConstantScoreQuery(anyField.build());
   }
@@ -223,7 +229,11 @@ final class Compilation {
       return MATCH_NONE;
     } else if (MetaFieldQueries.isMetaField(path)) {
       countLeaf();
-      return MetaFieldQueries.createTermsQuery(compiler, path, terms);
+      Query query = MetaFieldQueries.createTermsQuery(compiler, path, terms);
+      // A nested document has the ID of its top-level document.
+      return nestedPath != null && path.equals(MetaFields.ID)
+          ? new ToChildBlockJoinQuery(query, NestedDocuments.getLevelBits(null))
+          : query;
     }
     return compileLeaf(path, field -> values.createTermsQuery(field, terms));
   }

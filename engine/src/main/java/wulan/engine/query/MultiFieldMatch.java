@@ -158,6 +158,6 @@ final class MultiFieldMatch {
       String[] parts = entry.split("\\^", 2);
       boosts.put(parts[0], parts.length == 1 ? 1 : Float.parseFloat(parts[1]));
     }
-    return boosts;
+    return boosts.isEmpty() ? Map.of("*", 1f) : boosts;
   }
 }

@@ -142,14 +142,22 @@ final class Phrases {
     TokenGraph.checkClauseCount(sections.stream().mapToLong(List::size).sum());
     // The clauses of the sections from the current one to the last; null is a gap.
     List<@Nullable SpanQuery> clauses = new ArrayList<>();
+    long termCount = 0;
     for (int i = sections.size() - 1; i >= 0; i--) {
       boolean isLast = i == sections.size() - 1;
       List<List<@Nullable SpanQuery>> alternatives = new ArrayList<>();
       for (TokenGraph.Path path : sections.get(i)) {
         alternatives.add(createPathClauses(field, path, i == 0, isLast, expansionCount));
       }
+      termCount += sections.get(i).stream().mapToLong(path -> path.terms().size()).sum();
       if (alternatives.size() == 1) {
         clauses.addAll(0, alternatives.getFirst());
+        continue;
+      } else if (!isLast && hasEnclosingAlternative(sections.get(i))) {
+        List<SpanQuery> branches = createBranchesByLength(field, alternatives, clauses);
+        termCount *= branches.size();
+        TokenGraph.checkClauseCount(termCount);
+        clauses = new ArrayList<>(List.of(new SpanOrQuery(branches.toArray(SpanQuery[]::new))));
         continue;
       }
       clauses.addFirst(
@@ -163,6 +171,29 @@ final class Phrases {
       }
     }
     return joinInOrder(field, clauses);
+  }
+
+  /**
+   * Returns one query for the alternatives of each length, followed by {@code remainingClauses}.
+   * Alternatives of equal length cannot enclose each other.
+   */
+  private static List<SpanQuery> createBranchesByLength(
+      SchemaField field,
+      List<List<@Nullable SpanQuery>> alternatives,
+      List<@Nullable SpanQuery> remainingClauses) {
+    NavigableMap<Integer, List<SpanQuery>> queriesByLength = new TreeMap<>();
+    for (List<@Nullable SpanQuery> path : alternatives) {
+      queriesByLength
+          .computeIfAbsent(path.size(), _ -> new ArrayList<>())
+          .add(joinInOrder(field, path));
+    }
+    List<SpanQuery> branches = new ArrayList<>();
+    for (List<SpanQuery> queries : queriesByLength.values()) {
+      List<@Nullable SpanQuery> clauses = new ArrayList<>(remainingClauses);
+      clauses.addFirst(new SpanOrQuery(queries.toArray(SpanQuery[]::new)));
+      branches.add(joinInOrder(field, clauses));
+    }
+    return branches;
   }
 
   /** Returns a clause for each term and null for each gap, without gaps at the phrase's ends. */

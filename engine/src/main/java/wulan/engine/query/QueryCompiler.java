@@ -1,5 +1,6 @@
 package wulan.engine.query;
 
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.search.FuzzyTermsEnum;
@@ -72,6 +73,14 @@ public final class QueryCompiler {
     return !(exception instanceof WulanException failure) || failure.getFailure().status() < 429;
   }
 
+  /**
+   * As {@link #compileQuery}, for a {@code post_filter} or the filter of an aggregation. A plan
+   * drops the boosts of a filter, but there they decide what reaches a {@code min_score}.
+   */
+  public Query compileFilter(wulan.api.query.Query query, @Nullable String nestedPath) {
+    return CombinedScoreQuery.moveBoostsInside(compileQuery(query, nestedPath), 1);
+  }
+
   /** Compiles a query on exactly the documents of {@code nestedPath}, and on no other level. */
   public Query compileOnLevel(wulan.api.query.Query query, String nestedPath) {
     return NestedDocuments.restrictToLevel(compileQuery(query, nestedPath), nestedPath);
@@ -121,8 +130,13 @@ public final class QueryCompiler {
   /** Evaluates a date or date math; {@code timeZone} null is UTC. */
   public long parseDate(
       Object value, DateFormat format, @Nullable String timeZone, boolean roundUp) {
-    String text =
-        value instanceof Double number ? Long.toString(number.longValue()) : value.toString();
+    String text = value.toString();
+    if (value instanceof Double number) {
+      text =
+          number % 1 == 0 || !Double.isFinite(number)
+              ? Long.toString(number.longValue())
+              : BigDecimal.valueOf(number).toPlainString();
+    }
     return DateMath.parseMillis(
         text, format, nowMillis, DateMath.parseZone(timeZone == null ? "Z" : timeZone), roundUp);
   }

@@ -153,18 +153,18 @@ public final class ScoreCombination {
       }
     }
 
-    /** A score that is negative or not finite is a 400. */
+    /** A score that is negative or NaN is a 400, and one that overflows is the highest float. */
     public float computeScore(int doc, float queryScore) throws IOException {
       if (doc < lastDoc) {
         openFilters();
       }
       lastDoc = doc;
       float score = values.length == 0 ? queryScore : combineScores(queryScore, computeFactor(doc));
-      if (!(score >= 0) || Float.isInfinite(score)) {
+      if (!(score >= 0)) {
         throw WulanException.createIllegalArgument(
             "function score query returned an invalid score: " + score);
       }
-      return score;
+      return Math.min(score, Float.MAX_VALUE);
     }
 
     private void openFilters() throws IOException {

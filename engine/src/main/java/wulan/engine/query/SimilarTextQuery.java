@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -86,14 +88,36 @@ final class SimilarTextQuery extends Query {
 
   @Override
   public Query rewrite(IndexSearcher searcher) throws IOException {
+    IndexReader reader = searcher.getIndexReader();
+    // The limit of terms applies to each field of documents, and to all fields of texts together.
+    Map<String, Map<Term, Integer>> frequenciesByField = new TreeMap<>();
+    documentFrequencies.forEach(
+        (term, count) ->
+            frequenciesByField
+                .computeIfAbsent(term.field(), _ -> new HashMap<>())
+                .put(term, count));
     return new BooleanQuery.Builder()
-        .add(selectTerms(searcher.getIndexReader(), documentFrequencies), Occur.SHOULD)
-        .add(selectTerms(searcher.getIndexReader(), textFrequencies), Occur.SHOULD)
+        .add(createTermsQuery(reader, frequenciesByField.values()), Occur.SHOULD)
+        .add(createTermsQuery(reader, List.of(textFrequencies)), Occur.SHOULD)
         .build();
   }
 
-  /** Returns a query for the terms with the highest product of term frequency and IDF. */
-  private Query selectTerms(IndexReader reader, Map<Term, Integer> frequencies) throws IOException {
+  private Query createTermsQuery(IndexReader reader, Collection<Map<Term, Integer>> groups)
+      throws IOException {
+    BooleanQuery.Builder anyTerm = new BooleanQuery.Builder();
+    for (Map<Term, Integer> frequencies : groups) {
+      addBestTerms(reader, frequencies, IndexSearcher.getMaxClauseCount() / groups.size(), anyTerm);
+    }
+    return MinimumShouldMatch.applyMinimum(anyTerm.build(), request.minimumShouldMatch());
+  }
+
+  /** Adds the terms with the highest product of term frequency and IDF. */
+  private void addBestTerms(
+      IndexReader reader,
+      Map<Term, Integer> frequencies,
+      int maxClauseCount,
+      BooleanQuery.Builder anyTerm)
+      throws IOException {
     var selection = request.selection();
     ClassicSimilarity similarity = new ClassicSimilarity();
     List<ScoredTerm> terms = new ArrayList<>();
@@ -110,18 +134,13 @@ final class SimilarTextQuery extends Query {
     terms.sort(Comparator.comparing(ScoredTerm::score).reversed().thenComparing(ScoredTerm::term));
     List<ScoredTerm> selected =
         terms.subList(
-            0,
-            Math.min(
-                terms.size(),
-                Math.min(selection.maxTermCount(), IndexSearcher.getMaxClauseCount())));
-    BooleanQuery.Builder anyTerm = new BooleanQuery.Builder();
+            0, Math.min(terms.size(), Math.min(selection.maxTermCount(), maxClauseCount)));
     for (ScoredTerm scored : selected) {
       float boost = selection.boostFactor() * scored.score() / selected.getLast().score();
       anyTerm.add(
           Compilation.applyBoost(new TermQuery(scored.term()), boost > 0 ? boost : 1),
           Occur.SHOULD);
     }
-    return MinimumShouldMatch.applyMinimum(anyTerm.build(), request.minimumShouldMatch());
   }
 
   private void countTerms(

@@ -24,6 +24,9 @@ import wulan.state.mapping.FieldType;
 
 /** Creates the queries for exact values and ranges, by the type of the field. */
 final class ValueQueries {
+  /** More dates or addresses than this in a {@code terms} query become one clause. */
+  private static final int MAX_RANGE_CLAUSE_COUNT = 32;
+
   private final QueryCompiler compiler;
 
   ValueQueries(QueryCompiler compiler) {
@@ -80,8 +83,17 @@ final class ValueQueries {
             : SortedSetDocValuesField.newSlowSetQuery(path, terms);
       }
       case DATE, IP -> {
+        List<Query> queries = values.stream().map(value -> createTermQuery(field, value)).toList();
+        List<ColumnQuery.Condition> ranges =
+            queries.stream()
+                .filter(ColumnQuery.class::isInstance)
+                .map(query -> ((ColumnQuery) query).getCondition())
+                .toList();
+        if (ranges.size() > MAX_RANGE_CLAUSE_COUNT) {
+          yield new RangeSetQuery(path, ranges);
+        }
         BooleanQuery.Builder anyValue = new BooleanQuery.Builder();
-        values.forEach(value -> anyValue.add(createTermQuery(field, value), Occur.SHOULD));
+        queries.forEach(query -> anyValue.add(query, Occur.SHOULD));
         yield new ConstantScoreQuery(anyValue.build());
       }
       case GEO_POINT, BINARY, CONTAINER, ALIAS -> throw createTypeFailure(field, "term");

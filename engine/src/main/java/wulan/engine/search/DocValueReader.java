@@ -14,7 +14,6 @@ import wulan.api.aggregation.DecimalFormats;
 import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
-import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
 
 /** Reads one field's doc values as {@code docvalue_fields} shows them. */
@@ -37,7 +36,7 @@ final class DocValueReader {
     } else if (format == null) {
       formatter = type == FieldType.GEO_POINT ? DocValueReader::formatPoint : field::formatValue;
     } else if (type == FieldType.DATE) {
-      formatter = DateFormat.compilePattern(format)::formatMillis;
+      formatter = field.getDateFormat().withRequestPattern(format)::formatMillis;
     } else if (type.isNumeric()) {
       DecimalFormat decimalFormat = DecimalFormats.compilePattern(format);
       formatter = value -> decimalFormat.format(field.formatValue(value));

@@ -27,7 +27,6 @@ import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.PathValues;
-import wulan.engine.document.SchemaField;
 import wulan.engine.document.SourceFieldReader;
 import wulan.engine.document.StoredFields;
 import wulan.engine.highlight.Highlighter;
@@ -82,8 +81,7 @@ public final class HitFetcher {
     this.mapping = schema.getMapping();
     this.options = ranker.getRequest().fetch();
     this.columns = ranker.getColumns();
-    this.listsIgnoredFields =
-        schema.ignoresMalformedValues() && nestedPath == null && options.includeId();
+    this.listsIgnoredFields = nestedPath == null && options.includeId();
     this.highlighter =
         options.highlight() == null
             ? null
@@ -111,11 +109,7 @@ public final class HitFetcher {
     }
     storedFields = new StoredFields(schema, options.storedFields());
     requiredValues = selectRequiredValues();
-    hasExtras |=
-        nestedPath != null
-            || listsIgnoredFields
-            || parsesSource()
-            || !options.storedFields().isEmpty();
+    hasExtras |= nestedPath != null || parsesSource() || !options.storedFields().isEmpty();
     for (SortColumn column : columns) {
       hasExtras |= column instanceof KeywordSortColumn keyword && keyword.isAddress();
     }
@@ -139,18 +133,21 @@ public final class HitFetcher {
       metaFields.add(requested.pattern());
     }
     boolean pattern = Wildcards.isPattern(requested.pattern());
-    for (SchemaField field : schema.findFields(requested.pattern())) {
-      if (!pattern || field.hasDocValues()) {
-        docValueReaders.putIfAbsent(
-            pattern ? field.getPath() : requested.pattern(),
-            new DocValueReader(field, requested.format()));
-      }
-    }
+    schema
+        .findFieldsByName(requested.pattern())
+        .forEach(
+            (name, field) -> {
+              if (!pattern || field.hasDocValues()) {
+                docValueReaders.putIfAbsent(name, new DocValueReader(field, requested.format()));
+              }
+            });
   }
 
   /** Returns {@code hit}, which was found in {@code snapshot}, with its content. */
   public Hit fetchHit(ShardSnapshot snapshot, Hit hit) throws IOException {
-    if (hasExtras) {
+    if (hasExtras
+        || (listsIgnoredFields
+            && findLeaf(snapshot, hit.doc()).reader().terms(IndexSchema.IGNORED_FIELD) != null)) {
       return fetchHit(snapshot, hit, Json.createObject());
     }
     ShardSnapshot.StoredDocument document =

@@ -28,7 +28,11 @@ record NestedSortColumn(NumericSortColumn column, BitSetProducer children) imple
   static SortColumn compileColumn(SortKey.Nested key, QueryCompiler compiler) {
     SortColumn column = SortColumn.compileColumn(key.key(), compiler);
     SchemaField object = compiler.getSchema().findField(key.path());
-    if (object == null || object.getType() != FieldType.NESTED) {
+    if (object == null
+        && key.key() instanceof SortKey.Field field
+        && compiler.getSchema().findField(field.field()) == null) {
+      return column; // The key has [unmapped_type], and no document has a value.
+    } else if (object == null || object.getType() != FieldType.NESTED) {
       throw new WulanException(
           400,
           "query_shard_exception",

@@ -1,9 +1,11 @@
 package wulan.engine.document;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.engine.document.TestSchemas.SCHEMAS;
 import static wulan.engine.document.TestSchemas.createIndex;
 import static wulan.engine.document.TestSchemas.listIndexedTerms;
 
+import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wulan.state.IndexMetadata;
@@ -38,6 +40,23 @@ class AnalysisVersionTest {
     IndexMetadata index =
         createIndex("{'properties':{'title':{'type':'text','analyzer':'" + analyzer + "'}}}", "{}");
     assertTerms(index, "motor 😀 honda \\ud83d", "motor 😀 honda", "");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          YYYY-ww-e          | 2027-10-1                  | 2027-03-08T00:00:00Z | 2027-02-28T00:00:00Z
+          date_optional_time | 2025-03-04T10:11:12+07:00Z | 2025-03-04T03:11:12Z | 2025-03-04T10:11:12Z
+          """)
+  void readsADate(String format, String text, Instant expected, Instant earlier) {
+    IndexMetadata index =
+        createIndex("{'properties':{'at':{'type':'date','format':'" + format + "'}}}", "{}");
+    assertThat(SCHEMAS.getSchema(index).findField("at").toSortableLong(text))
+        .isEqualTo(expected.toEpochMilli());
+    assertThat(SCHEMAS.getSchema(toVersion2(index)).findField("at").toSortableLong(text))
+        .isEqualTo(earlier.toEpochMilli());
   }
 
   private static void assertTerms(

@@ -36,7 +36,8 @@ final class ValuePrinter {
     } else if (format.kind() == ValueFormat.Kind.DATE) {
       ZoneId zone =
           format.timeZone() == null ? ZoneOffset.UTC : DateMath.parseZone(format.timeZone());
-      return DateFormat.compilePattern(pattern).formatMillis(value.longValue(), zone);
+      return DateFormat.compilePattern(pattern, format.locale())
+          .formatMillis(value.longValue(), zone);
     }
     if (decimalFormat == null) {
       decimalFormat = DecimalFormats.compilePattern(pattern);

@@ -11,7 +11,6 @@ import wulan.rest.admin.SettingsJson;
 import wulan.rest.query.JsonOptions;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.Settings;
 import wulan.state.Template;
 
 /** Converts templates from and to OpenSearch's JSON. */
@@ -34,6 +33,16 @@ public final class TemplateJson {
     if (!isComponent && patterns.isEmpty()) {
       throw WulanException.createValidationError("index patterns are missing");
     }
+    for (String pattern : patterns) {
+      if (pattern.contains(",") || pattern.contains(" ")) {
+        throw new WulanException(
+            400,
+            "invalid_index_template_exception",
+            "index pattern ["
+                + pattern
+                + "] must not contain a ',' or a space; list several patterns in an array");
+      }
+    }
     JsonOptions content = isLegacy ? options : options.getObject("template");
     ObjectNode annotations = Json.createObject();
     if (options.findNode("version") != null) {
@@ -52,8 +61,8 @@ public final class TemplateJson {
                 ? null
                 : options.getInt(priorityKey, 0, isLegacy ? Integer.MIN_VALUE : 0),
             kind == Template.Kind.INDEX ? options.getStrings("composed_of") : List.of(),
-            Settings.EMPTY.applyChanges(
-                SettingsJson.parseSettings(readObject(content, "settings"), "index.")),
+            // A null stays, because it resets the setting of an earlier layer.
+            SettingsJson.parseSettings(readObject(content, "settings"), "index."),
             readObject(content, "mappings"),
             readObject(content, "aliases")
                 .propertyStream()

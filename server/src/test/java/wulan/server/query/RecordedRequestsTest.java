@@ -19,7 +19,8 @@ import wulan.server.TestCluster;
 /** Replays each file of recorded requests in order; the expected values are OpenSearch 3.5's. */
 class RecordedRequestsTest {
   @ParameterizedTest
-  @ValueSource(strings = {"requests", "aggregations", "search-options", "administration", "core"})
+  @ValueSource(
+      strings = {"requests", "aggregations", "search-options", "administration", "core", "values"})
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 2)) {
       for (JsonNode step : readSteps(name)) {

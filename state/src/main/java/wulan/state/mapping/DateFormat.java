@@ -13,33 +13,51 @@ import wulan.runtime.WulanException;
  */
 public final class DateFormat {
   public static final String DEFAULT_PATTERN = "strict_date_optional_time||epoch_millis";
-  public static final DateFormat DEFAULT = new DateFormat(DEFAULT_PATTERN, Locale.ROOT);
+
+  /** The names of the root locale, with the weeks of ISO 8601, which Germany has. */
+  private static final Locale DEFAULT_LOCALE = Locale.forLanguageTag("und-u-rg-dezzzz");
+
+  public static final DateFormat DEFAULT = new DateFormat(DEFAULT_PATTERN, null, null, true);
+  private static final DateFormat VERSION_2_DEFAULT =
+      new DateFormat(DEFAULT_PATTERN, null, null, false);
 
   private static final int MAX_YEAR_DIGIT_COUNT = 5;
 
   private final String pattern;
+  private final @Nullable String printPattern;
+  private final @Nullable String locale;
+
+  /** If false, weeks start on Sunday without a locale, and a zone overrides an offset before it. */
+  private final boolean currentRules;
+
   private final List<DateSyntax> alternatives;
   private final DateSyntax printer;
 
-  private DateFormat(String pattern, Locale locale) {
+  private DateFormat(
+      String pattern,
+      @Nullable String printPattern,
+      @Nullable String locale,
+      boolean currentRules) {
     this.pattern = pattern;
+    this.printPattern = printPattern;
+    this.locale = locale;
+    this.currentRules = currentRules;
+    alternatives = compileAlternatives(pattern);
+    printer = (printPattern == null ? alternatives : compileAlternatives(printPattern)).getFirst();
+  }
+
+  private List<DateSyntax> compileAlternatives(String names) {
+    String tag = getLocaleTag();
+    Locale resolved = tag == null ? DEFAULT_LOCALE : Locale.forLanguageTag(tag.replace('_', '-'));
     try {
-      alternatives =
-          Stream.of(pattern.split("\\|\\|", -1))
-              .map(name -> DateSyntaxes.createSyntax(name, locale))
-              .toList();
+      return Stream.of(names.split("\\|\\|", -1))
+          .map(name -> DateSyntaxes.createSyntax(name, resolved, currentRules))
+          .toList();
     } catch (IllegalArgumentException | ClassCastException exception) {
       // The JDK throws the latter for a padded number that is adjacent to another number.
       throw WulanException.createIllegalArgument(
-          "Invalid format: [" + pattern + "]: " + exception.getMessage());
+          "Invalid format: [" + names + "]: " + exception.getMessage());
     }
-    printer = alternatives.getFirst();
-  }
-
-  private DateFormat(DateFormat parser, DateFormat printer) {
-    pattern = parser.pattern;
-    alternatives = parser.alternatives;
-    this.printer = printer.printer;
   }
 
   /** Compiles {@code pattern}; throws a 400 if it is invalid. */
@@ -49,15 +67,37 @@ public final class DateFormat {
 
   /** Compiles {@code pattern} with the month and day names of a locale such as {@code id_ID}. */
   public static DateFormat compilePattern(String pattern, @Nullable String locale) {
-    if (locale == null) {
-      return pattern.equals(DEFAULT_PATTERN) ? DEFAULT : new DateFormat(pattern, Locale.ROOT);
-    }
-    return new DateFormat(pattern, Locale.forLanguageTag(locale.replace('_', '-')));
+    return locale == null && pattern.equals(DEFAULT_PATTERN)
+        ? DEFAULT
+        : new DateFormat(pattern, null, locale, true);
   }
 
-  /** Returns a format that parses as this one does, and prints as {@code printFormat} does. */
-  DateFormat withPrintFormat(DateFormat printFormat) {
-    return new DateFormat(this, printFormat);
+  /** Returns this format as an index before analysis version 3 reads it. */
+  DateFormat withVersion2Rules() {
+    return equals(DEFAULT)
+        ? VERSION_2_DEFAULT
+        : new DateFormat(pattern, printPattern, locale, false);
+  }
+
+  /** Returns a format that parses as this one does, and prints with {@code newPrintPattern}. */
+  DateFormat withPrintPattern(String newPrintPattern) {
+    return new DateFormat(pattern, newPrintPattern, locale, currentRules);
+  }
+
+  /**
+   * Returns the format of a request's {@code newPattern} in this locale; null keeps this format.
+   */
+  public DateFormat withRequestPattern(@Nullable String newPattern) {
+    return newPattern == null ? this : compilePattern(newPattern, locale);
+  }
+
+  /** With {@link #getLocaleTag}, compiles to a format that prints as this one does. */
+  public String getPrintPattern() {
+    return printPattern == null ? pattern : printPattern;
+  }
+
+  public @Nullable String getLocaleTag() {
+    return locale != null || currentRules ? locale : Locale.ROOT.toLanguageTag();
   }
 
   public String getPattern() {

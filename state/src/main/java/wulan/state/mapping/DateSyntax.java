@@ -166,9 +166,16 @@ sealed interface DateSyntax {
     }
   }
 
-  /** A {@code java.time} pattern. Omitted date fields default to those of 1970-01-01. */
+  /**
+   * A {@code java.time} pattern. Omitted date fields default to those of 1970-01-01.
+   *
+   * @param prefersOffset whether an offset decides if a text also has a zone, as in {@code +07:00Z}
+   */
   record Formatted(
-      DateTimeFormatter parser, DateTimeFormatter printer, boolean startsWithVariableWidthYear)
+      DateTimeFormatter parser,
+      DateTimeFormatter printer,
+      boolean startsWithVariableWidthYear,
+      boolean prefersOffset)
       implements DateSyntax {
     @Override
     public long parseMillis(String text, ZoneId zone, boolean roundUp) {
@@ -180,7 +187,8 @@ sealed interface DateSyntax {
           return NO_MATCH;
         }
         TemporalAccessor fields = parser.parse(text);
-        ZoneId parsedZone = fields.query(TemporalQueries.zone());
+        ZoneId offset = prefersOffset ? fields.query(TemporalQueries.offset()) : null;
+        ZoneId parsedZone = offset != null ? offset : fields.query(TemporalQueries.zone());
         LocalTime time =
             Objects.requireNonNullElse(
                 fields.query(TemporalQueries.localTime()), LocalTime.MIDNIGHT);

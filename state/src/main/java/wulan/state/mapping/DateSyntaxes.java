@@ -56,7 +56,7 @@ final class DateSyntaxes {
   private DateSyntaxes() {}
 
   /** Throws {@link IllegalArgumentException} if {@code pattern} is neither a name nor valid. */
-  static DateSyntax createSyntax(String pattern, Locale locale) {
+  static DateSyntax createSyntax(String pattern, Locale locale, boolean prefersOffset) {
     if (pattern.isBlank()) {
       throw new IllegalArgumentException("a format cannot be empty");
     }
@@ -73,7 +73,7 @@ final class DateSyntaxes {
           DateTimeFormatter.ofPattern(
                   pattern.startsWith("8") ? pattern.substring(1) : pattern, locale)
               .withResolverStyle(ResolverStyle.STRICT);
-      return new DateSyntax.Formatted(formatter, formatter, false);
+      return new DateSyntax.Formatted(formatter, formatter, false, prefersOffset);
     }
     boolean fixedWidth =
         name.startsWith("strict_")
@@ -84,7 +84,8 @@ final class DateSyntaxes {
         new DateSyntax.Formatted(
             compileTemplate(template, fixedWidth, false),
             compileTemplate(template, true, true),
-            "yx".indexOf(template.charAt(0)) >= 0 && !name.contains("basic_"));
+            "yx".indexOf(template.charAt(0)) >= 0 && !name.contains("basic_"),
+            prefersOffset);
     return template.equals(OPTIONAL_TIME) ? new DateSyntax.OptionalTime(syntax) : syntax;
   }
 

@@ -90,15 +90,20 @@ public record FieldMapping(
         && (indexOptions == null || indexOptions.equals("offsets"));
   }
 
-  public DateFormat getDateFormat() {
+  /** Returns the format by the rules of an index with {@code analysisVersion}. */
+  public DateFormat getDateFormat(int analysisVersion) {
     String pattern = findString("format");
     String printPattern = findString("print_format");
-    String locale = findString("locale");
     DateFormat format =
-        DateFormat.compilePattern(pattern == null ? DateFormat.DEFAULT_PATTERN : pattern, locale);
-    return printPattern == null
-        ? format
-        : format.withPrintFormat(DateFormat.compilePattern(printPattern, locale));
+        DateFormat.compilePattern(
+            pattern == null ? DateFormat.DEFAULT_PATTERN : pattern, findString("locale"));
+    format = analysisVersion < 3 ? format.withVersion2Rules() : format;
+    return printPattern == null ? format : format.withPrintPattern(printPattern);
+  }
+
+  /** Returns whether documents can have been stored before this field was mapped. */
+  public boolean isAddedLater() {
+    return revisions.getFirst().sinceVersion() > 1;
   }
 
   /** Returns the definition as of a mapping version, or null if the field was added later. */

@@ -42,7 +42,16 @@ public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMa
    * them.
    */
   public Mapping mergePatch(JsonNode patch) {
-    return new MappingMerger(this, false).mergePatch(patch);
+    return new MappingMerger(this, false, false).mergePatch(patch);
+  }
+
+  /**
+   * As {@link #mergePatch}, for a client's change: a {@code geo_point} keeps the parameters that
+   * {@code patch} omits, as in OpenSearch. The logs of release 0.1.0 are replayed without that
+   * rule.
+   */
+  public Mapping mergeUpdate(JsonNode patch) {
+    return new MappingMerger(this, false, true).mergePatch(patch);
   }
 
   /**
@@ -51,7 +60,7 @@ public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMa
    * object no longer accepts new fields.
    */
   public Mapping addDynamicFields(JsonNode patch) {
-    return new MappingMerger(this, true).mergePatch(patch);
+    return new MappingMerger(this, true, false).mergePatch(patch);
   }
 
   /** Returns the definitions, the root's among them, that differ from those of {@code previous}. */

@@ -16,6 +16,9 @@ import wulan.runtime.WulanException;
 
 /** Merges one patch in OpenSearch's JSON form into a mapping. Single use. */
 final class MappingMerger {
+  private static final List<String> POINT_PARAMETERS =
+      List.of("ignore_malformed", "ignore_z_value", "null_value");
+
   private final Mapping base;
 
   /** Whether the patch only adds fields, and leaves the definitions of {@link #base} unchanged. */
@@ -24,7 +27,11 @@ final class MappingMerger {
   private final long nextVersion;
   private final SortedMap<String, FieldMapping> fields;
 
-  MappingMerger(Mapping base, boolean dynamic) {
+  /** Whether a point keeps the {@link #POINT_PARAMETERS} that the patch omits. */
+  private final boolean keepsPointParameters;
+
+  MappingMerger(Mapping base, boolean dynamic, boolean keepsPointParameters) {
+    this.keepsPointParameters = keepsPointParameters;
     this.base = base;
     this.dynamic = dynamic;
     nextVersion = base.version() + 1;
@@ -195,6 +202,10 @@ final class MappingMerger {
         existing != null && type.isContainer()
             ? new TreeMap<>(existing.getParameters())
             : new TreeMap<>();
+    if (keepsPointParameters && existing != null && type == FieldType.GEO_POINT) {
+      parameters.putAll(existing.getParameters());
+      parameters.keySet().retainAll(POINT_PARAMETERS);
+    }
     for (MappingParameter parameter : supported) {
       if (definition.has(parameter.name())) {
         parameters.compute(

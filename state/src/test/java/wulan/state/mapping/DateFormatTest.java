@@ -77,7 +77,7 @@ class DateFormatTest {
                     """
                     {"properties": {"d": {"type": "date", "format": "yyyy/MM/dd", "print_format": "dd.MM.yyyy"}}}"""))
             .getField("d")
-            .getDateFormat();
+            .getDateFormat(3);
     assertThat(format.formatMillis(format.parseMillis("2026/03/01"))).isEqualTo("01.03.2026");
   }
 

@@ -1,0 +1,28 @@
+package wulan.engine.document;
+
+import com.fasterxml.jackson.core.JsonParser;
+import java.io.IOException;
+
+/** Decides which values a {@link SourceParser} skips instead of refusing the source. */
+@FunctionalInterface
+interface RefusalPolicy {
+  /** Why a value could be skipped. */
+  enum Reason {
+    /** The mapping refuses it, and every release skips it when it indexes the source. */
+    REFUSED,
+    /**
+     * The mapping refuses it, and a node without format version 3 would fail to index the source.
+     */
+    REFUSED_SINCE_FORMAT_3,
+    /** It would add a field to the mapping. */
+    UNMAPPED
+  }
+
+  RefusalPolicy SKIP_NONE = (_, _, _) -> false;
+
+  /** For a committed source. */
+  RefusalPolicy SKIP_ALL = (_, _, _) -> true;
+
+  /** See {@link StoredValueSet#containsValue} for {@code parser} and {@code containerOffset}. */
+  boolean skipsValue(Reason reason, JsonParser parser, long containerOffset) throws IOException;
+}

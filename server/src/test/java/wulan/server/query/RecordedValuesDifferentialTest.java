@@ -1,0 +1,37 @@
+package wulan.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import wulan.engine.cases.JsonComparison;
+
+/**
+ * Checks that OpenSearch 3.5 gives the responses that {@link RecordedRequestsTest} expects for date
+ * formats, word lists, and searches of several indices whose field types differ.
+ */
+@EnabledIfSystemProperty(named = SearchServer.PEER_PROPERTY, matches = ".+")
+class RecordedValuesDifferentialTest {
+  @Test
+  void peerReturnsTheRecordedResponses() throws IOException {
+    SearchServer peer =
+        new SearchServer(URI.create(System.getProperty(SearchServer.PEER_PROPERTY)));
+    for (JsonNode step : RecordedRequestsTest.readSteps("values")) {
+      JsonNode body = step.path("body");
+      JsonNode response =
+          peer.sendRequest(
+              step.get("method").asText(),
+              step.get("path").asText(),
+              body.isObject() ? body.toString() : body.asText());
+      assertThat(response.path("status").asInt(200))
+          .as("%s", step)
+          .isEqualTo(step.get("status").asInt());
+      assertThat(JsonComparison.findDifference("", step.get("expected"), response, true))
+          .as("%s", step)
+          .isNull();
+    }
+  }
+}
