@@ -67,7 +67,7 @@ class BulkParserTest {
   void readsFilesAsEditorsSaveThem(UnaryOperator<String> respelling) {
     assertThat(describeItems(respelling.apply(CLEAN_BODY)))
         .containsExactly(
-            "listings/1 ExternalVersion[version=7, allowEqual=false, documentVersion=7] {\"price\":1.50}",
+            "listings/1 ExternalVersion[version=7, allowEqual=false, documentVersion=7, externalWrite=false] {\"price\":1.50}",
             "other/2 IfSeqNo[seqNo=3, primaryTerm=1] delete",
             "listings/3 Unconditional[] {\"price\":2.0}");
   }
