@@ -5,6 +5,8 @@
 | how it showed | cause | fix |
 |---|---|---|
 | A `composite` histogram over a `long` and a `float` index was a 400 | The types of the fields were compared | Its keys are doubles in both |
+| `cardinality` counted 1.5 twice over a `float` and a `double` index | It hashed the encoded value | It hashes the double, once all nodes can |
+| `top_hits` ignored `rescore` | It had no rescorer | It rescores the best hits of each bucket and shard |
 | `min_score` removed inner hits of `collapse` | The group search inherited it | It does not |
 | A pattern in `highlight` or `docvalue_fields` omitted aliases | Fields were listed by their targets | They are listed by name |
 | `more_like_this` of a document used too few terms | `max_query_terms` applied to all fields together | It applies to each |
@@ -21,6 +23,7 @@
 | An index pattern with a comma never applied | It was not validated | It is a 400 |
 | An empty `index.query.default_field` matched nothing | The list was empty | It means all fields |
 
-**Cost.** A template with a comma or a space in a pattern is now refused. A hit of a segment with an ignored value takes the slower fetch.
+**Cost.** A template with a comma or a space in a pattern is now refused. A hit of a segment with an ignored value takes the slower fetch. `SearchJob` has one more
+component, which format version 2 drops.
 
 **Tests.** `ValueRulesTest`, and `recorded-values.json` in `RecordedRequestsTest`. `RecordedValuesDifferentialTest` checks that file against OpenSearch.

@@ -77,6 +77,7 @@ final class SearchExecution {
   private final SearchRequest request;
   private final Callback<SearchResponse> callback;
   private final long startNanos;
+  private final boolean hashesDoubles;
   private final List<NodeResult> nodeResults = new ArrayList<>();
   private final List<ShardFailure> failures = new ArrayList<>();
   private final ResponseBudget budget = new ResponseBudget();
@@ -115,6 +116,7 @@ final class SearchExecution {
                 }));
     this.startNanos = lane.scheduler().getNanos();
     this.job = new SearchJob(request.body(), nowMillis, null);
+    this.hashesDoubles = services.format().getVersion() >= 3;
   }
 
   void startSearch() {
@@ -161,10 +163,11 @@ final class SearchExecution {
 
   private SharedJob wrapJob() {
     return SharedJob.wrapJob(
-        job.withDeferral(
+        job.withOptions(
             services.format().getVersion() >= DEFERRAL_FORMAT_VERSION
                 && failedFetchCount < MAX_DEFERRING_FETCH_FAILURES
-                && DeferredHit.hasTopHits(job.body().aggregations())));
+                && DeferredHit.hasTopHits(job.body().aggregations()),
+            hashesDoubles));
   }
 
   private void addParts(List<ScatterRound.Part> parts) {

@@ -12,23 +12,26 @@ import wulan.runtime.codec.TypeId;
  * @param nowMillis the value of {@code now} in date math
  * @param statistics the statistics to score with, or null for each shard's own
  * @param defersTopHits whether a node can return hits of {@code top_hits} without their content
+ * @param hashesDoubles whether {@code cardinality} hashes a float as the double of its value, which
+ *     all nodes of the search must do alike
  */
 @TypeId(790)
 public record SearchJob(
     SearchBody body,
     long nowMillis,
     @Nullable ScoreStatistics statistics,
-    @Since(value = 3, droppable = true) boolean defersTopHits)
+    @Since(value = 3, droppable = true) boolean defersTopHits,
+    @Since(value = 3, droppable = true) boolean hashesDoubles)
     implements Message {
   public SearchJob(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics) {
-    this(body, nowMillis, statistics, false);
+    this(body, nowMillis, statistics, false, true);
   }
 
-  SearchJob withDeferral(boolean newDefersTopHits) {
-    return new SearchJob(body, nowMillis, statistics, newDefersTopHits);
+  SearchJob withOptions(boolean newDefersTopHits, boolean newHashesDoubles) {
+    return new SearchJob(body, nowMillis, statistics, newDefersTopHits, newHashesDoubles);
   }
 
   SearchJob withBody(SearchBody newBody) {
-    return new SearchJob(newBody, nowMillis, statistics, defersTopHits);
+    return new SearchJob(newBody, nowMillis, statistics, defersTopHits, hashesDoubles);
   }
 }

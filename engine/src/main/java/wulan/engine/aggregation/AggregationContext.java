@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.Bucket;
 import wulan.engine.index.Cancellation;
@@ -32,6 +33,8 @@ final class AggregationContext {
   final Cancellation cancellation = Cancellation.getCurrent();
   final Workspace workspace = Workspace.getCurrent();
   boolean needsScores;
+  boolean hashesDoubles;
+  HitLoader.@Nullable Rescorer rescorer;
   boolean hasGrownHashes;
   private final Set<Vocabulary> grownVocabularies = new HashSet<>();
   private long usedBytes;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
@@ -30,13 +31,19 @@ public final class Aggregator implements AutoCloseable {
    *
    * @param hitLoaders fetches the hits of {@code top_hits}
    * @param globalQuery supplies the query for the documents of a {@code global} aggregation
+   * @param rescorer rescores the hits of {@code top_hits}, or null
+   * @param hashesDoubles whether {@code cardinality} hashes a float as the double of its value
    */
   public Aggregator(
       List<Aggregation> aggregations,
       QueryCompiler compiler,
       HitLoader.Factory hitLoaders,
-      Supplier<Query> globalQuery) {
+      Supplier<Query> globalQuery,
+      HitLoader.@Nullable Rescorer rescorer,
+      boolean hashesDoubles) {
     context = new AggregationContext(compiler, hitLoaders, globalQuery);
+    context.rescorer = rescorer;
+    context.hashesDoubles = hashesDoubles;
     try {
       collectors = new CollectorGroup(context, aggregations, null);
     } catch (RuntimeException exception) {

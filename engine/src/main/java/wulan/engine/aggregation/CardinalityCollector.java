@@ -3,10 +3,12 @@ package wulan.engine.aggregation;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.DistinctCounter;
+import wulan.api.aggregation.ValueFormat;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.document.SchemaField;
 import wulan.engine.index.Column;
@@ -56,8 +58,14 @@ final class CardinalityCollector extends MetricCollector<DistinctCounter> {
   @Override
   void addValues(DistinctCounter counter, long[] values, int start, int end) {
     long oldSize = counter.getSizeInBytes();
+    boolean convertsToDouble =
+        context.hashesDoubles && reader.format.kind() == ValueFormat.Kind.DOUBLE;
     for (int i = start; i < end; i++) {
-      counter.addHash(DistinctCounter.hashLong(values[i]));
+      long value =
+          convertsToDouble
+              ? NumericUtils.doubleToSortableLong(reader.toDouble(values[i]))
+              : values[i];
+      counter.addHash(DistinctCounter.hashLong(value));
     }
     if (counter.getSizeInBytes() > oldSize) {
       // The result holds a copy.

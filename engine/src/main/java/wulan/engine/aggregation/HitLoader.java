@@ -1,8 +1,10 @@
 package wulan.engine.aggregation;
 
 import java.io.IOException;
+import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
+import wulan.api.search.Hits;
 import wulan.engine.search.HitRanker;
 
 /** Reads the content of the hits of one {@code top_hits} aggregation. Not thread-safe. */
@@ -12,6 +14,13 @@ public interface HitLoader {
   interface Factory {
     /** {@code nestedPath} is the level of the hits; null for top-level documents. */
     HitLoader createLoader(HitRanker ranker, @Nullable String nestedPath);
+  }
+
+  /** Scores the best hits of one shard again. */
+  interface Rescorer {
+    int getMaxWindowSize();
+
+    Hits rescoreHits(IndexSearcher searcher, Hits candidates) throws IOException;
   }
 
   /** Returns {@code hit} with its content. */

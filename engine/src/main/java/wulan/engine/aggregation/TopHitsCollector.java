@@ -1,9 +1,14 @@
 package wulan.engine.aggregation;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +34,9 @@ final class TopHitsCollector implements BucketCollector {
     int[] matches = {};
     int length;
     Hits ranked = Hits.EMPTY;
+
+    /** With a rescorer, the best hits of each shard by its ordinal, instead of {@link #ranked}. */
+    @Nullable Map<Integer, Hits> candidatesByShard;
   }
 
   private static final class FixedScore extends Scorable {
@@ -44,6 +52,9 @@ final class TopHitsCollector implements BucketCollector {
   private final HitsRequest request;
   private final HitRanker ranker;
   private final HitLoader loader;
+  private final HitLoader.@Nullable Rescorer rescorer;
+  private final int candidateCount;
+  private final Map<Integer, Segment> segmentsByShard = new HashMap<>();
   private final List<Segment> segments = new ArrayList<>();
 
   private BucketState[] buckets = {};
@@ -53,14 +64,28 @@ final class TopHitsCollector implements BucketCollector {
     this.context = context;
     this.request = request;
     SearchLimits.checkInnerWindow(context.compiler.getSchema(), request);
-    ranker = new HitRanker(request, context.compiler);
-    loader = context.hitLoaders.createLoader(ranker, nestedPath);
+    HitRanker requestRanker = new HitRanker(request, context.compiler);
+    loader = context.hitLoaders.createLoader(requestRanker, nestedPath);
+    rescorer =
+        request.sort().isEmpty() && request.size() > 0 && nestedPath == null
+            ? context.rescorer
+            : null;
+    candidateCount =
+        Math.max(request.getLimit(), rescorer == null ? 0 : rescorer.getMaxWindowSize());
+    ranker =
+        rescorer == null
+            ? requestRanker
+            : new HitRanker(
+                new HitsRequest(
+                    0, candidateCount, List.of(), request.trackScores(), request.fetch()),
+                context.compiler);
     context.needsScores |= request.needsScores();
   }
 
   @Override
   public void beginSegment(Segment segment) {
     segments.add(segment);
+    segmentsByShard.putIfAbsent(segment.shardOrdinal(), segment);
   }
 
   @Override
@@ -90,6 +115,7 @@ final class TopHitsCollector implements BucketCollector {
       return new AggregationResult.TopHits(Hits.EMPTY);
     }
     rankMatches(buckets[parent]);
+    rescoreCandidates(buckets[parent]);
     List<Hit> hits = new ArrayList<>();
     for (Hit hit : buckets[parent].ranked.hits()) {
       Hit fetched = loader.loadHit(hit);
@@ -108,10 +134,39 @@ final class TopHitsCollector implements BucketCollector {
           && segments.get(bucket.matches[offset]).shardOrdinal() == first.shardOrdinal()) {
         offset = replaySegment(bucket, offset, collector);
       }
-      parts.add(collector.toHits());
+      if (rescorer == null) {
+        parts.add(collector.toHits());
+      } else {
+        addCandidates(bucket, first.shardOrdinal(), collector.toHits());
+      }
     }
     bucket.ranked = Hits.mergeHits(parts, request.sort(), request.getLimit());
     bucket.length = 0;
+  }
+
+  private void addCandidates(BucketState bucket, int shardOrdinal, Hits hits) {
+    if (bucket.candidatesByShard == null) {
+      bucket.candidatesByShard = new TreeMap<>();
+    }
+    Hits previous = bucket.candidatesByShard.getOrDefault(shardOrdinal, Hits.EMPTY);
+    Hits merged = Hits.mergeHits(List.of(previous, hits), List.of(), candidateCount);
+    context.reserveBytes(
+        Hits.BYTES_PER_RANKED_HIT * (merged.hits().size() - previous.hits().size()));
+    bucket.candidatesByShard.put(shardOrdinal, merged);
+  }
+
+  private void rescoreCandidates(BucketState bucket) throws IOException {
+    if (rescorer == null || bucket.candidatesByShard == null) {
+      return;
+    }
+    List<Hits> parts = new ArrayList<>();
+    for (Map.Entry<Integer, Hits> shard : bucket.candidatesByShard.entrySet()) {
+      context.cancellation.checkNow();
+      Segment segment = requireNonNull(segmentsByShard.get(shard.getKey()));
+      parts.add(rescorer.rescoreHits(segment.searcherFactory().get(), shard.getValue()));
+    }
+    bucket.ranked = Hits.mergeHits(parts, List.of(), request.getLimit());
+    bucket.candidatesByShard = null;
   }
 
   /** Collects the matches of the segment that starts at {@code start}; returns where they end. */

@@ -19,10 +19,11 @@ import wulan.api.search.Hit;
 import wulan.api.search.HitComparator;
 import wulan.api.search.Hits;
 import wulan.api.search.Rescore;
+import wulan.engine.aggregation.HitLoader;
 import wulan.engine.query.QueryCompiler;
 
 /** Applies a {@link Rescore} to the hits of one shard at a time. */
-final class HitRescorer {
+final class HitRescorer implements HitLoader.Rescorer {
   private final Rescore rescore;
   private final List<Query> queries;
 
@@ -47,7 +48,13 @@ final class HitRescorer {
     return builder.build();
   }
 
-  Hits rescoreHits(IndexSearcher searcher, Hits candidates) throws IOException {
+  @Override
+  public int getMaxWindowSize() {
+    return rescore.stages().stream().mapToInt(Rescore.Stage::windowSize).max().orElseThrow();
+  }
+
+  @Override
+  public Hits rescoreHits(IndexSearcher searcher, Hits candidates) throws IOException {
     List<Hit> hits = new ArrayList<>(candidates.hits());
     for (int i = 0; i < queries.size() && !hits.isEmpty(); i++) {
       applyStage(

@@ -209,7 +209,9 @@ final class IndexSearch {
                 return fetchedHit;
               };
             },
-            () -> restrictToSearchable(MatchAllDocsQuery.INSTANCE));
+            () -> restrictToSearchable(MatchAllDocsQuery.INSTANCE),
+            rescorer,
+            job.hashesDoubles());
   }
 
   private @Nullable Collapser createCollapser() {
