@@ -10,9 +10,27 @@ import wulan.api.write.WriteItem;
  * The rules for a document's two versions. Every write can raise {@code _version}, which never
  * falls. The external version belongs to the client's feed, and only a write that carries one
  * changes it. In each method, {@code latest} is the document or its tombstone, or null.
+ *
+ * <p>A <em>version marker</em> is a tombstone for a document that a reindex has not copied. It has
+ * that document's external version, and a {@code _version} one below it, which no other record has.
+ * So it refuses the earlier events, and accepts the document itself.
  */
 final class DocumentVersions {
   private DocumentVersions() {}
+
+  /** Returns the version marker of {@code document}, whose external version must be positive. */
+  static Operation createMarker(Operation document) {
+    return new Operation(
+        document.primaryTerm(),
+        document.seqNo(),
+        document.id(),
+        document.routing(),
+        document.externalVersion() - 1,
+        null,
+        document.mappingVersion(),
+        document.externalVersion(),
+        document.elapsedMillis());
+  }
 
   /**
    * Returns why the write of {@code item} is a version conflict, or null if it is none. An item
@@ -46,6 +64,9 @@ final class DocumentVersions {
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
       return copied.version();
     }
+    if (condition instanceof WriteItem.Copied copied && raisesTombstone(copied, latest)) {
+      return Math.max(requireNonNull(latest).version(), copied.externalVersion());
+    }
     if (findExternalVersion(condition)
         instanceof WriteItem.ExternalVersion(long externalVersion, _, long version, _)) {
       if (latest == null || version > latest.version()) {
@@ -68,11 +89,25 @@ final class DocumentVersions {
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
       return copied.externalVersion();
     }
+    if (condition instanceof WriteItem.Copied copied && raisesTombstone(copied, latest)) {
+      return copied.externalVersion() - 1;
+    }
     if (findExternalVersion(condition)
         instanceof WriteItem.ExternalVersion(long version, _, _, _)) {
       return version;
     }
-    return latest == null ? Operation.NO_EXTERNAL_VERSION : latest.externalVersion();
+    if (latest == null) {
+      return Operation.NO_EXTERNAL_VERSION;
+    }
+    return latest.isMarker() ? latest.externalVersion() - 1 : latest.externalVersion();
+  }
+
+  /**
+   * Returns whether {@code copied} is a version marker that replaces the tombstone of a delete. The
+   * result stays an ordinary tombstone, with the preceding external version.
+   */
+  private static boolean raisesTombstone(WriteItem.Copied copied, @Nullable StoredDocument latest) {
+    return copied.isMarker() && latest != null && !latest.isMarker();
   }
 
   /** Returns whether the write is an event of a feed, or the copy of one that nothing followed. */
@@ -92,7 +127,8 @@ final class DocumentVersions {
     return latest != null
         && provided.allowEqual()
         && provided.version() == latest.externalVersion()
-        && !latest.isExternalWrite();
+        && !latest.isExternalWrite()
+        && !latest.isMarker();
   }
 
   private static WriteItem.@Nullable ExternalVersion findExternalVersion(
@@ -114,6 +150,10 @@ final class DocumentVersions {
       return null;
     }
     boolean deletes = item.action() instanceof WriteItem.Delete;
+    // A concurrent reindex of other documents can have read a later version of this one.
+    if (!deletes && latest.isMarker()) {
+      return null;
+    }
     boolean related =
         latest.externalVersion() >= 0 && Objects.equals(item.routing(), latest.routing());
     if (!latest.deleted()

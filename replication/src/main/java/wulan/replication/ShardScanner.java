@@ -1,9 +1,12 @@
 package wulan.replication;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.job.JobPosition;
@@ -17,6 +20,7 @@ import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.Callback;
 import wulan.runtime.Unit;
+import wulan.state.DocumentRouting;
 import wulan.state.IndexMetadata;
 
 /** Serves the reads of jobs on one primary. Data loop only. */
@@ -97,13 +101,27 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
       ShardStore shardStore, IndexMetadata index, long lastSeqNo, ScanRequest request)
       throws IOException {
     long expiryMillis = ShardClock.computeExpiryMillis(index, shardStore.getElapsedMillis());
+    // A live reindex of release 0.2.0 left tombstones whose routing belongs to another shard. In
+    // a copy, such a tombstone would delete that shard's live document.
+    Predicate<Operation> isEffective =
+        tombstone ->
+            tombstone.elapsedMillis() >= expiryMillis
+                && DocumentRouting.computeShardNumber(
+                        index, requireNonNullElse(tombstone.routing(), tombstone.id()))
+                    == request.shardId().number();
     return switch (request.selection()) {
-      case ScanRequest.Tombstones(long afterSeqNo) ->
+      case ScanRequest.Tombstones(long afterSeqNo, boolean includesMarkers) ->
           readChanges(
-              shardStore.openScan(afterSeqNo, true),
+              includesMarkers
+                  ? shardStore.openVersionScan(afterSeqNo)
+                  : shardStore.openScan(afterSeqNo, true),
               request.maxCount(),
-              delete -> delete.elapsedMillis() >= expiryMillis,
-              SourceFilter.ALL);
+              operation ->
+                  operation.isDelete()
+                      ? isEffective.test(operation)
+                      : operation.externalVersion() > 0,
+              operation ->
+                  operation.isDelete() ? operation : DocumentVersions.createMarker(operation));
       case ScanRequest.Changes(long afterSeqNo, SourceFilter sourceFilter, long startSeqNo) ->
           readChanges(
               shardStore.openScan(afterSeqNo, false),
@@ -111,8 +129,8 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
               operation ->
                   !operation.isDelete()
                       || operation.seqNo() > startSeqNo
-                      || operation.elapsedMillis() >= expiryMillis,
-              sourceFilter);
+                      || isEffective.test(operation),
+              operation -> filterSource(operation, sourceFilter));
       case ScanRequest.Documents documents ->
           readDocuments(shardStore, index, lastSeqNo, documents);
     };
@@ -122,7 +140,7 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
       ShardStore.OperationReader reader,
       int maxCount,
       Predicate<Operation> selector,
-      SourceFilter sourceFilter)
+      UnaryOperator<Operation> converter)
       throws IOException {
     try (reader) {
       List<Operation> operations = new ArrayList<>();
@@ -136,7 +154,7 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
         for (Operation operation : next) {
           byteCount += operation.estimateBytes();
           if (!operation.id().equals(CursorRecord.ID) && selector.test(operation)) {
-            operations.add(filterSource(operation, sourceFilter));
+            operations.add(converter.apply(operation));
           }
         }
       }

@@ -186,6 +186,11 @@ public interface ShardStore extends Closeable {
    */
   OperationReader openScan(long afterSeqNo, boolean tombstonesOnly) throws IOException;
 
+  /** Like {@link #openScan} of all operations, but the source of a write can be incomplete. */
+  default OperationReader openVersionScan(long afterSeqNo) throws IOException {
+    return openScan(afterSeqNo, false);
+  }
+
   /**
    * Prevents the merges that start from now on from dropping a tombstone above {@code afterSeqNo},
    * until the lease is released or the store is closed. Never blocks.

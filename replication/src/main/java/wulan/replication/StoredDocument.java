@@ -87,6 +87,11 @@ public record StoredDocument(
     return externalWrite || version == externalVersion;
   }
 
+  /** Returns whether this is a version marker; see {@link DocumentVersions}. */
+  boolean isMarker() {
+    return deleted && version < externalVersion;
+  }
+
   /** Returns the length of {@code document}'s source, or 0 if either is null. */
   public static int countSourceBytes(@Nullable StoredDocument document) {
     return document == null || document.source == null ? 0 : document.source.length;

@@ -361,6 +361,12 @@ final class WriteResolver {
           yield resolveWrite(
               item, itemIndex, latest, item.routing(), PartialSource.wrapWhole(source), null);
         }
+        // The routing of an eviction belongs to another shard.
+        case WriteItem.Delete _
+            when live != null
+                && item.condition() instanceof WriteItem.Copied copied
+                && copied.mode() == WriteItem.CopyMode.EVICT ->
+            resolveWrite(item, itemIndex, latest, live.routing(), null, null);
         case WriteItem.Delete _ ->
             resolveWrite(item, itemIndex, latest, item.routing(), null, null);
         case WriteItem.Update update when live != null ->

@@ -29,38 +29,18 @@ class JobKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value =
-          "A document that the query of a reindex excludes leaves no version in the destination.",
+      value = "A shard holds one document for each ID, so the job ends without a swap.",
       withExceptions = AssertionError.class)
-  void filteredReindexRefusesALateEventOfAnExcludedDocument() {
-    String event = "/_doc/1?version_type=external&version=";
-    cluster.sendExpecting(201, "PUT", "/all" + event + 5, "{'status':'sold'}");
-    cluster.sendExpecting(201, "PUT", "/all/_doc/2", "{'status':'active'}");
+  void liveReindexKeepsTwoRoutingsOfOneIdInOneShard() {
     cluster.sendExpecting(
-        200,
-        "POST",
-        "/_reindex",
-        "{'source':{'index':'all','query':{'match':{'status':'active'}}},'dest':{'index':'active'}}");
+        200, "PUT", "/cars-1", "{'settings':{'number_of_shards':2},'aliases':{'cars':{}}}");
+    cluster.sendExpecting(200, "PUT", "/cars-2", "{'settings':{'number_of_shards':1}}");
+    for (int routing = 0; routing < 8; routing++) {
+      cluster.sendOk("PUT", "/cars/_doc/1?routing=" + routing, "{}");
+    }
 
-    assertThat(cluster.sendRequest("PUT", "/active" + event + 4, "{}").status())
-        .as("the status of the late event")
-        .isEqualTo(409);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "The other aliases of a swapped index stay on the old one, which gets no more edits.",
-      withExceptions = AssertionError.class)
-  void otherAliasSeesEditsAfterASwap() {
-    cluster.sendExpecting(200, "PUT", "/cars-1", "{'aliases':{'cars':{},'vehicles':{}}}");
-    cluster.sendExpecting(200, "PUT", "/cars-2", "{}");
-    cluster.sendExpecting(201, "PUT", "/cars/_doc/1", "{}");
     cluster.sendExpecting(200, "POST", "/_reindex", SWAP.formatted("cars"));
 
-    cluster.sendExpecting(200, "DELETE", "/cars/_doc/1", null);
-
-    assertThat(cluster.sendRequest("GET", "/vehicles/_doc/1", null).status())
-        .as("the status of a get through the other alias")
-        .isEqualTo(404);
+    assertThat(cluster.sendOk("GET", "/cars-2/_count", null).path("count").asInt()).isEqualTo(2);
   }
 }

@@ -177,6 +177,51 @@ class LiveReindexTest {
   }
 
   @Test
+  void copiesADestinationInWhichADocumentHasChangedItsShard() throws Exception {
+    createIndices("evicted", 1, "{'settings':{'number_of_shards':2}}");
+    String event = "/evicted/_doc/%d?version_type=external&version=%d&routing=%s";
+    for (int id = 0; id < 2; id++) {
+      cluster.sendExpecting(201, "PUT", event.formatted(id, 1, findRouting(id)), "{}");
+    }
+    String task = startPausedSwap("evicted");
+    for (int id = 0; id < 2; id++) {
+      cluster.sendExpecting(200, "PUT", event.formatted(id, 2, findRouting(1 - id)), "{}");
+    }
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+    assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
+    cluster.sendExpecting(200, "PUT", "/evicted-3", "{'settings':{'number_of_shards':2}}");
+
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'evicted'},'dest':{'index':'evicted-3'},'swap_alias':'evicted'}");
+
+    assertThat(countMatches("evicted", "{'match_all':{}}")).isEqualTo(2);
+    cluster.sendExpecting(409, "PUT", event.formatted(0, 1, findRouting(0)), "{}");
+  }
+
+  @Test
+  void movesEveryAliasOfTheSource() {
+    createIndices("cars", 1, "{}");
+    cluster.sendExpecting(200, "PUT", "/boats", "{'aliases':{'vehicles':{}}}");
+    cluster.sendExpecting(200, "PUT", "/cars-1/_alias/vehicles", "{'is_write_index':true}");
+    cluster.sendExpecting(200, "PUT", "/cars-1/_alias/cheap", "{'filter':{'term':{'price':1}}}");
+    cluster.sendExpecting(201, "PUT", "/cars/_doc/sold", "{'price':1}");
+    cluster.sendExpecting(201, "PUT", "/cars/_doc/expensive", "{'price':2}");
+
+    swapAlias(200, "cars", "");
+    cluster.sendExpecting(200, "DELETE", "/cars/_doc/sold", null);
+    cluster.sendExpecting(201, "PUT", "/vehicles/_doc/new", "{'price':1}");
+
+    assertThat(cluster.sendOk("GET", "/cheap/_search", null).findValuesAsText("_id"))
+        .containsExactly("new");
+    assertThat(cluster.sendOk("GET", "/_alias/vehicles", null).fieldNames())
+        .toIterable()
+        .containsExactlyInAnyOrder("boats", "cars-2");
+  }
+
+  @Test
   void copiesNoExpiredTombstone() throws Exception {
     createIndices("expired", 1, "{}");
     cluster.sendExpecting(200, "PUT", "/expired-1/_settings", "{'gc_deletes':'0s'}");

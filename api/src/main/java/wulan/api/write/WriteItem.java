@@ -115,7 +115,12 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       long externalVersion,
       CopyMode mode,
       @Since(value = 3, droppable = true) boolean externalWrite)
-      implements Condition {}
+      implements Condition {
+    /** Returns whether this tombstone stands for a live document that a reindex has not copied. */
+    public boolean isMarker() {
+      return version < externalVersion;
+    }
+  }
 
   /**
    * Makes the later items of a shard's request a batch of a job. It is the condition of the first

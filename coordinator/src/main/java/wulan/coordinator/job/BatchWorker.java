@@ -109,7 +109,13 @@ final class BatchWorker {
         copyOperations(
             new ScanRequest.Changes(afterSeqNo, mirror.sourceFilter(), stream.startSeqNo()), true);
       } else if (request.tombstones()) {
-        copyOperations(new ScanRequest.Tombstones(afterSeqNo), true);
+        copyOperations(
+            job.parameters()
+                .selectTombstones(
+                    job.aliasFilters(),
+                    context.clusterView().getState().formatVersion(),
+                    afterSeqNo),
+            true);
       } else {
         matchLists.readPage(job, request, JobContext.continueWith(callback, this::handleMatches));
       }

@@ -88,9 +88,7 @@ public record DocumentJob(
 
   /** Returns whether the job reads all of exactly one index. */
   boolean readsWholeIndex() {
-    return parameters.query() instanceof Query.MatchAll
-        && aliasFilters.isEmpty()
-        && !parameters.isLimited()
+    return !parameters.excludesDocuments(aliasFilters)
         && streams.getFirst().shardId().index().equals(streams.getLast().shardId().index());
   }
 

@@ -109,7 +109,7 @@ final class JobDriver {
    * Tombstones follow all documents, so that one of a source does not refuse a document of another.
    */
   private void copyTombstones(Callback<Unit> callback) {
-    if (job.destination() == null || streams.isEnded()) {
+    if (job.destination() == null || streams.isAborted()) {
       callback.onSuccess(Unit.INSTANCE);
     } else {
       phase = "copying tombstones";

@@ -62,6 +62,7 @@ final class JobItems {
     // Otherwise a live document of the destination can have another origin.
     boolean deletes =
         job.readsWholeIndex()
+            && !copyVersions(operation, WriteItem.CopyMode.KEEP_LIVE).isMarker()
             && !copy.createOnly()
             && copy.versionType() != JobAction.VersionType.INTERNAL
             && copy.routing().equals("keep");

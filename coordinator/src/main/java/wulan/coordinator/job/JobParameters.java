@@ -1,10 +1,13 @@
 package wulan.coordinator.job;
 
 import java.util.List;
+import java.util.Map;
 import wulan.api.document.WriteOptions;
 import wulan.api.query.Query;
 import wulan.api.search.SortKey;
 import wulan.coordinator.search.SearchScope;
+import wulan.replication.protocol.ScanRequest;
+import wulan.runtime.IndexUuid;
 
 /**
  * A reindex or a write by query as a client requests it.
@@ -47,6 +50,18 @@ public record JobParameters(
 
   boolean isLimited() {
     return maxDocumentCount != Long.MAX_VALUE;
+  }
+
+  /** Returns whether the query, the limit or {@code aliasFilters} can exclude a source document. */
+  boolean excludesDocuments(Map<IndexUuid, Query> aliasFilters) {
+    return !(query instanceof Query.MatchAll) || !aliasFilters.isEmpty() || isLimited();
+  }
+
+  /** Returns what a reindex copies after its documents. Version markers need format version 3. */
+  ScanRequest.Tombstones selectTombstones(
+      Map<IndexUuid, Query> aliasFilters, int formatVersion, long afterSeqNo) {
+    return new ScanRequest.Tombstones(
+        afterSeqNo, formatVersion >= 3 && excludesDocuments(aliasFilters));
   }
 
   boolean selectsBySort() {

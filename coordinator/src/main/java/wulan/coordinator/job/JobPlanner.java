@@ -19,8 +19,6 @@ import wulan.coordinator.job.DocumentJob.JobStream;
 import wulan.coordinator.search.Preference;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchedShard;
-import wulan.replication.protocol.ScanRequest;
-import wulan.replication.protocol.ScanResponse;
 import wulan.replication.protocol.SummaryRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
@@ -162,20 +160,40 @@ final class JobPlanner {
     } else if (matchCount > 0 || findDestination(copy.destination(), null) != null) {
       resolveDestination(copy);
     } else {
-      ShardCalls.<ScanResponse>callShards(
+      ShardCalls.<Boolean>callShards(
           List.copyOf(sources.keySet()),
-          (shardId, reply) ->
-              ShardCalls.scanShard(context, shardId, new ScanRequest.Tombstones(-1), 1, reply),
+          (shardId, reply) -> findTombstone(shardId, -1, reply),
           continueWith(
-              scans -> {
-                if (scans.values().stream()
-                    .allMatch(scan -> scan.complete() && scan.operations().isEmpty())) {
+              results -> {
+                if (!results.containsValue(true)) {
                   completePlan(null, false);
                 } else {
                   resolveDestination(copy);
                 }
               }));
     }
+  }
+
+  /**
+   * Passes on whether the shard has a tombstone or a version marker to copy above {@code
+   * afterSeqNo}.
+   */
+  private void findTombstone(ShardId shardId, long afterSeqNo, Callback<Boolean> reply) {
+    ShardCalls.scanShard(
+        context,
+        shardId,
+        parameters.selectTombstones(
+            aliasFilters, context.clusterView().getState().formatVersion(), afterSeqNo),
+        1,
+        JobContext.continueWith(
+            reply,
+            scan -> {
+              if (scan.complete() || !scan.operations().isEmpty()) {
+                reply.onSuccess(!scan.operations().isEmpty());
+              } else {
+                findTombstone(shardId, scan.end().seqNo(), reply);
+              }
+            }));
   }
 
   private void resolveDestination(JobAction.Copy copy) {

@@ -151,9 +151,28 @@ final class StreamScheduler {
     return cancelled;
   }
 
-  /** Returns whether the job must write no more: it is cancelled, has failed or is at its limit. */
+  /**
+   * Returns whether the pass must write no more: the job is cancelled, has failed or is at its
+   * limit.
+   */
   boolean isEnded() {
-    return cancelled || !ledger.listFailures().isEmpty() || countRemainingWrites() <= 0;
+    return isAborted() || countRemainingWrites() <= 0;
+  }
+
+  /** Returns whether the job is cancelled or has failed. */
+  boolean isAborted() {
+    return cancelled || !ledger.listFailures().isEmpty();
+  }
+
+  /** {@code max_docs} does not apply to tombstones, which delete nothing in a job with a limit. */
+  private boolean isPassLimited() {
+    return job.parameters().isLimited() && pass != Pass.TOMBSTONES;
+  }
+
+  /** A rate that suits the selected documents could take days for the versions of all others. */
+  private boolean isPassThrottled() {
+    return pass != Pass.DRAIN
+        && !(pass == Pass.TOMBSTONES && job.parameters().excludesDocuments(job.aliasFilters()));
   }
 
   /** Runs every stream to its current end, or until {@link #isEnded}. The ledger is then exact. */
@@ -214,8 +233,8 @@ final class StreamScheduler {
 
   private void startBatches() {
     // A limit needs the exact count of the previous batch.
-    while (!readyStreams.isEmpty() && (runningCount == 0 || !job.parameters().isLimited())) {
-      if (pass != Pass.DRAIN && throttle.getDelayNanos() > 0) {
+    while (!readyStreams.isEmpty() && (runningCount == 0 || !isPassLimited())) {
+      if (isPassThrottled() && throttle.getDelayNanos() > 0) {
         timer = context.scheduler().scheduleTask(throttle.getDelayNanos(), this::advancePass);
         return;
       }
@@ -231,7 +250,8 @@ final class StreamScheduler {
   private void startBatch(int streamIndex, Optional<NodeId> node) {
     int batchSize = job.parameters().batchSize();
     // The batches of a tail are mostly small, so they are charged only afterwards.
-    int chargedCount = pass == Pass.DRAIN || pass == Pass.TAIL ? 0 : batchSize;
+    int chargedCount = !isPassThrottled() || pass == Pass.TAIL ? 0 : batchSize;
+    int maxChargedCount = pass == Pass.TOMBSTONES ? chargedCount : batchSize;
     runningCount++;
     batchCounts.merge(node, 1, Integer::sum);
     throttle.chargeDocuments(chargedCount);
@@ -239,12 +259,12 @@ final class StreamScheduler {
         itemCount -> {
           runningCount--;
           batchCounts.merge(node, -1, Integer::sum);
-          throttle.chargeDocuments(Math.min(itemCount, batchSize) - chargedCount);
+          throttle.chargeDocuments(Math.min(itemCount, maxChargedCount) - chargedCount);
           advancePass();
         };
     retrier.<BatchResult>runStep(
         reply -> {
-          if (ledgerStale && job.parameters().isLimited()) {
+          if (ledgerStale && isPassLimited()) {
             loadCursors(JobContext.continueWith(reply, _ -> requestBatch(streamIndex, reply)));
           } else {
             requestBatch(streamIndex, reply);
@@ -374,6 +394,8 @@ final class StreamScheduler {
   }
 
   private long countRemainingWrites() {
-    return job.parameters().maxDocumentCount() - ledger.getTotalCounts().countWritten();
+    return isPassLimited()
+        ? job.parameters().maxDocumentCount() - ledger.getTotalCounts().countWritten()
+        : Long.MAX_VALUE;
   }
 }

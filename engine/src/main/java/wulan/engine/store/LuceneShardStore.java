@@ -227,6 +227,12 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
+  public OperationReader openVersionScan(long afterSeqNo) throws IOException {
+    return new StoreOperationReader(
+        state.createCheckpoint(), afterSeqNo, StoreOperationReader.VERSION_SCAN, false);
+  }
+
+  @Override
   public RetentionLease acquireRetentionLease(long afterSeqNo) {
     return leases.acquireLease(afterSeqNo);
   }

@@ -25,6 +25,9 @@ final class StoreOperationReader implements ShardStore.OperationReader {
   /** The {@code maxCatchUpValueBytes} of a scan, whose writes have their whole sources. */
   static final long SCAN = -1;
 
+  /** The {@code maxCatchUpValueBytes} of a scan that reads only the headers of records. */
+  static final long VERSION_SCAN = -2;
+
   private final Checkpoint checkpoint;
   private final long afterSeqNo;
   private final long maxCatchUpValueBytes;
@@ -110,10 +113,13 @@ final class StoreOperationReader implements ShardStore.OperationReader {
         : !view.isRecordLive(record)) {
       return null;
     }
-    StoredRecord stored = scanner.readRecord(record, true);
+    StoredRecord stored = scanner.readRecord(record, maxCatchUpValueBytes != VERSION_SCAN);
     Operation header = stored.getHeader();
     if (header.isDelete()) {
       return SegmentView.isSuperseded(remainingViews, record, header.id()) ? null : header;
+    }
+    if (maxCatchUpValueBytes == VERSION_SCAN) {
+      return header;
     }
     if (maxCatchUpValueBytes == SCAN) {
       return header.withSource(

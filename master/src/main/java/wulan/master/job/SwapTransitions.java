@@ -124,17 +124,16 @@ final class SwapTransitions {
       return;
     }
     Job.Swap swap = requireNonNull(job.header().swap());
-    IndexMetadata destination = addAlias(state, swap);
+    IndexMetadata destination = addAliases(state, swap);
     if (findMaxTerm(source) >= requireNonNull(destination.swap()).minPrimaryTerm()) {
       throw WulanException.createIllegalArgument(
           "a primary term of [%s] has reached those of [%s]"
               .formatted(source.metadata().name(), destination.name()));
     }
-    SortedMap<String, Alias> aliases = new TreeMap<>(source.metadata().aliases());
-    aliases.remove(swap.alias());
+
     changePhase(
         builder,
-        source.metadata().withAliases(aliases).withBlock(IndexBlock.WRITE),
+        source.metadata().withAliases(new TreeMap<>()).withBlock(IndexBlock.WRITE),
         Phase.REPLACED);
     // The clients of the alias stay blocked, until an operator lifts the block.
     for (IndexBlock block : List.of(IndexBlock.WRITE, IndexBlock.READ)) {
@@ -156,7 +155,7 @@ final class SwapTransitions {
 
   private void beginSwap(StateBuilder builder, long jobId, Job.Swap swap) {
     ClusterState state = builder.getState();
-    addAlias(state, swap);
+    addAliases(state, swap);
     IndexState source = requireIndex(state, swap.source());
     IndexMetadata destination = requireIndex(state, swap.destination()).metadata();
     for (IndexMetadata index : List.of(source.metadata(), destination)) {
@@ -175,8 +174,11 @@ final class SwapTransitions {
             destination.withSwap(new IndexSwap(jobId, Phase.FILLING, version, minTerm))));
   }
 
-  /** Returns the destination with the alias, or throws if the alias cannot move there. */
-  private IndexMetadata addAlias(ClusterState state, Job.Swap swap) {
+  /**
+   * Returns the destination with all aliases of the source, or throws if one cannot move there. An
+   * alias that stayed on the source would serve outdated documents.
+   */
+  private IndexMetadata addAliases(ClusterState state, Job.Swap swap) {
     IndexMetadata source = requireIndex(state, swap.source()).metadata();
     IndexMetadata destination = requireIndex(state, swap.destination()).metadata();
     Alias alias = source.aliases().get(swap.alias());
@@ -191,7 +193,7 @@ final class SwapTransitions {
       block.checkNotSet(destination);
     }
     SortedMap<String, Alias> aliases = new TreeMap<>(destination.aliases());
-    aliases.put(alias.name(), alias);
+    aliases.putAll(source.aliases());
     IndexMetadata aliased = destination.withAliases(aliases);
     validator.validateIndex(aliased);
     return aliased;

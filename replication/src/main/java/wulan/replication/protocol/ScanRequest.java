@@ -23,9 +23,16 @@ public record ScanRequest(
   /** What to read. */
   public sealed interface Selection {}
 
-  /** The unexpired tombstones above {@code afterSeqNo}, in the order of their sequence numbers. */
+  /**
+   * The unexpired tombstones above {@code afterSeqNo}, in the order of their sequence numbers.
+   *
+   * @param includesMarkers whether each live document with an external version is returned too, as
+   *     a version marker
+   */
   @TypeId(1)
-  public record Tombstones(long afterSeqNo) implements Selection {}
+  public record Tombstones(
+      long afterSeqNo, @Since(value = 3, droppable = true) boolean includesMarkers)
+      implements Selection {}
 
   /**
    * The latest version or the tombstone of each ID above {@code afterSeqNo}, in the same order.
