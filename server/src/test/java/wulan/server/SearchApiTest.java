@@ -89,6 +89,34 @@ class SearchApiTest {
   }
 
   @Test
+  void refusesTheOpenContextsOfAnUnreadableIndex() {
+    cluster.sendOk("PUT", "/archived/_doc/1", "{}");
+    cluster.sendOk("PUT", "/archived/_doc/2", "{}");
+    String pointInTime =
+        "{\"pit\": {\"id\": %s}}"
+            .formatted(
+                cluster
+                    .sendOk("POST", "/archived/_search/point_in_time?keep_alive=1m", null)
+                    .path("pit_id"));
+    String scroll =
+        "{\"scroll\": \"1m\", \"scroll_id\": %s}"
+            .formatted(
+                cluster
+                    .sendOk("POST", "/archived/_search?scroll=1m&size=1", null)
+                    .path("_scroll_id"));
+
+    cluster.sendExpecting(200, "PUT", "/archived/_settings", "{'index.blocks.read': true}");
+    cluster.sendExpecting(403, "POST", "/_search", pointInTime);
+    cluster.sendExpecting(403, "POST", "/_search/scroll", scroll);
+    cluster.sendExpecting(200, "PUT", "/archived/_settings", "{'index.blocks.read': false}");
+    assertThat(cluster.sendOk("POST", "/_search/scroll", scroll).at("/hits/hits")).hasSize(1);
+
+    cluster.sendOk("POST", "/archived/_close", null);
+    cluster.sendExpecting(400, "POST", "/_search", pointInTime);
+    cluster.sendOk("DELETE", "/archived", null);
+  }
+
+  @Test
   void pagesOverTiesInTheSameOrderOnEveryCopy() {
     createIndex(cluster, "ties", 1);
     // Edits and a merge give the copies other doc IDs than their documents had at first.

@@ -75,6 +75,14 @@ class SnapshotScenarioTest {
   }
 
   @Test
+  void takesScheduledSnapshotsWhileAnExcludedIndexIsAbsent() throws IOException {
+    putPolicy(1, Long.MAX_VALUE, "*", "-scratch");
+    checked.simulation.runFor(2 * MINUTE_NANOS);
+
+    assertThat(listSnapshots()).anyMatch(entry -> entry.getState() == SnapshotEntry.State.SUCCESS);
+  }
+
+  @Test
   void keepsItsSnapshotsAndItsScheduleWhenTheClockJumps() throws IOException {
     putPolicy(100, Duration.ofDays(7).toMillis());
     checked.simulation.runFor(6 * MINUTE_NANOS);
@@ -185,9 +193,10 @@ class SnapshotScenarioTest {
     return outcome.get();
   }
 
-  private void putPolicy(int maxCount, long maxAgeMillis) {
+  private void putPolicy(int maxCount, long maxAgeMillis, String... indices) {
     SnapshotSpec spec =
-        new SnapshotSpec(DEFINITION.name(), List.of(), false, false, true, Json.createObject());
+        new SnapshotSpec(
+            DEFINITION.name(), List.of(indices), false, false, true, Json.createObject());
     SnapshotPolicy policy =
         new SnapshotPolicy(
             "minutely", "", spec, "* * * * *", "UTC", 1, maxCount, maxAgeMillis, 0, null);

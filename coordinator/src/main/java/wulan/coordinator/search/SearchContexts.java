@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -35,6 +36,9 @@ import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.IndexBlock;
 
 /**
  * The scrolls and points in time that this node has opened. Each has one reader for every shard, or
@@ -75,6 +79,7 @@ final class SearchContexts {
   private final NodeId localNodeId;
   private final Lane lane;
   private final SearchServices services;
+  private final ClusterView view;
   private final Map<ContextId, Context> contexts = new LinkedHashMap<>();
   private int openingCount;
 
@@ -82,6 +87,7 @@ final class SearchContexts {
     this.localNodeId = localNodeId;
     this.lane = services.lane();
     this.services = services;
+    this.view = clusterView.view();
     lane.rpc()
         .registerAbortableHandler(
             ContinueScroll.class,
@@ -394,11 +400,17 @@ final class SearchContexts {
     return new ContextList(selected.stream().map(Context::toInfo).toList());
   }
 
+  /** Throws if the context is missing, or if one of its indices is closed or blocks reads. */
   private Context getContext(ContextId id, boolean scroll) {
     Context context = contexts.get(id);
     if (context == null || (context.position != null) != scroll) {
       throw createMissingFailure(id);
     }
+    ClusterState state = view.getState();
+    context.targets.indices().stream()
+        .map(index -> state.getIndex(index.metadata().uuid()))
+        .filter(Objects::nonNull)
+        .forEach(index -> IndexBlock.checkReadable(index.metadata()));
     return context;
   }
 

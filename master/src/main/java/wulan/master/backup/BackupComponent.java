@@ -19,6 +19,7 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
+import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexOptions;
@@ -214,6 +215,22 @@ public final class BackupComponent implements MasterComponent {
         new BackupChange.PutPolicy(policy.name(), policy.withLastStart(getWallMillis(), failure)));
   }
 
+  /**
+   * A policy continues after an index that it excludes has been deleted. The first part of {@code
+   * expression} always stays, because an empty expression selects all indices.
+   */
+  private static List<String> omitMissingExclusions(ClusterState state, List<String> expression) {
+    return expression.stream()
+        .filter(
+            part ->
+                part.equals(expression.getFirst())
+                    || !part.startsWith("-")
+                    || Wildcards.isPattern(part)
+                    || state.getIndex(part.substring(1)) != null
+                    || state.aliasIndices().containsKey(part.substring(1)))
+        .toList();
+  }
+
   /** A scheduled snapshot waits for missing primaries, so that a failover does not skip it. */
   private List<StateChange> startSnapshot(
       ClusterState state, long runId, String name, SnapshotSpec spec, @Nullable String policyName) {
@@ -226,7 +243,9 @@ public final class BackupComponent implements MasterComponent {
     }
     SortedMap<IndexUuid, BackupRun.SourceIndex> indices = new TreeMap<>();
     IndexOptions options = new IndexOptions(spec.ignoreUnavailable(), true, true, true, true);
-    for (IndexState index : IndexResolver.resolveIndices(state, spec.indices(), options)) {
+    List<String> expression =
+        policyName == null ? spec.indices() : omitMissingExclusions(state, spec.indices());
+    for (IndexState index : IndexResolver.resolveIndices(state, expression, options)) {
       indices.put(
           index.metadata().uuid(),
           BackupRun.SourceIndex.describeIndex(index.metadata(), state.formatVersion()));
