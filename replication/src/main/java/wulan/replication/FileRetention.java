@@ -14,6 +14,7 @@ import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
+import wulan.state.TermStart;
 
 /**
  * Decides whether the operations of one shard on this node may be truncated, replaced or deleted.
@@ -81,6 +82,13 @@ final class FileRetention {
     ShardRouting routing = getRouting();
     // The primary of that later term also lacked these operations.
     long laterTerm = primaryTerms.findTermAfter(log.getLastTerm());
+    TermStart emptyTerm = routing.emptyTermStart();
+    if (emptyTerm != null
+        && emptyTerm.term() > log.getLastTerm()
+        && emptyTerm.inheritedSeqNo() <= matchPoint
+        && (laterTerm == 0 || emptyTerm.term() < laterTerm)) {
+      laterTerm = emptyTerm.term();
+    }
     boolean neverAcknowledged =
         matchPoint >= log.getCommitPoint()
             && laterTerm != 0

@@ -206,7 +206,8 @@ final class InSyncTracker {
               routing.epoch(),
               additions,
               removals,
-              context.nodeLog.getWal().getDurablePosition()),
+              context.nodeLog.getWal().getDurablePosition(),
+              term.findEmptyTermStart()),
           () -> {});
     } else if (!unreportedReplicas.isEmpty()) {
       reportSilentReplicas(unreportedReplicas);

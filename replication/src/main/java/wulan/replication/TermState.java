@@ -1,10 +1,12 @@
 package wulan.replication;
 
+import org.jspecify.annotations.Nullable;
 import wulan.replication.log.ShardLog;
 import wulan.replication.log.TermHistory;
 import wulan.runtime.Invariants;
 import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
+import wulan.state.TermStart;
 
 /**
  * What a primary knows about its own term, apart from the progress of the other copies. The {@link
@@ -52,6 +54,13 @@ final class TermState {
   long createSendTime() {
     lastSendTime = Math.max(lastSendTime + 1, scheduler.getNanos());
     return lastSendTime;
+  }
+
+  /** Returns the start of this term, or null once a durable operation shows it in the log. */
+  @Nullable TermStart findEmptyTermStart() {
+    return log.getDurableSeqNo() > inheritedSeqNo
+        ? null
+        : new TermStart(primaryTerm, inheritedSeqNo);
   }
 
   /** Starts a read barrier, and returns the send time that every required copy must confirm. */

@@ -109,7 +109,8 @@ final class FailoverTest {
             routing.epoch(),
             List.of(),
             List.of(fixture.getCopy(second).allocationId()),
-            0);
+            0,
+            null);
     first.machine.losePower();
     fixture.master.commitBatch(
         builder -> {

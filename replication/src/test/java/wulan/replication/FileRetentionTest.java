@@ -121,6 +121,28 @@ final class FileRetentionTest {
     assertThat(first.searchDocument("a")).isEqualTo("1");
   }
 
+  /** The term that was promoted with proof has no operation, so only the routing shows it. */
+  @Test
+  void tailThatAPrimaryWithoutWritesLackedIsTruncated() {
+    fixture.master.commitBatch(builder -> builder.applyChange(new StateChange.SetFormatVersion(3)));
+    fixture.partitionNodes(first, second);
+    fixture.startWrite(first, createIndexItem("a", "never acknowledged"));
+    fixture.runForMillis(100);
+    first.crashNode();
+    fixture.simulation.getNetwork().healPartitions();
+    assertThat(fixture.getDocument("a")).isEqualTo("1");
+    assertThat(fixture.getCopy(first).isInSync()).isFalse();
+    second.crashNode();
+    second.startNode();
+    fixture.putDocument("c", "1");
+    assertThat(fixture.getRouting().getHistoryStartTerm()).isPositive();
+
+    first.startNode();
+
+    fixture.assertConverges(List.of(first, second));
+    assertThat(first.searchDocument("a")).isEqualTo("1");
+  }
+
   @Test
   void unassignedFilesAreDeletedOnlyAfterThePrimaryHasAnswered() throws IOException {
     fixture.flushCopy(second);

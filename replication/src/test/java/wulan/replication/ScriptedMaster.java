@@ -76,7 +76,9 @@ final class ScriptedMaster implements MasterContext {
     if (!builder.getChanges().isEmpty()) {
       deltas.add(builder.getChanges());
       StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges());
-      states.add(state.applyDelta(delta, delta.toBytes()));
+      byte[] entry = StateDelta.encodeEntry(delta.changes(), state.formatVersion());
+      states.add(
+          state.applyDelta(delta, StateDelta.encodeDelta(1, delta.version(), state.hash(), entry)));
     }
   }
 

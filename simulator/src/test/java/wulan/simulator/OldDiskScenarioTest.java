@@ -294,6 +294,17 @@ class OldDiskScenarioTest {
     assertPromoted(primary, false);
   }
 
+  @Test
+  void onlyCopyTakesWritesWhileEachOtherDataNodeFailsInTurn() {
+    createShard(0);
+    for (SimulatedNode witness : listDataNodeWitnesses()) {
+      stopNodes(witness);
+      writeDocument();
+    }
+
+    assertThat(listDataNodeWitnesses()).isEmpty();
+  }
+
   /** Restarts the only in-sync copy on {@code image}, and then on its current disk. */
   private void assertImageIsRefused(SimulatedDisk image) {
     stopNodes(primary);

@@ -17,6 +17,7 @@ import wulan.runtime.codec.Since;
  * @param historyStartTerms the latest terms, in ascending order, whose primary was promoted without
  *     proof that it had every acknowledged write. Each starts a new history
  * @param retainedFiles at most one entry for each node
+ * @param emptyTermStart the latest start of a term that no log may show, or null
  */
 public record ShardRouting(
     long primaryTerm,
@@ -25,7 +26,8 @@ public record ShardRouting(
     long historyId,
     List<ShardCopy> copies,
     @Since(2) List<Long> historyStartTerms,
-    @Since(2) List<RetainedFiles> retainedFiles) {
+    @Since(2) List<RetainedFiles> retainedFiles,
+    @Since(3) @Nullable TermStart emptyTermStart) {
   public static final ShardRouting UNASSIGNED = new ShardRouting(0, 0, 0, List.of());
 
   private static final int MAX_HISTORY_COUNT = 8;
@@ -43,7 +45,7 @@ public record ShardRouting(
   /** Describes a shard that still has its original history. */
   public ShardRouting(
       long primaryTerm, long epoch, long primaryAllocationId, List<ShardCopy> copies) {
-    this(primaryTerm, epoch, primaryAllocationId, 0, copies, List.of(), List.of());
+    this(primaryTerm, epoch, primaryAllocationId, 0, copies, List.of(), List.of(), null);
   }
 
   /** Returns the primary if it is active, and null otherwise. */
@@ -122,13 +124,21 @@ public record ShardRouting(
         historyId,
         newCopies,
         historyStartTerms,
-        retainedFiles);
+        retainedFiles,
+        emptyTermStart);
   }
 
   /** Returns this routing in its next epoch, with that term and primary. */
   public ShardRouting withPrimary(long newTerm, long newAllocationId) {
     return new ShardRouting(
-        newTerm, epoch + 1, newAllocationId, historyId, copies, historyStartTerms, retainedFiles);
+        newTerm,
+        epoch + 1,
+        newAllocationId,
+        historyId,
+        copies,
+        historyStartTerms,
+        retainedFiles,
+        emptyTermStart);
   }
 
   /** Returns this routing with a history that starts in the current term. */
@@ -145,7 +155,8 @@ public record ShardRouting(
         dataLossAccepted ? primaryTerm : historyId,
         copies,
         startTerms,
-        retainedFiles);
+        retainedFiles,
+        emptyTermStart);
   }
 
   /** Replaces the entry of {@code nodeId}, or removes it if {@code files} is null. */
@@ -156,6 +167,29 @@ public record ShardRouting(
                 Stream.ofNullable(files))
             .toList();
     return new ShardRouting(
-        primaryTerm, epoch, primaryAllocationId, historyId, copies, historyStartTerms, entries);
+        primaryTerm,
+        epoch,
+        primaryAllocationId,
+        historyId,
+        copies,
+        historyStartTerms,
+        entries,
+        emptyTermStart);
+  }
+
+  /** Keeps an earlier start at the same sequence number, which fewer new histories can precede. */
+  public ShardRouting withEmptyTermStart(TermStart start) {
+    if (emptyTermStart != null && emptyTermStart.inheritedSeqNo() == start.inheritedSeqNo()) {
+      return this;
+    }
+    return new ShardRouting(
+        primaryTerm,
+        epoch,
+        primaryAllocationId,
+        historyId,
+        copies,
+        historyStartTerms,
+        retainedFiles,
+        start);
   }
 }

@@ -12,6 +12,7 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.TermStart;
 import wulan.state.shard.ChangeInSyncRequest;
 import wulan.state.shard.HandOverRequest;
 
@@ -43,6 +44,12 @@ final class RoutingRequests {
       if (copy != null && isOnline(state, copy.nodeId(), addition.bootId())) {
         updated = RoutingChanges.updateCopy(updated, copy.markInSync(addition.bootId()));
       }
+    }
+    TermStart start = request.emptyTermStart();
+    if (start != null
+        && state.formatVersion() >= TermStart.MIN_FORMAT_VERSION
+        && updated.findSoleInSyncCopy() != null) {
+      updated = updated.withEmptyTermStart(start);
     }
     builder.applyChange(new StateChange.PutShard(request.shardId(), updated));
   }

@@ -1,9 +1,11 @@
 package wulan.state.shard;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.state.TermStart;
 
 /**
  * A primary's compare-and-set of the in-sync set. Refused unless the sender is the primary of
@@ -11,6 +13,7 @@ import wulan.runtime.codec.TypeId;
  * the epoch, and makes those of the changes that are still valid.
  *
  * @param walPosition the durable end of the sender's WAL
+ * @param emptyTermStart null if the sender's log has a durable operation of {@code primaryTerm}
  */
 @TypeId(217)
 public record ChangeInSyncRequest(
@@ -19,7 +22,8 @@ public record ChangeInSyncRequest(
     long expectedEpoch,
     List<Addition> additions,
     List<Long> removedAllocationIds,
-    @Since(value = 3, droppable = true) long walPosition)
+    @Since(value = 3, droppable = true) long walPosition,
+    @Since(value = 3, droppable = true) @Nullable TermStart emptyTermStart)
     implements ShardRequest {
   /** A copy that holds every committed operation, in the process with {@code bootId}. */
   public record Addition(long allocationId, long bootId) {}
