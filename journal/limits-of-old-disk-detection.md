@@ -11,12 +11,8 @@ history as in one with a loss, so acting would lose data in the second.
 | A shard's only copy was assigned to a process that was dead, and the node returns on an old disk. The shard stays red. | The process had died before the assignment. | It acknowledged writes and died before its next heartbeat. |
 | A copy of a directory starts at a new address while the original is offline, and joins. | The node has moved. | The original wrote after the copy, and stopped before it reported that. Refusing would forbid every move after a crash. The copy's shards are promoted only by the rules for restarted copies. |
 
-A master that waits logs for which voters and witnesses, and health names the node of a red shard.
+`MasterMajorityTest` runs the first two histories with a loss. In the second, the commit and the later election share only the old disk, so
+one of the two must wait in any design. A master that waited to commit logged only that a write was stalled. It now names the
+witnesses and voters that it waits for, as a restarted one does. Health names the node of a red shard.
 
-Two further cases could be fixed, at a price that was judged too high without more testing. Neither fix was built.
-
-- A sole master on an old disk goes unnoticed if no data node had synced the lost change's mark or version before a power loss.
-  An acknowledgement would have to wait for an fsync on half of the data nodes. Refreshes and removals from in-sync sets use the
-  same acknowledgement, so slow or full disks would then stall the steps that get a cluster away from them.
-- Beyond the limit of slow nodes, writes wait for a slow node without a failover. The limit keeps an overload from moving to the
-  remaining nodes; see `slow-nodes.md`. Nodes report only their own delay, so a lossy link marks no node as slow either.
+See also `sole-master-on-an-old-disk.md`, `copied-directory-replaced-its-original.md` and `slow-nodes.md`.

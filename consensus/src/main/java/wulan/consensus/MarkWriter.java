@@ -5,6 +5,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Lane;
@@ -14,8 +17,15 @@ import wulan.runtime.NodeAddress;
 /**
  * Stores one witness mark, retrying until it is durable. The mark goes to every witness, and also
  * to the other voters once a witness has failed or is slow. Control loop only.
+ *
+ * <p>A sole voter reads all witnesses after a restart, so one of them suffices once the first
+ * attempt has ended. It continues without a mark only if no witness is reachable.
  */
 final class MarkWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MarkWriter.class);
+  private static final int FIRST_WARNING_RETRY_COUNT = 30;
+  private static final int RETRIES_PER_WARNING = 300;
+  private static final long PROBE_TIMEOUT_NANOS = Nanos.ofSeconds(1);
   private static final long RETRY_NANOS = Nanos.ofMillis(100);
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(3);
 
@@ -30,9 +40,15 @@ final class MarkWriter {
   private final Map<NodeAddress, Cancellable> calls = new LinkedHashMap<>();
 
   private Cancellable retryTimer = () -> {};
-  private boolean retried;
+  private int retryCount;
 
-  private MarkWriter(Lane lane, MarkTargets targets, long sequence, Runnable onStored) {
+  private final long probeTimeoutNanos;
+  private final Map<Member, Cancellable> probes = new LinkedHashMap<>();
+  private final Set<Member> unreachableWitnesses = new HashSet<>();
+
+  private MarkWriter(
+      Lane lane, MarkTargets targets, long sequence, boolean witnessesOffline, Runnable onStored) {
+    probeTimeoutNanos = witnessesOffline ? RETRY_NANOS : PROBE_TIMEOUT_NANOS;
     this.lane = lane;
     this.targets = targets;
     this.onStored = onStored;
@@ -40,13 +56,19 @@ final class MarkWriter {
     remainingVoters = new LinkedHashSet<>(targets.otherVoters());
   }
 
-  /** Calls {@code onStored} once a write quorum, or every other voter, has {@code sequence}. */
-  static void storeMark(Lane lane, MarkTargets targets, long sequence, Runnable onStored) {
+  /**
+   * Calls {@code onStored} once a write quorum, or every other voter, has {@code sequence}. {@code
+   * witnessesOffline} shortens the timeout after which a witness counts as unreachable.
+   */
+  static MarkWriter storeMark(
+      Lane lane, MarkTargets targets, long sequence, boolean witnessesOffline, Runnable onStored) {
+    MarkWriter writer = new MarkWriter(lane, targets, sequence, witnessesOffline, onStored);
     if (targets.witnesses().isEmpty()) {
       onStored.run();
     } else {
-      new MarkWriter(lane, targets, sequence, onStored).sendToWitnesses();
+      writer.sendToWitnesses();
     }
+    return writer;
   }
 
   private void sendToWitnesses() {
@@ -55,15 +77,66 @@ final class MarkWriter {
   }
 
   private void retryWrite() {
-    retried = true;
+    retryCount++;
     retryTimer.cancelTask();
     if (remainingVoters.isEmpty()) {
-      // A sole voter does not depend on its witnesses.
-      finishWrite();
-      return;
+      if (!confirmedWitnesses.isEmpty()) {
+        finishWrite();
+        return;
+      }
+      targets.witnesses().forEach(this::probeWitness);
+    }
+    if (retryCount % RETRIES_PER_WARNING == FIRST_WARNING_RETRY_COUNT) {
+      LOGGER.warn("cannot vote or commit: {}", findWaitReason());
     }
     remainingVoters.forEach(voter -> sendMark(voter.address()));
     sendToWitnesses();
+  }
+
+  /** Returns the holders that an overdue mark waits for, or null if it is not overdue. */
+  @Nullable String findWaitReason() {
+    if (retryCount < FIRST_WARNING_RETRY_COUNT) {
+      return null;
+    }
+    return String.format(
+        "waiting for %d of the witnesses %s%s to store a mark, without which an old disk of this"
+            + " master could not be detected",
+        remainingVoters.isEmpty() ? 1 : targets.writeQuorum() - confirmedWitnesses.size(),
+        targets.witnesses().stream()
+            .filter(witness -> !confirmedWitnesses.contains(witness))
+            .map(Member::address)
+            .toList(),
+        remainingVoters.isEmpty()
+            ? ""
+            : ", or for the voters "
+                + remainingVoters.stream().map(Member::address).toList()
+                + ",");
+  }
+
+  /** A read needs no fsync, so it distinguishes an unreachable witness from a slow disk. */
+  private void probeWitness(Member witness) {
+    if (!probes.containsKey(witness)) {
+      Callback<MarkStore.Mark> callback =
+          Callback.createCallback(
+              mark -> recordProbe(witness, mark.holder().equals(witness.id())),
+              failure -> recordProbe(witness, failure.hasType(MarkStore.MARKS_LOST)));
+      probes.put(
+          witness,
+          lane.rpc()
+              .callNode(witness.address(), new MarkStore.ReadMark(), probeTimeoutNanos, callback));
+    }
+  }
+
+  private void recordProbe(Member witness, boolean reachable) {
+    probes.remove(witness);
+    if (reachable) {
+      unreachableWitnesses.remove(witness);
+    } else {
+      unreachableWitnesses.add(witness);
+    }
+    if (unreachableWitnesses.containsAll(targets.witnesses())) {
+      finishWrite();
+    }
   }
 
   private void sendMark(NodeAddress address) {
@@ -75,7 +148,7 @@ final class MarkWriter {
             mark -> handleReply(new Member(mark.holder(), address)),
             _ -> {
               calls.remove(address);
-              if (!retried) {
+              if (retryCount == 0) {
                 retryWrite();
               }
             });
@@ -95,8 +168,10 @@ final class MarkWriter {
   }
 
   private void finishWrite() {
+    retryCount = 0;
     retryTimer.cancelTask();
     calls.values().forEach(Cancellable::cancelTask);
+    probes.values().forEach(Cancellable::cancelTask);
     onStored.run();
   }
 }

@@ -156,14 +156,37 @@ public final class RaftNode {
             .filter(candidate -> !candidate.member().id().equals(localMember.id()))
             .toList();
     if (admission.isAdmitted() && entryTerm == storage.getTerm() && !otherNodes.isEmpty()) {
-      storage.setWitnesses(WitnessSet.selectWitnesses(otherNodes));
+      storage.setWitnesses(WitnessSet.selectWitnesses(otherNodes), false);
     }
+  }
+
+  /**
+   * Tells a sole voter that no candidate is online. It keeps only the witnesses in {@code
+   * registeredIds}, because its restart waits for each one.
+   */
+  public void retainWitnesses(long entryTerm, Set<NodeId> registeredIds) {
+    if (admission.isAdmitted() && entryTerm == storage.getTerm()) {
+      List<Member> members =
+          storage.listWitnesses().stream()
+              .filter(witness -> registeredIds.contains(witness.id()))
+              .toList();
+      storage.setWitnesses(new WitnessSet(members, 1), true);
+    }
+  }
+
+  /** Takes the address of a running process, which can be a witness that has moved. */
+  public void locateWitness(NodeIdentity process) {
+    admission.locateWitness(Member.createMember(process));
+  }
+
+  public boolean isSoleVoter() {
+    Configuration configuration = log.getConfiguration();
+    return configuration != null && configuration.listOtherVoters(localMember.id()).isEmpty();
   }
 
   /** Stops campaigning for good. Calls back once another voter leads, or after a timeout. */
   public void requestLeadershipTransfer(Runnable callback) {
-    Configuration configuration = log.getConfiguration();
-    if (configuration != null && configuration.listOtherVoters(localMember.id()).isEmpty()) {
+    if (isSoleVoter()) {
       callback.run();
       return;
     }
@@ -189,6 +212,9 @@ public final class RaftNode {
   /** Returns why this node takes no part in elections, or null if it is a voter. */
   public @Nullable String findVoterWaitReason() {
     String reason = admission.getWaitReason();
+    if (reason == null) {
+      reason = storage.findMarkWaitReason();
+    }
     if (reason != null) {
       return reason;
     }

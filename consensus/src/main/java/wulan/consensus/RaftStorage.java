@@ -39,6 +39,8 @@ final class RaftStorage {
   private MarkTargets targets = MarkTargets.NONE;
   private @Nullable MarkTargets previousTargets;
   private WitnessSet witnesses;
+  private boolean witnessesOffline;
+  private @Nullable MarkWriter markWriter;
   private long syncedSequence;
 
   private long durableIndex;
@@ -134,6 +136,11 @@ final class RaftStorage {
     return writing ? scheduler.getNanos() - writeStartNanos : 0;
   }
 
+  /** Returns what the overdue mark of the record in flight waits for, or null. */
+  @Nullable String findMarkWaitReason() {
+    return markWriter == null ? null : markWriter.findWaitReason();
+  }
+
   void setTermAndVote(long newTerm, @Nullable NodeId newVotedFor) {
     term = newTerm;
     votedFor = newVotedFor;
@@ -146,7 +153,12 @@ final class RaftStorage {
     markDirty();
   }
 
-  void setWitnesses(WitnessSet newWitnesses) {
+  List<Member> listWitnesses() {
+    return witnesses.members();
+  }
+
+  void setWitnesses(WitnessSet newWitnesses, boolean offline) {
+    witnessesOffline = offline;
     if (!newWitnesses.equals(witnesses)) {
       witnesses = newWitnesses;
       markDirty();
@@ -217,7 +229,9 @@ final class RaftStorage {
         Callback.createCallback(
             _ -> {
               syncedSequence = record.sequence();
-              MarkWriter.storeMark(lane, markTargets, syncedSequence, this::completeWrite);
+              markWriter =
+                  MarkWriter.storeMark(
+                      lane, markTargets, syncedSequence, witnessesOffline, this::completeWrite);
             },
             failure -> runtime.haltNode("cannot write the Raft log: " + failure.getMessage())));
   }

@@ -40,6 +40,8 @@ import wulan.runtime.codec.TypeId;
  *       their newest log, adopts their highest term, and abstains in that term.
  * </ul>
  *
+ * <p>A sole voter has no other voter to ask, and waits for all of its witnesses.
+ *
  * <p>A process on a copy of another voter's data directory is not admitted, and its replies do not
  * count as that voter's.
  *
@@ -53,7 +55,10 @@ final class VoterAdmission {
   private static final long POLL_TIMEOUT_NANOS = Nanos.ofSeconds(2);
   private static final long COPY_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
-  /** A sole voter starts without its witnesses after this long, and goes on polling them. */
+  /** The log of an earlier format version can name forgotten witnesses, which never answer. */
+  private static final int ALL_WITNESSES_FORMAT_VERSION = 3;
+
+  /** Before that version, a sole voter starts after this timeout, and goes on polling. */
   private static final long SOLE_VOTER_WAIT_NANOS = Nanos.ofSeconds(5);
 
   /**
@@ -137,6 +142,16 @@ final class VoterAdmission {
   /** Returns what this node waits for, or null if it is admitted and has a configuration. */
   @Nullable String getWaitReason() {
     return admitted && storage.getLog().getConfiguration() != null ? null : waitReason;
+  }
+
+  /** Reads the mark of {@code process} if it is a sole voter's witness, at whichever address. */
+  void locateWitness(Member process) {
+    if (!admitted
+        && wasSoleVoter()
+        && listUnreadHolders(startTargets).stream()
+            .anyMatch(holder -> holder.id().equals(process.id()))) {
+      readMark(process);
+    }
   }
 
   private Status createStatus() {
@@ -368,10 +383,7 @@ final class VoterAdmission {
                     replies.stream().noneMatch(status -> status.member().id().equals(voter.id())))
             .toList();
     if (otherVoters.isEmpty() && configuration.containsNode(localMember.id())) {
-      waitReason =
-          "restarted; waiting for the witnesses " + listAddresses(listUnreadHolders(startTargets));
-      return listUnreadHolders(startTargets).isEmpty()
-          || lane.scheduler().getNanos() - startNanos > SOLE_VOTER_WAIT_NANOS;
+      return tryAdmitSoleVoter();
     } else if (!missingVoters.isEmpty() && !canSkipWipedVoters(missingVoters, configuration)) {
       waitReason =
           "restarted; waiting for the voters "
@@ -411,6 +423,43 @@ final class VoterAdmission {
         storage.getLog().getLastPosition());
     storage.setTermAndVote(highestTerm, localMember.id());
     return true;
+  }
+
+  private boolean tryAdmitSoleVoter() {
+    if (getHighestMark() > startSequence) {
+      waitReason = "the Raft log is older than a witness mark; waiting for the masters " + masters;
+      return false;
+    }
+    List<Member> missingWitnesses =
+        listUnreadHolders(startTargets).stream().filter(this::mayHoldUnreadMark).toList();
+    waitReason =
+        "restarted as the only master; waiting for the witnesses "
+            + listAddresses(missingWitnesses)
+            + " to show that this disk is current. If one is lost, start a node with an empty"
+            + " --data-dir at its address, or run `wulan admin force-master`";
+    return missingWitnesses.isEmpty()
+        || (runtime.getFormat().getVersion() < ALL_WITNESSES_FORMAT_VERSION
+            && lane.scheduler().getNanos() - startNanos > SOLE_VOTER_WAIT_NANOS);
+  }
+
+  /**
+   * Returns false if {@code holder} is no witness, has answered from another address, or has lost
+   * its marks with a corrupt or replaced disk.
+   */
+  private boolean mayHoldUnreadMark(Member holder) {
+    Set<NodeId> witnessIds =
+        startTargets.stream()
+            .flatMap(targets -> targets.witnesses().stream())
+            .map(Member::id)
+            .collect(Collectors.toSet());
+    return witnessIds.contains(holder.id())
+        && !holdersWithLostMarks.contains(holder.address())
+        && marks.keySet().stream()
+            .noneMatch(
+                responder ->
+                    responder.id().equals(holder.id())
+                        || (responder.address().equals(holder.address())
+                            && !witnessIds.contains(responder.id())));
   }
 
   /**

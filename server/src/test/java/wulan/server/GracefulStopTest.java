@@ -44,6 +44,11 @@ class GracefulStopTest {
 
       cluster.startNode(0);
       cluster.startNode(1);
+      // The sole master needs an answer from each witness's address. With another name, the empty
+      // node is no report about the absent copy.
+      cluster.getOptions(2).name = "replacement";
+      cluster.getOptions(2).dataDirectory = directory.resolve("replacement");
+      cluster.startNode(2);
       assertThat(cluster.sendOk("GET", "/listings/_doc/1", null).path("found").asBoolean())
           .isTrue();
     }

@@ -1,5 +1,7 @@
 package wulan.coordinator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -91,10 +93,11 @@ public final class WalMarkReader {
   }
 
   private void readMark(NodeInfo witness, long bootId, Verification verification) {
+    long joinVersion = requireNonNull(clusterView.getState().findProcess(identity)).statusVersion();
     lane.rpc()
         .callNode(
             witness.getAddress(),
-            new WalMark.Read(witness.getId(), bootId),
+            new WalMark.Read(witness.getId(), bootId, joinVersion),
             REQUEST_TIMEOUT_NANOS,
             Callback.createCallback(
                 mark -> {

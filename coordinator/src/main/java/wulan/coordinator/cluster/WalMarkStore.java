@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,13 +39,15 @@ public final class WalMarkStore {
 
   record StoredMark(NodeId nodeId, long bootId, long stateVersion, long walPosition) {}
 
-  record StoredMarks(List<StoredMark> marks) {}
+  /** {@code fenceVersions} has the highest {@link WalMark.Read#joinVersion} of each node. */
+  record StoredMarks(List<StoredMark> marks, SortedMap<NodeId, Long> fenceVersions) {}
 
   private final NodeId localId;
   private final ClusterView clusterView;
   private final BlockingExecutor executor;
   private final FrameFile<StoredMarks> file;
   private final Map<Long, StoredMark> marksByBootId = new TreeMap<>();
+  private final SortedMap<NodeId, Long> fenceVersions = new TreeMap<>();
   private List<Callback<Unit>> pendingReplies = new ArrayList<>();
   private boolean writing;
   private int recordCount;
@@ -69,10 +72,10 @@ public final class WalMarkStore {
             "wal-marks",
             StoredMarks.class,
             RESERVED_BYTES);
-    readStoredMarks().forEach(mark -> marksByBootId.put(mark.bootId(), mark));
+    loadStoredMarks();
     try {
       // Allocates the file now, because a node can become a witness when its disk is already full.
-      file.writeRecord(new StoredMarks(List.copyOf(marksByBootId.values())), true);
+      file.writeRecord(copyMarks(), true);
       recordCount = 1;
     } catch (IOException exception) {
       LOGGER.warn("cannot store WAL marks: {}", exception.getMessage());
@@ -80,28 +83,45 @@ public final class WalMarkStore {
   }
 
   /** A corrupt file is the one bad disk that a shard tolerates, so its readable marks suffice. */
-  private List<StoredMark> readStoredMarks() throws IOException {
+  private void loadStoredMarks() throws IOException {
     try {
       FrameFile.Content<StoredMarks> content = file.readRecords();
       if (content.damaged()) {
         LOGGER.warn("the file of WAL marks is corrupt; its latest marks are lost");
       }
-      return content.records().isEmpty() ? List.of() : content.records().getLast().marks();
+      if (!content.records().isEmpty()) {
+        StoredMarks stored = content.records().getLast();
+        stored.marks().forEach(mark -> marksByBootId.put(mark.bootId(), mark));
+        fenceVersions.putAll(stored.fenceVersions());
+      }
     } catch (CorruptDataException exception) {
       LOGGER.warn("the WAL marks are lost: {}", exception.getMessage());
-      return List.of();
     }
+  }
+
+  private StoredMarks copyMarks() {
+    return new StoredMarks(List.copyOf(marksByBootId.values()), new TreeMap<>(fenceVersions));
   }
 
   private void readMark(NodeIdentity sender, WalMark.Read request, Callback<WalMark> reply) {
     checkWitnessId(request.witnessId());
     StoredMark mark = marksByBootId.get(request.bootId());
-    reply.onSuccess(
-        new WalMark(mark != null && mark.nodeId().equals(sender.id()) ? mark.walPosition() : 0));
+    long position = mark != null && mark.nodeId().equals(sender.id()) ? mark.walPosition() : 0;
+    fenceVersions.merge(sender.id(), request.joinVersion(), Math::max);
+    pendingReplies.add(reply.onResult(_ -> reply.onSuccess(new WalMark(position))));
+    writeMarks();
   }
 
   private void storeMark(NodeIdentity sender, WalMark.Store request, Callback<WalMark> reply) {
     checkWitnessId(request.witnessId());
+    long fenceVersion = fenceVersions.getOrDefault(sender.id(), 0L);
+    if (request.stateVersion() < fenceVersion) {
+      throw new WulanException(
+          503,
+          "node_not_connected_exception",
+          "stateVersion is %d, but a process of node %s has joined in version %d"
+              .formatted(request.stateVersion(), sender.id(), fenceVersion));
+    }
     marksByBootId.merge(
         sender.bootId(),
         new StoredMark(sender.id(), sender.bootId(), request.stateVersion(), request.walPosition()),
@@ -133,7 +153,11 @@ public final class WalMarkStore {
     pendingReplies = new ArrayList<>();
     ClusterState state = clusterView.getState();
     marksByBootId.values().removeIf(mark -> isObsolete(state, mark));
-    StoredMarks content = new StoredMarks(List.copyOf(marksByBootId.values()));
+    fenceVersions
+        .entrySet()
+        .removeIf(
+            fence -> state.version() >= fence.getValue() && state.getNode(fence.getKey()) == null);
+    StoredMarks content = copyMarks();
     boolean rewrite = recordCount == 0;
     recordCount = (recordCount + 1) % MAX_RECORD_COUNT;
     executor.submitTask(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
-import wulan.simulation.SimulatedDisk;
 import wulan.state.MasterClient;
 
 /**
@@ -51,7 +50,7 @@ class ControlPlaneKnownIssuesTest {
   @Test
   @ExpectedToFail(
       value =
-          "A copy that lacks only writes which no master has heard of is taken for a node that has moved.",
+          "A copy that lacks only writes which no master has heard of joins; its shards are compared afterwards.",
       withExceptions = AssertionError.class)
   void outdatedCopyAtANewAddressIsRefused() {
     ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(3, 3, 3);
@@ -66,30 +65,5 @@ class ControlPlaneKnownIssuesTest {
     cluster.runSeconds(20);
 
     assertThat(cluster.dataNodes.getFirst().seesOnline(copy)).as("the copy has joined").isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "A sole master on an old disk goes unnoticed if no other node had stored the lost change's mark or version.",
-      withExceptions = AssertionError.class)
-  void soleMasterOnAnOldDiskDoesNotLoseAnAcknowledgedIndex() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(4, 1, 2);
-    Node master = cluster.masters.getFirst();
-    Node client = cluster.dataNodes.getFirst();
-    SimulatedDisk backup = master.machine.getDisk().copyDisk();
-    cluster.dataNodes.forEach(node -> node.machine.setDiskStalled(true));
-    client.addIndex("listings");
-    cluster.nodes.forEach(node -> node.machine.losePower());
-    cluster.dataNodes.forEach(node -> node.machine.setDiskStalled(false));
-    cluster.allowRollback();
-
-    master.restartWithDisk(backup);
-    cluster.dataNodes.forEach(Node::startNode);
-    cluster.runSeconds(30);
-
-    assertThat(client.hasLease() && !client.hasIndex("listings"))
-        .as("a node serves without the index")
-        .isFalse();
   }
 }

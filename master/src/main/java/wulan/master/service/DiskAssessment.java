@@ -60,6 +60,19 @@ record DiskAssessment(boolean oldDisk, List<EarlierBoot> earlierBoots, boolean h
     return new DiskAssessment(oldDisk, earlierBoots, holdsOwnCopies);
   }
 
+  /**
+   * Returns whether this disk has in-sync copies of a process whose writes have {@code status} on
+   * the disk of {@code registered}.
+   */
+  boolean holdsCopiesWithStatus(NodeInfo registered, DiskStatus status, long ownBootId) {
+    return (holdsOwnCopies && registered.getDiskStatus(ownBootId) == status)
+        || earlierBoots.stream()
+            .anyMatch(
+                boot ->
+                    boot.diskStatus() != DiskStatus.OLD
+                        && registered.getDiskStatus(boot.summary().bootId()) == status);
+  }
+
   private static EarlierBoot compareDisk(BootSummary recorded, JoinRequest join) {
     BootSummary stored = findStoredBoot(join, recorded.bootId());
     if (stored == null || stored.walPosition() < recorded.walPosition()) {

@@ -149,6 +149,7 @@ final class HeartbeatServer {
   private void handleHeartbeat(NodeIdentity sender, Heartbeat heartbeat) {
     Session current = session;
     if (current == null) {
+      raft.locateWitness(sender);
       reachSurvey.handleMisdirectedHeartbeat(sender);
       return;
     }

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import wulan.master.MasterComponent;
 import wulan.master.protocol.JoinRequest;
+import wulan.master.protocol.Leases;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
@@ -22,6 +23,7 @@ import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 import wulan.state.BootSummary;
 import wulan.state.ClusterState;
+import wulan.state.EarlierBoot.DiskStatus;
 import wulan.state.ExcludeNodeRequest;
 import wulan.state.FinalizeUpgradeRequest;
 import wulan.state.ForgetNodeRequest;
@@ -46,6 +48,8 @@ final class NodeMembership implements MasterComponent {
 
   private static final long CLAIM_RETENTION_NANOS = Nanos.ofSeconds(60);
 
+  private static final long MOVE_TIMEOUT_NANOS = 2 * Leases.STATE_LEASE_NANOS;
+
   private final Scheduler scheduler;
   private final NodeProgressTable nodeProgress;
   private final Map<NodeId, Suspicion> suspicions = new TreeMap<>();
@@ -62,11 +66,16 @@ final class NodeMembership implements MasterComponent {
   /** When a process first tried to join with the ID of a node that is online at another address. */
   private final Map<NodeIdentity, Long> claimNanos = new HashMap<>();
 
+  /** When this term last marked each node offline. */
+  private final Map<NodeId, Long> offlineNanos = new HashMap<>();
+
+  private final long startNanos;
   private long nextCleanupNanos;
 
   NodeMembership(Scheduler scheduler, NodeProgressTable nodeProgress) {
     this.scheduler = scheduler;
     this.nodeProgress = nodeProgress;
+    startNanos = scheduler.getNanos();
   }
 
   /** Returns the offline nodes at whose address another node has since joined, so they are dead. */
@@ -182,6 +191,7 @@ final class NodeMembership implements MasterComponent {
       nextCleanupNanos = scheduler.getNanos() + CLEANUP_INTERVAL_NANOS;
       ClusterState state = builder.getState();
       claimNanos.values().removeIf(nanos -> scheduler.getNanos() - nanos > CLAIM_RETENTION_NANOS);
+      offlineNanos.keySet().retainAll(state.nodes().keySet());
       heartbeats.keySet().retainAll(state.nodes().keySet());
       for (NodeId nodeId : findReplacedNodes(state)) {
         if (!holdsCopy(state, nodeId)) {
@@ -234,7 +244,7 @@ final class NodeMembership implements MasterComponent {
           DiskAssessment.assessDisk(
               state, registered, nodeProgress.getWalPosition(registered), join);
       if (!registered.getAddress().equals(node.getAddress())) {
-        checkNotCloned(registered, node.identity(), disk);
+        checkNotCloned(state, registered, node.identity(), disk);
       }
       node =
           node.withRegistration(
@@ -279,7 +289,8 @@ final class NodeMembership implements MasterComponent {
   }
 
   /** Lets a node ID move to another address only with a disk that can be its current one. */
-  private void checkNotCloned(NodeInfo registered, NodeIdentity process, DiskAssessment disk) {
+  private void checkNotCloned(
+      ClusterState state, NodeInfo registered, NodeIdentity process, DiskAssessment disk) {
     String owner =
         "node ["
             + registered.name()
@@ -289,7 +300,16 @@ final class NodeMembership implements MasterComponent {
             + registered.getAddress();
     Long firstClaimNanos = claimNanos.get(process);
     LatestHeartbeat heartbeat = heartbeats.get(process.id());
-    if (firstClaimNanos != null
+    boolean holdsMissingWrites =
+        disk.holdsCopiesWithStatus(registered, DiskStatus.OLD, process.bootId());
+    if (registered.online() && holdsMissingWrites) {
+      throw WulanException.createIllegalArgument(
+          "the running "
+              + owner
+              + " has an outdated copy of this data directory; stop that process, and keep this directory");
+    } else if (firstClaimNanos != null
+        && !holdsMissingWrites
+        && !disk.holdsCopiesWithStatus(registered, DiskStatus.UNPROVEN, process.bootId())
         && heartbeat != null
         && !disk.holdsOwnCopies()
         && heartbeat.nanos() - firstClaimNanos > OVERLAP_NANOS) {
@@ -303,17 +323,32 @@ final class NodeMembership implements MasterComponent {
       claimNanos.putIfAbsent(process, scheduler.getNanos());
       throw WulanException.createIllegalArgument(
           "this node ID is in use by " + owner + "; was the data directory copied?");
-    } else if (disk.oldDisk() && !disk.holdsOwnCopies()) {
+    } else if (disk.oldDisk() && !disk.holdsOwnCopies() && !holdsMissingWrites) {
       throw WulanException.createIllegalArgument(
           "this data directory is an outdated copy of that of "
               + owner
               + "; if that node's disk is lost, run `wulan admin forget "
               + registered.getId()
               + "`");
+    } else if (!process.id().equals(state.masterId()) && mayHoldLease(registered)) {
+      throw WulanException.createIllegalArgument(
+          "waiting for the end of the state lease of " + owner + ", which can still be running");
     }
   }
 
-  private static void markOffline(StateBuilder builder, NodeInfo node, String reason) {
+  /**
+   * Returns whether the offline process of {@code registered} can still serve clients. The timeout
+   * lets most data nodes move at once, although their offline marks are never acknowledged.
+   */
+  private boolean mayHoldLease(NodeInfo registered) {
+    long sinceNanos = offlineNanos.getOrDefault(registered.getId(), startNanos);
+    return registered.cleanShutdown() == null
+        && registered.statusVersion() > nodeProgress.getAcknowledgedVersion()
+        && scheduler.getNanos() - sinceNanos < MOVE_TIMEOUT_NANOS;
+  }
+
+  private void markOffline(StateBuilder builder, NodeInfo node, String reason) {
+    offlineNanos.put(node.getId(), scheduler.getNanos());
     LOGGER
         .atLevel(node.shuttingDown() ? Level.INFO : Level.WARN)
         .log("marking node {} ({}) offline: {}", node.name(), node.getId(), reason);

@@ -106,11 +106,16 @@ final class WitnessTracker {
     boolean onlyMastersHoldData =
         !dataNodes.isEmpty() && dataNodes.stream().allMatch(NodeInfo::masterEligible);
     List<NodeInfo> candidates =
-        dataNodes.isEmpty()
-            ? listStoppedDataNodes()
-            : nodes.stream()
-                .filter(node -> node.dataNode() || (onlyMastersHoldData && node.masterEligible()))
-                .toList();
+        nodes.stream()
+            .filter(node -> node.dataNode() || (onlyMastersHoldData && node.masterEligible()))
+            .toList();
+    if (raft.isSoleVoter()
+        && candidates.stream().allMatch(node -> node.getId().equals(state.masterId()))) {
+      raft.retainWitnesses(state.term(), state.nodes().keySet());
+      return;
+    } else if (dataNodes.isEmpty()) {
+      candidates = listStoppedDataNodes();
+    }
     raft.setWitnesses(
         state.term(),
         candidates.stream()

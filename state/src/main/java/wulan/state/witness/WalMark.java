@@ -22,11 +22,14 @@ public record WalMark(long walPosition) implements Message {
       implements Request<WalMark> {}
 
   /**
-   * Reads the mark of the process {@code bootId} of the sending node.
+   * Reads the mark of the process {@code bootId} of the sending node. That process can still run on
+   * the original of a copied directory, so the witness first fsyncs a fence against its stores.
    *
    * @param witnessId any other node refuses the request
+   * @param joinVersion the state version in which the sender has joined. The witness refuses each
+   *     later {@link Store} of this node ID with a lower {@code stateVersion}
    */
   @Since(3)
   @TypeId(8305)
-  public record Read(NodeId witnessId, long bootId) implements Request<WalMark> {}
+  public record Read(NodeId witnessId, long bootId, long joinVersion) implements Request<WalMark> {}
 }
