@@ -72,9 +72,7 @@ public final class MetadataComponent implements MasterComponent {
                       update.actions(),
                       index -> IndexValidation.validateChange(validator, index, index)));
       case MetadataRequest.PutTemplate put ->
-          builder.applyOnce(
-              put.requestId(),
-              () -> TemplateUpdate.putTemplate(state, put, create -> buildMetadata(state, create)));
+          builder.applyOnce(put.requestId(), () -> putTemplate(state, put));
       case MetadataRequest.DeleteTemplates delete ->
           builder.applyOnce(
               delete.requestId(), () -> TemplateUpdate.deleteTemplates(state, delete));
@@ -99,6 +97,12 @@ public final class MetadataComponent implements MasterComponent {
     IndexCreation.addIndex(
         trial, buildMetadata(state, IndexTemplates.applyTemplates(state, request)));
     return trial.getChanges();
+  }
+
+  private List<StateChange> putTemplate(ClusterState state, MetadataRequest.PutTemplate request) {
+    FieldBudget budget = new FieldBudget("use the component in fewer index templates");
+    return TemplateUpdate.putTemplate(
+        state, request, create -> budget.addMapping(buildMetadata(state, create).mapping()));
   }
 
   /** Returns the index that {@code request} defines, or throws a 400. */
@@ -147,12 +151,14 @@ public final class MetadataComponent implements MasterComponent {
 
   private List<StateChange> putMapping(ClusterState state, PutMappingRequest request) {
     List<StateChange> changes = new ArrayList<>();
+    FieldBudget budget = new FieldBudget("change fewer indices at once");
     IdentityHashMap<Mapping, Mapping> mergedMappings = new IdentityHashMap<>();
     for (IndexUuid uuid : request.indices()) {
       IndexMetadata metadata = requireMetadata(state, uuid);
       Mapping merged = mergedMappings.computeIfAbsent(metadata.mapping(), request::applyPatch);
       if (!merged.equals(metadata.mapping())) {
         IndexBlock.READ_ONLY.checkNotSet(metadata);
+        budget.addMapping(merged);
         IndexValidation.validateChange(validator, metadata, metadata.withMapping(merged));
         changes.add(StateChange.PutFields.createChange(metadata, merged));
       }

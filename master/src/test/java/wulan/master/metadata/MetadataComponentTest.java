@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,5 +173,22 @@ class MetadataComponentTest {
               "car.brand": {"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}}}}
             """),
         true);
+  }
+
+  @Test
+  void refusesAMappingChangeOfOverAMillionFieldsInAllIndices() {
+    Settings settings = Settings.EMPTY.withSetting("index.mapping.total_fields.limit", 50_000);
+    List<IndexUuid> indices =
+        IntStream.range(0, 51)
+            .mapToObj(number -> master.createIndex("index-" + number, settings, "{}"))
+            .toList();
+    ObjectNode patch = Json.createObject();
+    ObjectNode properties = patch.putObject("properties");
+    IntStream.range(0, 20_000)
+        .forEach(number -> properties.putObject("field" + number).put("type", "long"));
+
+    assertThatThrownBy(() -> master.executeRequest(new PutMappingRequest(indices, patch)))
+        .hasMessageContaining("at most 1000000 fields");
+    assertThat(getMetadata(indices.getFirst()).mapping().fields()).isEmpty();
   }
 }
