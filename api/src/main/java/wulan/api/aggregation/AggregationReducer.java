@@ -59,7 +59,7 @@ public final class AggregationReducer {
     return new ResultFinisher().finishAll(aggregations, merged);
   }
 
-  private static AggregationResult mergeResults(
+  static AggregationResult mergeResults(
       Aggregation aggregation, AggregationResult left, AggregationResult right) {
     List<Aggregation> children = aggregation.children();
     return switch (left) {

@@ -13,6 +13,28 @@ public sealed interface AggregationResult {
     return List.of();
   }
 
+  /** Returns this result with {@code buckets}, which are parallel to its own. */
+  default AggregationResult withBuckets(List<Bucket> buckets) {
+    return switch (this) {
+      case TermBuckets terms ->
+          new TermBuckets(
+              terms.format(),
+              buckets,
+              terms.otherDocCount(),
+              terms.countError(),
+              terms.omittedCounts(),
+              terms.omission());
+      case HistogramBuckets(var format, _, var emptyChildren, var minBound, var maxBound) ->
+          new HistogramBuckets(format, buckets, emptyChildren, minBound, maxBound);
+      case RangeBuckets(var format, _, var from, var to) ->
+          new RangeBuckets(format, buckets, from, to);
+      case FixedBuckets _ -> new FixedBuckets(buckets);
+      case CompositeBuckets(var formats, var keys, _) ->
+          new CompositeBuckets(formats, keys, buckets);
+      default -> this;
+    };
+  }
+
   /**
    * @param otherDocCount the sum of the counts of the omitted buckets
    * @param countError an upper bound on the count of a key that has no bucket. With an order that

@@ -3,11 +3,6 @@ package wulan.api.aggregation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import wulan.api.aggregation.AggregationResult.CompositeBuckets;
-import wulan.api.aggregation.AggregationResult.FixedBuckets;
-import wulan.api.aggregation.AggregationResult.HistogramBuckets;
-import wulan.api.aggregation.AggregationResult.RangeBuckets;
-import wulan.api.aggregation.AggregationResult.TermBuckets;
 import wulan.api.aggregation.AggregationResult.TopHits;
 import wulan.api.search.Hit;
 
@@ -85,22 +80,7 @@ public record DeferredHit(List<Integer> path, Hit hit) {
                                   ? hit
                                   : fetcher.apply(new DeferredHit(path, hit)))
                       .toList()));
-      case TermBuckets terms ->
-          new TermBuckets(
-              terms.format(),
-              buckets,
-              terms.otherDocCount(),
-              terms.countError(),
-              terms.omittedCounts(),
-              terms.omission());
-      case HistogramBuckets(var format, _, var emptyChildren, var minBound, var maxBound) ->
-          new HistogramBuckets(format, buckets, emptyChildren, minBound, maxBound);
-      case RangeBuckets(var format, _, var from, var to) ->
-          new RangeBuckets(format, buckets, from, to);
-      case FixedBuckets _ -> new FixedBuckets(buckets);
-      case CompositeBuckets(var formats, var keys, _) ->
-          new CompositeBuckets(formats, keys, buckets);
-      default -> result;
+      default -> result.withBuckets(buckets);
     };
   }
 

@@ -87,6 +87,8 @@ final class ResultFinisher {
       otherDocCount -= terms.omittedCounts().stream().mapToLong(Bucket::docCount).sum();
       counts = AggregationReducer.mergeByKey(List.of(), counts, terms.omittedCounts());
     }
+    // Terms that no node has listed are in the sum even if they are below min_doc_count.
+    boolean hasUnlistedTerms = type.minDocCount() > 1 && otherDocCount > 0;
     for (Bucket bucket : counts) {
       otherDocCount += bucket.docCount() >= type.minDocCount() ? bucket.docCount() : 0;
     }
@@ -94,7 +96,8 @@ final class ResultFinisher {
       otherDocCount -= bucket.docCount();
     }
     boolean isExact =
-        terms.countError() == 0 || new TermsBounds(aggregation, terms, topBuckets).isExact();
+        terms.countError() == 0
+            || (!hasUnlistedTerms && new TermsBounds(aggregation, terms, topBuckets).isExact());
     return new TermBuckets(
         terms.format(),
         finishBuckets(aggregation, topBuckets),

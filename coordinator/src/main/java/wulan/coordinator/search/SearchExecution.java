@@ -18,6 +18,7 @@ import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.DeferredHit;
+import wulan.api.aggregation.ZeroCountTerms;
 import wulan.api.search.Hit;
 import wulan.api.search.HitComparator;
 import wulan.api.search.Hits;
@@ -162,12 +163,15 @@ final class SearchExecution {
   }
 
   private SharedJob wrapJob() {
+    List<Aggregation> aggregations =
+        new ZeroCountTerms(job.body().aggregations()).listNodeAggregations();
     return SharedJob.wrapJob(
-        job.withOptions(
-            services.format().getVersion() >= DEFERRAL_FORMAT_VERSION
-                && failedFetchCount < MAX_DEFERRING_FETCH_FAILURES
-                && DeferredHit.hasTopHits(job.body().aggregations()),
-            hashesDoubles));
+        job.withBody(job.body().withAggregations(aggregations))
+            .withOptions(
+                services.format().getVersion() >= DEFERRAL_FORMAT_VERSION
+                    && failedFetchCount < MAX_DEFERRING_FETCH_FAILURES
+                    && DeferredHit.hasTopHits(job.body().aggregations()),
+                hashesDoubles));
   }
 
   private void addParts(List<ScatterRound.Part> parts) {
@@ -375,18 +379,23 @@ final class SearchExecution {
         () -> {
           List<PartialResult> parts = new ArrayList<>(results.size());
           results.forEach(result -> parts.add(result.getResult()));
-          PartialResult merged = PartialResult.combineResults(body, page, parts);
+          ZeroCountTerms zeroCountTerms = new ZeroCountTerms(body.aggregations());
+          PartialResult merged =
+              PartialResult.combineResults(
+                  body.withAggregations(zeroCountTerms.listNodeAggregations()), page, parts);
           if (merged.aggregations().isEmpty()) {
             return new Reduction(merged.terminatedEarly(), null, List.of(), false);
           }
+          List<AggregationResult> aggregations =
+              zeroCountTerms.completeResults(merged.aggregations());
           List<Aggregation> refined =
-              AggregationReducer.planRefinement(body.aggregations(), merged.aggregations());
+              AggregationReducer.planRefinement(body.aggregations(), aggregations);
           return refined != null && mayRefine
               ? new Reduction(merged.terminatedEarly(), refined, List.of(), false)
               : new Reduction(
                   merged.terminatedEarly(),
                   null,
-                  AggregationReducer.finishResults(body.aggregations(), merged.aggregations()),
+                  AggregationReducer.finishResults(body.aggregations(), aggregations),
                   refined != null);
         },
         result -> {

@@ -13,6 +13,7 @@ import wulan.api.aggregation.Bucket;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.Workspace;
 import wulan.engine.query.QueryCompiler;
+import wulan.runtime.Limit;
 import wulan.runtime.MemoryPool;
 import wulan.runtime.NodeMemory;
 
@@ -25,8 +26,11 @@ final class AggregationContext {
   private static final long RESERVATION_STEP_BYTES = 64 << 10;
   private static final long BYTES_PER_RESULT_BUCKET = 160;
 
+  private static final int LARGE_SHARE_DIVISOR = 32;
+
   private static long countedCacheBytes;
 
+  final AggregationPasses passes;
   final QueryCompiler compiler;
   final HitLoader.Factory hitLoaders;
   final Supplier<Query> globalQuery;
@@ -42,7 +46,11 @@ final class AggregationContext {
   private final MemoryPool.Reservation reservation = MemoryPool.AGGREGATIONS.createReservation();
 
   AggregationContext(
-      QueryCompiler compiler, HitLoader.Factory hitLoaders, Supplier<Query> globalQuery) {
+      AggregationPasses passes,
+      QueryCompiler compiler,
+      HitLoader.Factory hitLoaders,
+      Supplier<Query> globalQuery) {
+    this.passes = passes;
     this.hitLoaders = hitLoaders;
     this.globalQuery = globalQuery;
     this.compiler = compiler;
@@ -56,6 +64,11 @@ final class AggregationContext {
       reservation.reserveBytes(usedBytes - allowedBytes + RESERVATION_STEP_BYTES);
       allowedBytes = usedBytes + RESERVATION_STEP_BYTES;
     }
+  }
+
+  /** Returns whether this request has asked for a large part of the memory of all aggregations. */
+  boolean hasLargeMemoryShare() {
+    return usedBytes > Limit.AGGREGATION_MEMORY.getValue() / LARGE_SHARE_DIVISOR;
   }
 
   /** Notes that {@link #releaseMemory} must move the growth to the account of the cache. */

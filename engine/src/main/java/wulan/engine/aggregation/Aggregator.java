@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
-import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
 import wulan.engine.column.SearchSegment;
@@ -35,17 +34,17 @@ public final class Aggregator implements AutoCloseable {
    * @param hashesDoubles whether {@code cardinality} hashes a float as the double of its value
    */
   public Aggregator(
-      List<Aggregation> aggregations,
+      AggregationPasses passes,
       QueryCompiler compiler,
       HitLoader.Factory hitLoaders,
       Supplier<Query> globalQuery,
       HitLoader.@Nullable Rescorer rescorer,
       boolean hashesDoubles) {
-    context = new AggregationContext(compiler, hitLoaders, globalQuery);
+    context = new AggregationContext(passes, compiler, hitLoaders, globalQuery);
     context.rescorer = rescorer;
     context.hashesDoubles = hashesDoubles;
     try {
-      collectors = new CollectorGroup(context, aggregations, null);
+      collectors = new CollectorGroup(context, passes.aggregations, null);
     } catch (RuntimeException exception) {
       context.releaseMemory();
       throw exception;

@@ -1,6 +1,7 @@
 package wulan.engine.aggregation;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 
@@ -91,6 +92,22 @@ final class ColumnReader {
       }
     }
     return length;
+  }
+
+  /**
+   * Keeps those of the first {@code length} values that {@code filter} accepts; returns their
+   * number.
+   */
+  int retainValues(int length, LongPredicate filter) {
+    identityLength = 0;
+    int keptCount = 0;
+    for (int i = 0; i < length; i++) {
+      if (filter.test(values[i])) {
+        values[keptCount] = values[i];
+        entries[keptCount++] = entries[i];
+      }
+    }
+    return keptCount;
   }
 
   /** Sorts each document's values among the first {@code length}. */

@@ -11,7 +11,11 @@ import wulan.engine.store.tail.TermDictionary;
 
 /** One search's access to a {@link Vocabulary}. Used by one thread. */
 final class TermIds implements TermValues {
+  /** The ID of every term that the partition does not contain. */
+  static final int OTHER_PARTITION = -1;
+
   private final AggregationContext context;
+  private final TermPartition partition;
   private final Vocabulary vocabulary;
   private final BytesRefBuilder buffer = new BytesRefBuilder();
   private final BytesRef leftTerm = new BytesRef();
@@ -20,15 +24,22 @@ final class TermIds implements TermValues {
   private @Nullable TermTable table;
   private int[] ids = {};
 
-  TermIds(AggregationContext context, String field) {
+  /** A partial {@code partition} has its own vocabulary, and stores nothing by ordinal. */
+  TermIds(AggregationContext context, String field, TermPartition partition) {
+    this.partition = partition;
     this.context = context;
-    vocabulary = Vocabulary.getCurrent(context.compiler.getIndexName(), field);
+    vocabulary =
+        partition.isPartial()
+            ? Vocabulary.createUncached()
+            : Vocabulary.getCurrent(context.compiler.getIndexName(), field);
   }
 
   @Override
   public void bindTable(TermTable newTable) {
     table = newTable;
-    ids = vocabulary.getIds(context, newTable);
+    if (!partition.isPartial()) {
+      ids = vocabulary.getIds(context, newTable);
+    }
   }
 
   @Override
@@ -39,6 +50,10 @@ final class TermIds implements TermValues {
   }
 
   int convertOrdinal(int ordinal) {
+    if (partition.isPartial()) {
+      context.cancellation.countSteps(1);
+      return (int) convertTerm(requireNonNull(table).readTerm(ordinal, buffer));
+    }
     int stored = ids[ordinal];
     return stored != 0 ? stored - 1 : storeId(ordinal);
   }
@@ -60,7 +75,7 @@ final class TermIds implements TermValues {
 
   @Override
   public long convertTerm(BytesRef term) {
-    return vocabulary.addTerm(context, term);
+    return partition.containsTerm(term) ? vocabulary.addTerm(context, term) : OTHER_PARTITION;
   }
 
   /** Returns the ID of {@code term}, or -1 if no search has matched it. */

@@ -14,7 +14,6 @@ import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.Bucket;
 import wulan.api.aggregation.BucketComparators;
-import wulan.api.aggregation.BucketOrder;
 import wulan.api.aggregation.MetricOrder;
 import wulan.engine.aggregation.TermsSelection.Candidate;
 import wulan.engine.column.SearchSegment;
@@ -24,7 +23,12 @@ import wulan.state.mapping.FieldType;
 
 /** Computes {@code terms}. */
 final class TermsCollector implements BucketCollector {
+  /** A partition reads few documents at a time, because each can have thousands of values. */
+  private static final int PARTITION_SLICE_SIZE = 16;
+
+  final Aggregation aggregation;
   private final AggregationContext context;
+  private final TermPartition partition;
   private final AggregationType.Terms type;
   private final CollectorGroup children;
   private final DeferredChildren deferredChildren;
@@ -36,9 +40,9 @@ final class TermsCollector implements BucketCollector {
   /** The child of {@link #metricOrder}. It selects the buckets, so it cannot be deferred. */
   private final @Nullable StatsCollector orderStats;
 
+  private final DocumentBatch slice = new DocumentBatch();
   private final DocumentBatch orderBatch = new DocumentBatch();
 
-  /** 1 or -1 if the node selects the highest or lowest counts, and 0 if it selects by key. */
   private final int countSign;
 
   /** With {@code min_doc_count: 0}, every value of the field, under parent 0. */
@@ -50,23 +54,20 @@ final class TermsCollector implements BucketCollector {
   private final List<TermsSelection> selections = new ArrayList<>(0);
 
   private @Nullable LongPredicate isRequired;
+  private @Nullable Segment currentSegment;
   private int[] ordinals = {};
 
   TermsCollector(AggregationContext context, Aggregation aggregation, CollectorGroup children) {
     this.context = context;
     this.children = children;
     type = (AggregationType.Terms) aggregation.type();
-    reader = new ValueReader(context, type.source(), "terms", ValueReader.Usage.KEYS);
+    this.aggregation = aggregation;
+    partition = context.passes.getPartition(aggregation);
+    reader = new ValueReader(context, type.source(), "terms", ValueReader.Usage.KEYS, partition);
     table = new BucketTable(context);
     filter = type.filter() == null ? null : new TermPredicate(type.filter(), reader);
     metricOrder = MetricOrder.findOrder(aggregation);
-    BucketOrder first = type.order().getFirst();
-    countSign =
-        switch (first.path()) {
-          case BucketOrder.KEY -> 0;
-          case BucketOrder.COUNT -> first.ascending() ? -1 : 1;
-          default -> 1;
-        };
+    countSign = TermsSelection.getCountSign(type);
     orderStats = metricOrder == null ? null : children.detachStats(metricOrder.childIndex());
     deferredChildren =
         new DeferredChildren(
@@ -74,13 +75,33 @@ final class TermsCollector implements BucketCollector {
     allValues = type.minDocCount() == 0 ? new BucketTable(context) : null;
     SchemaField field = reader.findPlainField();
     counter =
-        field != null && field.getType() == FieldType.KEYWORD && children.isEmpty()
+        field != null
+                && field.getType() == FieldType.KEYWORD
+                && children.isEmpty()
+                && !partition.isPartial()
             ? new KeywordCounter(context, type, field, reader.getTermIds(), table)
             : null;
+    context.passes.addCollector(this);
+  }
+
+  /**
+   * Estimates by how many terms the collected ones exceed twice the returned ones. Returns 0 if
+   * other requests hold most of the memory, because more passes would add to an overload.
+   */
+  long estimateExcessTermCount() throws IOException {
+    if (!context.hasLargeMemoryShare()) {
+      return 0;
+    }
+    long termCount = Math.max(table.getSize(), allValues == null ? 0 : allValues.getSize());
+    if (!partition.isPartial() && currentSegment != null) {
+      termCount = Math.max(termCount, reader.countKnownTerms(currentSegment));
+    }
+    return termCount - 2L * type.nodeSize() * Math.max(1, table.getParentCount());
   }
 
   @Override
   public void beginSegment(Segment segment) throws IOException {
+    currentSegment = segment;
     BucketTable values = allValues;
     if (values != null) {
       reader.visitAllValues(segment, value -> values.addDocuments(0, value, 0));
@@ -94,6 +115,20 @@ final class TermsCollector implements BucketCollector {
 
   @Override
   public void collectBatch(DocumentBatch batch) throws IOException {
+    if (!partition.isPartial()) {
+      collectDocuments(batch);
+      return;
+    }
+    for (int entry = 0; entry < batch.size; entry++) {
+      slice.addDocument(context, batch.docs[entry], batch.buckets[entry], batch.scores[entry]);
+      if (slice.size == PARTITION_SLICE_SIZE || entry == batch.size - 1) {
+        collectDocuments(slice);
+        slice.size = 0;
+      }
+    }
+  }
+
+  private void collectDocuments(DocumentBatch batch) throws IOException {
     int valueCount = reader.readValues(batch);
     if (valueCount == batch.size && reader.isSingleValued()) {
       ordinals = context.growArray(ordinals, valueCount);
@@ -158,7 +193,9 @@ final class TermsCollector implements BucketCollector {
               countError,
               buildChildren(candidate.ordinal())));
     }
-    if (countError > 0 && !type.requiredKeys().isEmpty()) {
+    // The merge of partitions can omit buckets although no partition does.
+    if ((countError > 0 || (partition.isPartial() && !buckets.isEmpty()))
+        && !type.requiredKeys().isEmpty()) {
       addAbsentKeys(buckets, countError);
     }
     List<Bucket> omittedCounts = new ArrayList<>();

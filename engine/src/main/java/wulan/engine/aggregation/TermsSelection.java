@@ -19,6 +19,17 @@ final class TermsSelection {
   /** A bucket. A higher {@code rank} is better, and keys decide between equal ranks. */
   record Candidate(long value, long sortPrefix, long count, int ordinal, double rank) {}
 
+  /** The order of the keys that values represent. */
+  interface KeyOrder {
+    /** Returns a long that never falls as the key of {@code value} rises. */
+    long getSortPrefix(long value);
+
+    /** Compares two values in the order of their keys. */
+    default int compareValues(long left, long right) {
+      return Long.compare(left, right);
+    }
+  }
+
   /** A node that is asked for more buckets may be in the last round, and returns them all. */
   private static final int MAX_TRIMMED_NODE_SIZE = 1024;
 
@@ -29,7 +40,7 @@ final class TermsSelection {
   private static final int DEVIATIONS = 4;
 
   private final AggregationType.Terms type;
-  private final ValueReader reader;
+  private final KeyOrder keys;
   private final boolean hasChildren;
   private final int keySign;
   private final Comparator<Candidate> bestFirst;
@@ -52,12 +63,12 @@ final class TermsSelection {
   private long maxOmittedDocCount;
   private double bestOmittedRank = Double.NEGATIVE_INFINITY;
 
-  TermsSelection(AggregationType.Terms type, ValueReader reader, boolean hasChildren) {
+  TermsSelection(AggregationType.Terms type, KeyOrder keys, boolean hasChildren) {
     this.type = type;
     this.hasChildren = hasChildren;
     BucketOrder first = type.order().getFirst();
     BucketOrder keyOrder = first.path().equals(BucketOrder.KEY) ? first : type.order().getLast();
-    this.reader = reader;
+    this.keys = keys;
     keySign = keyOrder.ascending() ? 1 : -1;
     bestFirst =
         (left, right) ->
@@ -66,8 +77,18 @@ final class TermsSelection {
                 : keySign * compareKeys(left, right);
   }
 
+  /** Returns 1 or -1 if a node selects the highest or lowest counts, and 0 if it selects by key. */
+  static int getCountSign(AggregationType.Terms type) {
+    BucketOrder first = type.order().getFirst();
+    return switch (first.path()) {
+      case BucketOrder.KEY -> 0;
+      case BucketOrder.COUNT -> first.ascending() ? -1 : 1;
+      default -> 1;
+    };
+  }
+
   void requireCandidate(long value, long count, int ordinal) {
-    required.add(new Candidate(value, reader.getSortPrefix(value), count, ordinal, 0));
+    required.add(new Candidate(value, keys.getSortPrefix(value), count, ordinal, 0));
   }
 
   void offerCandidate(long value, long count, int ordinal, double rank) {
@@ -76,7 +97,7 @@ final class TermsSelection {
       countOmitted(count, rank);
       return;
     }
-    long sortPrefix = reader.getSortPrefix(value);
+    long sortPrefix = keys.getSortPrefix(value);
     if (worst != null
         && rank == worst.rank()
         && keySign * Long.compare(sortPrefix, worst.sortPrefix()) > 0) {
@@ -178,7 +199,7 @@ final class TermsSelection {
   private int compareKeys(Candidate left, Candidate right) {
     return left.sortPrefix() != right.sortPrefix()
         ? Long.compare(left.sortPrefix(), right.sortPrefix())
-        : reader.compareValues(left.value(), right.value());
+        : keys.compareValues(left.value(), right.value());
   }
 
   private void cutBuffer() {

@@ -34,7 +34,7 @@ import wulan.state.mapping.GeoPoint;
  * Reads the values of one field for batches of documents, as longs that mean the same in every
  * segment: a number is a sortable long, and a string is what the {@link Usage} says.
  */
-final class ValueReader {
+final class ValueReader implements TermsSelection.KeyOrder {
   enum Usage {
     /** A string is an ID of the field's {@link Vocabulary}. */
     KEYS,
@@ -64,6 +64,7 @@ final class ValueReader {
   private final boolean convertsToDouble;
 
   private final ColumnReader columnReader;
+  private final TermPartition partition;
 
   /** Null if the values are numbers, or only their presence matters. */
   private final @Nullable TermValues termValues;
@@ -77,6 +78,17 @@ final class ValueReader {
   private double[] doubles = {};
 
   ValueReader(AggregationContext context, ValueSource source, String aggregationType, Usage usage) {
+    this(context, source, aggregationType, usage, TermPartition.ALL);
+  }
+
+  /** Reads only the values in {@code partition}. A partial one requires {@link Usage#KEYS}. */
+  ValueReader(
+      AggregationContext context,
+      ValueSource source,
+      String aggregationType,
+      Usage usage,
+      TermPartition partition) {
+    this.partition = partition;
     this.context = context;
     geoFunction = source.geoFunction();
     boolean readsPoints = geoFunction != null || usage == Usage.POINTS;
@@ -121,7 +133,7 @@ final class ValueReader {
     } else {
       termValues =
           usage == Usage.KEYS
-              ? new TermIds(context, field == null ? source.field() : field.getPath())
+              ? new TermIds(context, field == null ? source.field() : field.getPath(), partition)
               : new TermHashes(context);
     }
     hasMissingValue = missing != null;
@@ -179,6 +191,27 @@ final class ValueReader {
 
   /** Fills {@link #getValues} and {@link #getEntries}, and returns their length. */
   int readValues(DocumentBatch batch) throws IOException {
+    int length = readAllPartitions(batch);
+    return partition.isPartial() ? columnReader.retainValues(length, this::isInPartition) : length;
+  }
+
+  private boolean isInPartition(long value) {
+    return hasStringKeys() ? value != TermIds.OTHER_PARTITION : partition.containsNumber(value);
+  }
+
+  /** Returns the most terms that a batch, the vocabulary or {@code segment} is known to have. */
+  int countKnownTerms(Segment segment) throws IOException {
+    int batchValueCount = isSingleValued() ? 0 : columnReader.values.length;
+    if (!hasStringKeys()) {
+      return batchValueCount;
+    }
+    Column source = field == null ? null : segment.findColumn(field.getPath());
+    return Math.max(
+        Math.max(batchValueCount, getTermIds().getIdCount()),
+        source == null ? 0 : requireNonNull(source.getTerms()).getTermCount());
+  }
+
+  private int readAllPartitions(DocumentBatch batch) throws IOException {
     if (readsIds) {
       return readIds(requireNonNull(unopenedSegment), batch);
     }
@@ -261,8 +294,14 @@ final class ValueReader {
     return batch.size;
   }
 
-  /** Passes every value of the segment to {@code consumer}; {@link #beginSegment} must follow. */
-  void visitAllValues(Segment segment, LongConsumer consumer) throws IOException {
+  /** Passes every value of the segment to {@code visitor}; {@link #beginSegment} must follow. */
+  void visitAllValues(Segment segment, LongConsumer visitor) throws IOException {
+    LongConsumer consumer =
+        value -> {
+          if (isInPartition(value)) {
+            visitor.accept(value);
+          }
+        };
     beginSegment(segment);
     Column source = openColumn();
     if (source != null && source.getTerms() != null) {
@@ -291,13 +330,13 @@ final class ValueReader {
     return (TermIds) requireNonNull(termValues);
   }
 
-  /** Returns a long that never falls as the key of {@code value} rises. */
-  long getSortPrefix(long value) {
+  @Override
+  public long getSortPrefix(long value) {
     return termValues instanceof TermIds ids ? ids.getSortPrefix(value) : value;
   }
 
-  /** Compares two values in the order of their keys. */
-  int compareValues(long left, long right) {
+  @Override
+  public int compareValues(long left, long right) {
     return termValues instanceof TermIds ids
         ? ids.compareTerms(left, right)
         : Long.compare(left, right);

@@ -50,6 +50,11 @@ final class Vocabulary {
     this.key = key;
   }
 
+  /** Returns a vocabulary for one collector, which no other search shares. */
+  static Vocabulary createUncached() {
+    return new Vocabulary(new Key("", ""));
+  }
+
   static Vocabulary getCurrent(String index, String field) {
     return BY_FIELD.get(new Key(index, field), Vocabulary::new);
   }

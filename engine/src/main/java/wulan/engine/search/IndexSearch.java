@@ -1,11 +1,14 @@
 package wulan.engine.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
@@ -16,6 +19,7 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
+import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
@@ -25,6 +29,7 @@ import wulan.api.search.SearchBody;
 import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.coordinator.search.PartialResult;
 import wulan.coordinator.search.SearchJob;
+import wulan.engine.aggregation.AggregationPasses;
 import wulan.engine.aggregation.Aggregator;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
@@ -32,6 +37,7 @@ import wulan.engine.document.SchemaField;
 import wulan.engine.plan.FilterFields;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
+import wulan.runtime.TaskMemory;
 
 /** One search, compiled once for all of a node's shards of one index. Not thread-safe. */
 final class IndexSearch {
@@ -106,9 +112,24 @@ final class IndexSearch {
   PartialResult searchShards(
       List<Shard> shards, Function<CompiledSearch, SearchExecutor> executorFactory)
       throws IOException {
-    SearchExecutor executor =
-        executorFactory.apply(new CompiledSearch(job, ranker, query, postFilter));
-    try (Aggregator aggregator = createAggregator(shards)) {
+    CompiledSearch search = new CompiledSearch(job, ranker, query, postFilter);
+    AggregationPasses passes = new AggregationPasses(body.aggregations());
+    AtomicReference<PartialResult> lastResult = new AtomicReference<>();
+    List<AggregationResult> aggregations =
+        passes.computeResults(
+            () -> {
+              PartialResult result =
+                  TaskMemory.runTask(() -> runPass(shards, executorFactory.apply(search), passes));
+              lastResult.set(result);
+              return result.aggregations();
+            });
+    PartialResult result = requireNonNull(lastResult.get());
+    return new PartialResult(result.hits(), aggregations, result.terminatedEarly());
+  }
+
+  private PartialResult runPass(
+      List<Shard> shards, SearchExecutor executor, AggregationPasses passes) throws IOException {
+    try (Aggregator aggregator = createAggregator(shards, passes)) {
       Collapser collapser = createCollapser();
       int limit = body.hits().getLimit();
       Hits hits;
@@ -192,11 +213,11 @@ final class IndexSearch {
             .build();
   }
 
-  private @Nullable Aggregator createAggregator(List<Shard> shards) {
+  private @Nullable Aggregator createAggregator(List<Shard> shards, AggregationPasses passes) {
     return body.aggregations().isEmpty()
         ? null
         : new Aggregator(
-            body.aggregations(),
+            passes,
             compiler,
             (topHitsRanker, nestedPath) -> {
               IndexFetch fetch = new IndexFetch(job, compiler, topHitsRanker, nestedPath, query);

@@ -22,7 +22,7 @@ class TermCacheMemoryTest {
 
   /** Adds 10 MB of terms, as an aggregation of {@code field} does. */
   private static void addTerms(String field) {
-    AggregationContext context = new AggregationContext(null, null, null);
+    AggregationContext context = new AggregationContext(null, null, null, null);
     Vocabulary vocabulary = Vocabulary.getCurrent("term-cache-memory", field);
     for (int i = 0; i < 10_000; i++) {
       vocabulary.addTerm(context, new BytesRef("x".repeat(1_000) + i));

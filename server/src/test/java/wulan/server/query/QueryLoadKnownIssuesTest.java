@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,45 +19,17 @@ class QueryLoadKnownIssuesTest {
       """
       {"settings": {"number_of_shards": 1, "number_of_replicas": 0},
        "mappings": {"properties": {"code": {"type": "keyword"}, "title": {"type": "text"}}}}""";
-  private static final String MEMORY_LIMIT = "{'transient': {'search.max_aggregation_memory': %s}}";
 
   private static TestCluster cluster;
 
   @BeforeAll
-  static void loadIndices(@TempDir Path directory) throws IOException {
+  static void startCluster(@TempDir Path directory) throws IOException {
     cluster = new TestCluster(directory, 3);
-    SearchServer server = new SearchServer(cluster.getUri(0));
-    server.loadIndex(
-        "codes",
-        DEFINITION,
-        IntStream.range(0, 200)
-            .mapToObj(
-                number -> {
-                  ObjectNode document = Json.createObject().put("id", "d" + number);
-                  IntStream.range(0, 1_000)
-                      .forEach(i -> document.withArray("code").add(number + "-" + i));
-                  return document;
-                })
-            .toList());
-    cluster.sendExpecting(200, "PUT", "/_cluster/settings", MEMORY_LIMIT.formatted("'1mb'"));
   }
 
   @AfterAll
   static void stopCluster() throws IOException {
-    cluster.sendExpecting(200, "PUT", "/_cluster/settings", MEMORY_LIMIT.formatted("null"));
     cluster.close();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A terms aggregation whose distinct terms exceed the aggregation memory is a 429.",
-      withExceptions = AssertionError.class)
-  void aggregatesMoreDistinctTermsThanFitInMemory() {
-    cluster.sendExpecting(
-        200,
-        "POST",
-        "/codes/_search",
-        "{'size': 0, 'aggs': {'codes': {'terms': {'field': 'code'}}}}");
   }
 
   @Test

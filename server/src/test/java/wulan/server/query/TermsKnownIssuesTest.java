@@ -42,9 +42,7 @@ class TermsKnownIssuesTest {
                   "/codes/_search",
                   """
                   {"size": 0, "aggs": {
-                    "repeated": {"terms": {"field": "code", "min_doc_count": 2}},
-                    "parents": {"terms": {"field": "id", "size": 1}, "aggs": {
-                      "all": {"terms": {"field": "id", "size": 100, "min_doc_count": 0}}}}}}""")
+                    "repeated": {"terms": {"field": "code", "min_doc_count": 2}}}}""")
               .get("aggregations");
     }
   }
@@ -56,15 +54,6 @@ class TermsKnownIssuesTest {
       withExceptions = AssertionError.class)
   void leavesRareTermsOutOfTheOtherCount() {
     assertThat(aggregations.requiredAt("/repeated/sum_other_doc_count").asLong()).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "min_doc_count 0 omits the terms of nodes that lack the parent bucket.",
-      withExceptions = AssertionError.class)
-  void listsTheTermsOfAllNodesUnderAParentBucket() {
-    assertThat(aggregations.requiredAt("/parents/buckets/0/all/buckets").size())
-        .isEqualTo(DOCUMENT_COUNT);
   }
 
   private static ObjectNode createDocument(int number) {

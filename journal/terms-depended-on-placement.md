@@ -1,0 +1,29 @@
+# `min_doc_count` gave results that depended on the placement of shards
+
+**Found by** reading the code, and by an independent test of answers.
+
+## Missing terms with `min_doc_count: 0`
+
+Under a bucket of `terms`, a histogram or `composite`, the terms of nodes without that bucket were missing.
+
+**Cause.** A node lists its zero-count terms only under the parent buckets that it has.
+
+**Fix.** The coordinator also requests such an aggregation under a filter that matches nothing, and merges that result into each parent bucket
+(`ZeroCountTerms`). No message changes, so nodes of 0.2.0 answer it too.
+
+**Cost.** A node lists the terms of such a field twice.
+
+**Test.** `LargeTermsTest.listsTheTermsOfAllNodesUnderAParentBucket`.
+
+## Rare terms in `sum_other_doc_count`
+
+With a `min_doc_count` above 1 and more than 65,535 omitted terms, the sum included terms below that count, beside an error bound of 0.
+
+**Cause.** Only the count over all nodes tells whether a term belongs in the sum, and a node lists at most 65,535 omitted terms.
+
+**Fix.** Such a result no longer claims to be exact: its `doc_count_error_upper_bound` is not 0.
+`LargeTermsTest.reportsAnErrorBoundIfTheOtherCountCanIncludeRareTerms` shows that.
+
+**Still open.** The sum itself is then an upper bound. If two nodes have each of their terms once, the sum for `min_doc_count: 2` tells whether their
+sets of terms intersect, which takes messages in proportion to the number of terms. A longer list would only move the limit.
+`TermsKnownIssuesTest` has the case.
