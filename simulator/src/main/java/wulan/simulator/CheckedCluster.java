@@ -248,8 +248,10 @@ final class CheckedCluster {
     documents.takeFailures();
     // The first message to a restarted node resets the connection. For a write, that causes a retry
     // which a request table of fewer entries than the concurrent writes cannot deduplicate.
-    processes.forEach(process -> documents.getDocuments(process, index, ids));
-    waitUntilAnswered();
+    if (cluster.getShape().replication().requestTableSize() < processes.size()) {
+      processes.forEach(process -> documents.getDocuments(process, index, ids));
+      waitUntilAnswered();
+    }
     processes.forEach(
         process -> documents.indexDocuments(process, index, ids, WriteOptions.DEFAULT));
     waitUntilAnswered();

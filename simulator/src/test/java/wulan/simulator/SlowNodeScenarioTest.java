@@ -7,6 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Lane;
@@ -149,16 +151,28 @@ class SlowNodeScenarioTest {
     assertThat(load.getInSyncRemovalCount()).isZero();
   }
 
-  @Test
-  void nodeWhoseDataLoopStartsNoTaskIsFailed() {
+  /** Without a refresh interval, writes also wait 5.6 s for the lease of the removed copies. */
+  @ParameterizedTest
+  @CsvSource({"1s, 7000", ", 12600"})
+  void nodeWhoseDataLoopStartsNoTaskIsFailed(String refreshInterval, long maxWriteMillis) {
+    if (refreshInterval != null) {
+      checked.admin.createIndex(
+          cluster.listMasters().getFirst().getProcess(),
+          checked.admin.describeIndex(
+              "periodic",
+              48,
+              1,
+              Settings.EMPTY.withSetting("index.refresh_interval", refreshInterval)),
+          indices::addFirst);
+      checked.waitUntilGreen(_ -> true);
+      runSeconds(15);
+    }
     startLoad(dataNodes.subList(0, 11), 50);
     dataNodes.getLast().getMachine().setLoopStalled(Lane.Kind.DATA, true);
     runSeconds(15);
 
     assertThat(describeDamage()).isEqualTo("1 evictions, 0 red shards");
-    assertThat(load.takeMaxWriteMillis())
-        .as("7 s for the failover, and 5.6 s for the state lease of the removed copies")
-        .isLessThan(7000 + 5600);
+    assertThat(load.takeMaxWriteMillis()).isLessThan(maxWriteMillis);
   }
 
   /** The limit on slow nodes must not apply to nodes that their peers cannot reach. */

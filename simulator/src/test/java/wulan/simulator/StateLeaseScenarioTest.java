@@ -216,6 +216,17 @@ class StateLeaseScenarioTest {
     assertThat(awaitSeqNo(startWrite(primary), Nanos.ofMillis(300))).isOne();
   }
 
+  /** The stopped nodes still count as online, so they become the sole copy's first witnesses. */
+  @Test
+  void writeAfterARemovalWaitsOnlyForTheReplacementOfStoppedWitnesses() {
+    otherNodes.forEach(this::stopNode);
+    checked.admin.updateIndexSetting(
+        primary.getProcess(), indices.getFirst().uuid(), IndexSettings.REPLICA_COUNT.key(), 0);
+    simulation.runUntil(() -> getRouting().copies().size() == 1, Nanos.ofSeconds(1));
+
+    assertThat(awaitSeqNo(startWrite(primary), Nanos.ofSeconds(3))).isOne();
+  }
+
   @Test
   void writeWaitsOnlyUntilTheNodeOfTheRemovedCopyHasRestarted() {
     Runnable restart = checked.supervisor.holdNode(replica);
