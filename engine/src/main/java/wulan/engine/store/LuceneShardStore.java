@@ -126,7 +126,6 @@ final class LuceneShardStore implements ShardStore {
             collector,
             usage,
             filterStatistics,
-            state::hasDeletedDocs,
             this::recommitIdleStore);
   }
 
