@@ -36,11 +36,11 @@ public final class SegmentReader extends LeafReader {
       new LeafMetaData(Version.LATEST.major, Version.LATEST, null, false);
 
   private final SegmentIndex index;
-  private final @Nullable LiveDocuments liveDocs;
+  private final @Nullable FixedBitSet liveDocs;
   private final int liveCount;
 
   /** {@code liveDocs} is null if all documents are live. */
-  public SegmentReader(SegmentIndex index, @Nullable LiveDocuments liveDocs, int liveCount) {
+  public SegmentReader(SegmentIndex index, @Nullable FixedBitSet liveDocs, int liveCount) {
     this.index = index;
     this.liveDocs = liveDocs;
     this.liveCount = liveCount;
@@ -53,13 +53,7 @@ public final class SegmentReader extends LeafReader {
 
   @Override
   public @Nullable Terms terms(String field) throws IOException {
-    Terms terms = index.findTerms(field);
-    return terms == null || liveDocs == null ? terms : new LiveTerms(index, field, terms, liveDocs);
-  }
-
-  /** Returns the number of live documents in {@code postings}, which are of this segment. */
-  public int countLiveDocs(Postings postings) {
-    return liveDocs == null ? postings.getDocFreq() : liveDocs.countDocs(postings);
+    return index.findTerms(field);
   }
 
   @Override
@@ -102,7 +96,7 @@ public final class SegmentReader extends LeafReader {
 
   @Override
   public @Nullable FixedBitSet getLiveDocs() {
-    return liveDocs == null ? null : liveDocs.docs();
+    return liveDocs;
   }
 
   @Override

@@ -126,6 +126,7 @@ final class LuceneShardStore implements ShardStore {
             collector,
             usage,
             filterStatistics,
+            state::hasDeletedDocs,
             this::recommitIdleStore);
   }
 

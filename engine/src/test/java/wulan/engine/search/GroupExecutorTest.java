@@ -111,8 +111,11 @@ class GroupExecutorTest {
     checkSearches(expectedSeqNos);
   }
 
+  /**
+   * Dropping a deleted document changes scores, which a client that pages by score would notice.
+   */
   @Test
-  void reordersASegmentWithDeletionsWithoutAWrite() throws IOException {
+  void reordersASegmentWithDeletionsOnlyAfterAWrite() throws IOException {
     shard.addDocuments(1_100, n -> "{\"kind\":\"k%d\"}".formatted(n % 4));
     shard.getStore().forceMerge(1);
     shard.deleteDocument("7");
@@ -120,6 +123,8 @@ class GroupExecutorTest {
     for (int i = 0; i < 20_000; i++) {
       findMatches(i < 5_000 ? "{'match_all':{}}" : "{'term':{'kind':'k1'}}");
     }
+    assertThat(getSortFields()).isEmpty();
+    shard.deleteDocument("8");
     TestIndices.waitUntil(() -> getSortFields().equals(List.of("kind")));
   }
 

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.apache.lucene.document.Document;
@@ -54,7 +55,6 @@ import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
-import wulan.engine.index.SegmentReader;
 import wulan.replication.Operation;
 import wulan.replication.source.ValueSelector;
 
@@ -83,17 +83,16 @@ final class ReferenceIndex {
         .hasSize(latest.size())
         .hasSameElementsAs(latest.keySet());
 
+    // Scores depend on deleted documents too, so the reference holds those that the snapshot has.
+    SortedSet<Long> presentSeqNos = new TreeSet<>();
     for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
-      CheckIndex.testLiveDocs(SlowCodecReaderWrapper.wrap(leaf.reader()), null, true);
-      // CheckIndex expects statistics that include deleted documents.
-      checkLeaf(
-          SlowCodecReaderWrapper.wrap(
-              new SegmentReader(SegmentReader.getIndex(leaf), null, leaf.reader().maxDoc())));
+      checkLeaf(SlowCodecReaderWrapper.wrap(leaf.reader()));
       NumericDocValues seqNos = DocValues.getNumeric(leaf.reader(), MetaFields.SEQ_NO);
       Bits roots = snapshot.getRootDocuments(leaf);
       for (int doc = seqNos.nextDoc();
           doc != NumericDocValues.NO_MORE_DOCS;
           doc = seqNos.nextDoc()) {
+        presentSeqNos.add(seqNos.longValue());
         if (roots == null || roots.get(doc)) {
           Operation expected = history.get((int) seqNos.longValue());
           assertThat(snapshot.readDocument(leaf.docBase + doc, ValueSelector.ALL).source())
@@ -107,7 +106,7 @@ final class ReferenceIndex {
         }
       }
     }
-    try (DirectoryReader reference = buildReference(latest)) {
+    try (DirectoryReader reference = buildReference(presentSeqNos, latest)) {
       compareStatistics(snapshot.getReader(), reference);
       for (int count = 0; count < 60; count++) {
         Query query = createQuery(2);
@@ -122,6 +121,7 @@ final class ReferenceIndex {
   }
 
   private static void checkLeaf(CodecReader reader) throws IOException {
+    CheckIndex.testLiveDocs(reader, null, true);
     CheckIndex.testFieldInfos(reader, null, true);
     CheckIndex.testFieldNorms(reader, null, true);
     CheckIndex.testPostings(reader, null, false, CheckIndex.Level.MIN_LEVEL_FOR_SLOW_CHECKS, true);
@@ -129,9 +129,8 @@ final class ReferenceIndex {
     CheckIndex.testDocValues(reader, null, true);
   }
 
-  private DirectoryReader buildReference(Map<String, Operation> latest) throws IOException {
-    SortedSet<Long> seqNos = new TreeSet<>();
-    latest.values().forEach(operation -> seqNos.add(operation.seqNo()));
+  private DirectoryReader buildReference(Set<Long> seqNos, Map<String, Operation> latest)
+      throws IOException {
     ByteBuffersDirectory directory = new ByteBuffersDirectory();
     IndexWriterConfig config =
         new IndexWriterConfig(schema.getIndexAnalyzer()).setMergePolicy(NoMergePolicy.INSTANCE);
@@ -142,9 +141,13 @@ final class ReferenceIndex {
         block.getLast().add(new StringField(MetaFields.ID, operation.id(), Field.Store.NO));
         for (Document document : block) {
           document.add(new NumericDocValuesField(MetaFields.SEQ_NO, seqNo));
+          document.add(
+              new StringField(
+                  "live", String.valueOf(latest.get(operation.id()) == operation), Field.Store.NO));
         }
         writer.addDocuments(block);
       }
+      writer.deleteDocuments(new Term("live", "false"));
     }
     return DirectoryReader.open(directory);
   }
@@ -153,20 +156,18 @@ final class ReferenceIndex {
     assertThat(actual.numDocs()).isEqualTo(expected.numDocs());
     for (String field : List.of("title", "summary", "label", "tags", "offers.note")) {
       Term term = new Term(field, listings.createWord());
-      assertThat(readStatistics(actual, term, actual.hasDeletions()))
+      assertThat(readStatistics(actual, term))
           .as("%s", term)
-          .isEqualTo(readStatistics(expected, term, actual.hasDeletions()));
+          .isEqualTo(readStatistics(expected, term));
     }
   }
 
-  /** With {@code scoredOnly}, omits the statistics that are upper bounds after a deletion. */
-  private static List<Number> readStatistics(IndexReader reader, Term term, boolean scoredOnly)
-      throws IOException {
+  private static List<Number> readStatistics(IndexReader reader, Term term) throws IOException {
     return List.of(
         reader.docFreq(term),
-        scoredOnly ? 0 : reader.totalTermFreq(term),
+        reader.totalTermFreq(term),
         reader.getDocCount(term.field()),
-        scoredOnly ? 0 : reader.getSumDocFreq(term.field()),
+        reader.getSumDocFreq(term.field()),
         reader.getSumTotalTermFreq(term.field()));
   }
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.stream.IntStream;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,14 +34,19 @@ class QueryLoadKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "A terms aggregation whose distinct terms exceed the aggregation memory is a 429.",
+      value = "A flush drops deleted documents from the term statistics, which changes scores.",
       withExceptions = AssertionError.class)
-  void aggregatesMoreDistinctTermsThanFitInMemory() {
-    cluster.sendExpecting(
-        200,
-        "POST",
-        "/codes/_search",
-        "{'size': 0, 'aggs': {'codes': {'terms': {'field': 'code'}}}}");
+  void keepsScoresAcrossAFlushWithoutAWrite() {
+    new SearchServer(cluster.getUri(0))
+        .loadIndex(
+            "titles",
+            DEFINITION,
+            List.of(createListing("1", "sepeda"), createListing("2", "sepeda")));
+    cluster.sendOk("PUT", "/titles/_doc/2", createListing("2", "mobil").toString());
+    double score = getTopScore("titles");
+    cluster.sendOk("POST", "/titles/_flush", null);
+    cluster.sendOk("POST", "/titles/_refresh", null);
+    assertThat(getTopScore("titles")).isEqualTo(score);
   }
 
   @Test
@@ -69,5 +74,16 @@ class QueryLoadKnownIssuesTest {
             .length();
     cluster.sendExpecting(200, "PUT", "/_cluster/settings", sizeLimit.formatted("null"));
     assertThat(responseLength).isLessThan(3 << 19);
+  }
+
+  private static ObjectNode createListing(String id, String title) {
+    return Json.createObject().put("id", id).put("title", title);
+  }
+
+  private static double getTopScore(String index) {
+    return cluster
+        .sendOk("GET", "/" + index + "/_search?q=title:sepeda", null)
+        .at("/hits/max_score")
+        .asDouble();
   }
 }

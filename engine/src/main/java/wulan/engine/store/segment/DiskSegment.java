@@ -70,7 +70,7 @@ public final class DiskSegment extends Segment {
    */
   public DiskSegment(StoreFiles files, String name, boolean verifiesBlocks) throws IOException {
     file = new ReadableFile(files.getDirectory(), name);
-    List<Closeable> resources = new ArrayList<>(List.of(fieldLengths, file));
+    List<Closeable> resources = new ArrayList<>(List.of(file));
     // An index is rebuilt from the records only if a read of the file has already failed before.
     boolean unreadable = files.getDirectory().getUnreadableRanges().containsFile(name);
     unreadableRanges = files.getDirectory().getUnreadableRanges();
@@ -153,17 +153,6 @@ public final class DiskSegment extends Segment {
     if (!layout2) {
       blocks.preloadSections();
       cachedRecords.preloadFrames();
-    }
-  }
-
-  /** Restores the field lengths that searches have needed from this merge's {@code inputs}. */
-  void preloadFieldLengths(List<SegmentView> inputs) throws IOException {
-    if (index != null) {
-      for (SegmentView input : inputs) {
-        for (String field : input.segment().fieldLengths.listRestoredFields()) {
-          fieldLengths.preloadField(index, field);
-        }
-      }
     }
   }
 

@@ -126,16 +126,11 @@ public final class SegmentWriter {
     return droppedSeqNo;
   }
 
-  private DiskSegment openWrittenSegment(StoreFiles files, String name) throws IOException {
+  private static DiskSegment openWrittenSegment(StoreFiles files, String name) throws IOException {
     DiskSegment segment = new DiskSegment(files, name, false);
-    try {
-      if (segment.needsReindexing()) {
-        throw new IOException("the new segment " + name + " does not match its checksums");
-      }
-      segment.preloadFieldLengths(task.inputs());
-    } catch (IOException | RuntimeException exception) {
+    if (segment.needsReindexing()) {
       segment.releaseReference();
-      throw exception;
+      throw new IOException("the new segment " + name + " does not match its checksums");
     }
     return segment;
   }
