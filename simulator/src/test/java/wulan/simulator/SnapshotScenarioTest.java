@@ -165,7 +165,10 @@ class SnapshotScenarioTest {
 
     checked.simulation.runFor(3 * MINUTE_NANOS);
 
-    assertThat(listSnapshots()).extracting(SnapshotEntry::name).hasSize(2).contains("foreign");
+    assertThat(listSnapshots())
+        .extracting(SnapshotEntry::name)
+        .hasSize(3)
+        .startsWith(own.name(), "foreign");
   }
 
   @Test
