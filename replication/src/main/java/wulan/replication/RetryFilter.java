@@ -44,8 +44,8 @@ final class RetryFilter {
     List<RequestTable.Match> matches = requests.findMatches(requestId, write.filteredSeqNo);
     if (write.request.retry()
         && matches.size() < write.knownResults.length
-        && !requests.coversRequest(
-            requestId, Math.max(write.request.knownCommitPoint(), write.filteredSeqNo))) {
+        && Math.max(write.request.knownCommitPoint(), write.filteredSeqNo)
+            < requests.getHorizon()) {
       // A failover can discard an uncommitted horizon, and assign its sequence number again.
       return requests.getHorizon() <= log.getCommitPoint()
           ? new WriteResponse.RetryUnverified(
@@ -93,8 +93,8 @@ final class RetryFilter {
    */
   void recordResults(PendingWrite write, WriteResolver.Resolved resolved, List<LogEntry> entries) {
     WriteResolver.CursorUpdate cursor = resolved.cursor();
-    if (cursor != null) {
-      entries.addAll(cursor.entries());
+    if (cursor != null && cursor.entry() != null) {
+      entries.add(cursor.entry());
     }
     int entryIndex = 0;
     for (WriteResult result : resolved.results()) {

@@ -49,15 +49,14 @@ class JobResumptionTest {
       log.put(id, new Operation(1, log.size(), id, null, 1, new byte[] {'{', '}'}, 0, -1, 0));
     }
     JobCursor cursor =
-        new JobCursor(JOB_ID, 0, JobPosition.START, JobPosition.START, JobCounts.ZERO, null, null);
+        new JobCursor(JOB_ID, 0, JobPosition.START, JobPosition.START, JobCounts.ZERO, null);
     CursorRecord record =
         new CursorRecord(
             List.of(cursor),
             Stream.of("a", "b")
                 .map(
                     id -> new CursorRecord.Step(JobPosition.ofId(id), CursorRecord.Outcome.DELETED))
-                .toList(),
-            0);
+                .toList());
     log.put(
         CursorRecord.ID,
         new Operation(
@@ -76,7 +75,7 @@ class JobResumptionTest {
             CursorRecord.ID,
             null,
             new WriteItem.Delete(),
-            new WriteItem.AdvanceCursor(JOB_ID, 0, JobPosition.START, new long[0], null));
+            new WriteItem.AdvanceCursor(JOB_ID, 0, JobPosition.START, new long[0]));
     WriteResolver.ShardView shard =
         new WriteResolver.ShardView(
             SHARD_ID,

@@ -183,8 +183,7 @@ class JobScenarioTest {
                 new JobWrite.Item(
                     DocumentRouting.computeShardNumber(destination, "a"), 0, outdated)),
             null,
-            1,
-            null);
+            1);
     Runnable sendBatch =
         () ->
             this.<JobWrite.Result>awaitResult(
@@ -341,19 +340,6 @@ class JobScenarioTest {
 
   /** The batch runs after the new owner has read the cursors, and leaves nothing for its search. */
   @Test
-  void newOwnerKeepsTheThrottledTimeOfTheFormerOne() {
-    Job job = startJob(new JobAction.Delete(), 0.2);
-    simulation.runFor(Nanos.ofSeconds(12));
-    getClient().node().getMachine().losePower();
-
-    simulation.runUntil(
-        () -> getState().jobs().findJob(job.getId()).startCount() > 1, TIMEOUT_NANOS);
-
-    simulation.runUntil(() -> getClient() != null, TIMEOUT_NANOS);
-    assertThat(resumeJob(job).throttledMillis()).isGreaterThan(9_000);
-  }
-
-  @Test
   void countsIncludeALateBatchOfTheFormerOwner() {
     Job job = startPausedJob(new JobAction.Delete());
     getPrimary().getMachine().losePower();
@@ -377,8 +363,7 @@ class JobScenarioTest {
             JobPosition.START,
             items,
             null,
-            1,
-            null);
+            1);
     NodeProcess worker = primary.getProcess();
     this.<JobWrite.Result>awaitResult(
         worker,

@@ -165,10 +165,7 @@ class SnapshotScenarioTest {
 
     checked.simulation.runFor(3 * MINUTE_NANOS);
 
-    assertThat(listSnapshots())
-        .extracting(SnapshotEntry::name)
-        .hasSize(3)
-        .startsWith(own.name(), "foreign");
+    assertThat(listSnapshots()).extracting(SnapshotEntry::name).hasSize(2).contains("foreign");
   }
 
   @Test

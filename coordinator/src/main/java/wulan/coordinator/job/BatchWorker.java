@@ -233,8 +233,7 @@ final class BatchWorker {
                   request.after(),
                   items,
                   filter,
-                  job.parameters().requiredCopyCount(),
-                  request.delays()),
+                  job.parameters().requiredCopyCount()),
               JobContext.CALL_TIMEOUT_NANOS * 2 / 3,
               job.parameters().timeoutNanos(),
               callback.onResult(

@@ -1,7 +1,5 @@
 package wulan.coordinator.snapshot;
 
-import static java.util.Objects.requireNonNull;
-
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
@@ -14,9 +12,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Ids;
@@ -84,27 +80,18 @@ public final class SnapshotSchedules {
       if (!policy.spec().repository().equals(repository)) {
         continue;
       }
-      Map<Boolean, List<SnapshotEntry>> entriesByStarted =
+      List<SnapshotEntry> scheduled =
           snapshots.stream()
               .filter(
                   entry ->
                       entry.clusterUuid() == state.clusterUuid()
-                          && policy.name().equals(entry.policyName()))
-              .collect(
-                  Collectors.partitioningBy(
-                      entry -> policy.hasStarted(entry.runId(), entry.startMillis())));
-      List<SnapshotEntry> scheduled = requireNonNull(entriesByStarted.get(true));
-      // A cluster on copied data directories also owns the snapshots that precede its first one.
-      long forkSequence =
-          requireNonNull(entriesByStarted.get(false)).stream()
-              .mapToLong(SnapshotEntry::sequence)
-              .min()
-              .orElse(-1);
-      Predicate<SnapshotEntry> isExclusive = entry -> entry.sequence() > forkSequence;
+                          && policy.name().equals(entry.policyName())
+                          && policy.hasStarted(entry.runId(), entry.startMillis()))
+              .toList();
       Predicate<SnapshotEntry> hasIndex = entry -> !entry.indices().isEmpty();
       expired.addAll(
-          applyRetention(state, policy, scheduled.stream().filter(hasIndex).toList(), isExclusive));
-      expired.addAll(applyRetention(state, policy, scheduled, hasIndex.negate().and(isExclusive)));
+          applyRetention(state, policy, scheduled.stream().filter(hasIndex).toList(), hasIndex));
+      expired.addAll(applyRetention(state, policy, scheduled, hasIndex.negate()));
     }
     return expired;
   }
