@@ -34,7 +34,8 @@ import wulan.runtime.CorruptDataException;
 
 /**
  * A segment in one immutable file; see {@link SegmentLayout} and {@link Layout2Format}. A corrupt
- * block of a section fails the store. A corrupt record fails only the reads of that record.
+ * block of a section fails the store, unless its parity restores it. A corrupt record fails only
+ * the reads of that record.
  */
 public final class DiskSegment extends Segment {
   private final ReadableFile file;
@@ -162,7 +163,7 @@ public final class DiskSegment extends Segment {
   }
 
   public @Nullable String getDamage() {
-    return damage;
+    return damage != null ? damage : blocks.getDamage();
   }
 
   public void setDamage(String description) {
