@@ -1,7 +1,6 @@
 package wulan.engine.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.ListingHistory.INDEX;
 import static wulan.engine.store.TestIndices.SHARD_ID;
 
@@ -15,11 +14,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import wulan.engine.store.file.BlockFile;
-import wulan.engine.store.file.ReadableFile;
-import wulan.engine.store.file.SectionEntry;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.ShardStore;
 import wulan.runtime.CorruptDataException;
@@ -96,71 +90,6 @@ class SegmentCorruptionTest {
     try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
       history.verifySnapshot(snapshot);
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"tables", "dictionary", "tables.parity"})
-  void servesAndRewritesASegmentWithACorruptSection(String sectionName) throws IOException {
-    String name = segmentFile.getFileName().toString();
-    try (ReadableFile file = new ReadableFile(directory, name)) {
-      SectionEntry section =
-          BlockFile.readContents(file).sections().stream()
-              .filter(entry -> entry.name().equals(sectionName))
-              .findAny()
-              .orElseThrow();
-      flipBit(segmentFile, (int) (section.offset() + section.length() / 2));
-    }
-
-    ShardStore store = provider.openStore(SHARD_ID, INDEX);
-
-    history.verifyDocuments(store, history.getLastSeqNo());
-    store.verifyFile(name);
-    try (ShardStore.PinnedCommit pin = store.pinLastCommit()) {
-      assertThat(pin.listFiles()).noneMatch(file -> file.name().equals(name));
-    }
-    assertThat(store.findFault()).isNull();
-    history.verifyDocuments(store, history.getLastSeqNo());
-  }
-
-  /** Each open must restore both files, or the next corruption would leave no intact one. */
-  @Test
-  void opensAStoreWhoseCommitFileOrMirrorIsCorrupt() throws IOException {
-    for (String prefix : List.of("commit", "mirror", "commit")) {
-      flipBit(findFile(prefix), 30);
-
-      assertThat(provider.describeStore(SHARD_ID).commit().seqNo())
-          .isEqualTo(history.getLastSeqNo());
-      try (ShardStore store = provider.openStore(SHARD_ID, INDEX)) {
-        history.verifyDocuments(store, history.getLastSeqNo());
-      }
-    }
-  }
-
-  @Test
-  void keepsTheFilesOfAStoreWhoseCommitFileAndMirrorAreCorrupt() throws IOException {
-    flipBit(findFile("commit"), 30);
-    flipBit(findFile("mirror"), 30);
-    List<String> names = directory.listFiles();
-
-    assertThatThrownBy(() -> provider.openStore(SHARD_ID, INDEX))
-        .isInstanceOf(CorruptDataException.class);
-    assertThat(directory.listFiles()).isEqualTo(names);
-  }
-
-  private Path findFile(String prefix) throws IOException {
-    return directory
-        .getPath()
-        .resolve(
-            directory.listFiles().stream()
-                .filter(name -> name.startsWith(prefix))
-                .findAny()
-                .orElseThrow());
-  }
-
-  private static void flipBit(Path file, int offset) throws IOException {
-    byte[] content = Files.readAllBytes(file);
-    content[offset] ^= 1;
-    Files.write(file, content, StandardOpenOption.WRITE);
   }
 
   private void zeroRange(byte[] intact, int offset) throws IOException {

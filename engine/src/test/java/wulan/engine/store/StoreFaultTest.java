@@ -104,8 +104,6 @@ class StoreFaultTest {
   void refusesToOpenAStoreWithAMissingOrTruncatedFile() throws IOException {
     for (int fault = 0; fault < 4; fault++) {
       Path root = createStore("fault" + fault, 100);
-      // The mirror, which sorts second, would replace a truncated commit file.
-      Files.delete(listFiles(findShard(root).getIndexPath()).get(1));
       Path file = listFiles(findShard(root).getIndexPath()).get(fault % 2);
       if (fault < 2) {
         Files.delete(file);
@@ -277,7 +275,7 @@ class StoreFaultTest {
         endSeqNo += 50;
         assertThatThrownBy(() -> store.commitStore(new byte[0]))
             .isInstanceOf(StoreRefusedException.class);
-        assertThat(listFiles(findShard(root).getIndexPath())).hasSize(3);
+        assertThat(listFiles(findShard(root).getIndexPath())).hasSize(2);
       }
       store.refreshReader();
       try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
@@ -309,7 +307,7 @@ class StoreFaultTest {
         assertThatThrownBy(store::pinLastCommit).isInstanceOf(CorruptRecordException.class);
       }
 
-      TestIndices.waitUntil(() -> listFiles(findShard(root).getIndexPath()).size() == 4);
+      TestIndices.waitUntil(() -> listFiles(findShard(root).getIndexPath()).size() == 3);
     }
   }
 
@@ -418,7 +416,7 @@ class StoreFaultTest {
       while (pinnedFiles.stream().anyMatch(Files::exists)) {
         Thread.onSpinWait();
       }
-      assertThat(listFiles(indexPath)).hasSize(3);
+      assertThat(listFiles(indexPath)).hasSize(2);
     }
   }
 
@@ -482,7 +480,7 @@ class StoreFaultTest {
       store.forceMerge(1);
       store.commitStore(new byte[0]);
       // Replaced segments are deleted in the background, and must not be the ones corrupted.
-      TestIndices.waitUntil(() -> listFiles(findShard(root).getIndexPath()).size() == 3);
+      TestIndices.waitUntil(() -> listFiles(findShard(root).getIndexPath()).size() == 2);
     }
     return root;
   }

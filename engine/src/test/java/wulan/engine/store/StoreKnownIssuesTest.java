@@ -42,6 +42,16 @@ class StoreKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
+      value = "A corrupt commit file makes the shard red although its records are intact.",
+      withExceptions = AssertionError.class)
+  void opensAStoreWhoseCommitFileIsCorrupt() throws IOException {
+    corruptFile("commit", "WulanCommit");
+
+    assertThatCode(() -> provider.openStore(SHARD_ID, INDEX)).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "One corrupt live document prevents every file copy of its shard.",
       withExceptions = AssertionError.class)
   void copiesTheFilesOfAStoreWithACorruptDocument() throws IOException {

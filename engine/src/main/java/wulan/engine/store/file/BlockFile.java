@@ -4,13 +4,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.lucene.store.ByteArrayDataInput;
-import org.jspecify.annotations.Nullable;
 import wulan.runtime.CorruptDataException;
 
 /**
@@ -29,8 +27,6 @@ public final class BlockFile implements Closeable {
   private final ReadableFile file;
   private final Consumer<IOException> failureListener;
   private final Map<String, Section> sections = new LinkedHashMap<>();
-  private final Map<String, SectionEntry> parityEntries = new HashMap<>();
-  private volatile @Nullable String damage;
 
   /**
    * Takes ownership of {@code file}, and reads nothing from it yet.
@@ -45,10 +41,6 @@ public final class BlockFile implements Closeable {
     this.file = file;
     this.failureListener = failureListener;
     for (SectionEntry entry : entries) {
-      if (entry.name().endsWith(SectionParity.NAME_SUFFIX)) {
-        parityEntries.put(entry.name(), entry);
-        continue;
-      }
       sections.put(
           entry.name(),
           new Section(
@@ -84,11 +76,6 @@ public final class BlockFile implements Closeable {
       entries.add(SectionEntry.readEntry(input));
     }
     return new Contents(metadata, entries);
-  }
-
-  /** Describes a corrupt block that has been restored from its parity, or returns null. */
-  public @Nullable String getDamage() {
-    return damage;
   }
 
   public List<String> listSections() {
@@ -134,77 +121,19 @@ public final class BlockFile implements Closeable {
   }
 
   private void readBlock(SectionEntry entry, int blockIndex, ByteBuffer target) throws IOException {
+    long offset = entry.offset() + ((long) blockIndex << Section.BLOCK_SHIFT);
     try {
-      readOrRestoreBlock(entry, blockIndex, target);
+      file.readFully(target, offset);
+      int checksum = ReadableFile.computeChecksum(target.flip());
+      if (checksum != entry.blockChecksums()[blockIndex]) {
+        throw new CorruptDataException(
+            "checksum of the block at offset %d must be %08x, but was %08x in section [%s] of %s"
+                .formatted(
+                    offset, entry.blockChecksums()[blockIndex], checksum, entry.name(), file));
+      }
     } catch (IOException exception) {
       failureListener.accept(exception);
       throw exception;
     }
-  }
-
-  private void readOrRestoreBlock(SectionEntry entry, int blockIndex, ByteBuffer target)
-      throws IOException {
-    try {
-      readStoredBlock(entry, blockIndex, target);
-    } catch (CorruptDataException exception) {
-      SectionEntry parity = parityEntries.get(entry.name() + SectionParity.NAME_SUFFIX);
-      if (parity == null) {
-        throw exception;
-      }
-      byte[] restored = restoreBlock(entry, blockIndex, parity);
-      target.rewind().put(0, restored, 0, target.limit());
-      verifyBlock(entry, blockIndex, target);
-      damage = exception.getMessage();
-    }
-  }
-
-  /** Returns the block, padded with zeros. Throws if a block that it depends on is corrupt. */
-  private byte[] restoreBlock(SectionEntry entry, int blockIndex, SectionEntry parity)
-      throws IOException {
-    int parityIndex = blockIndex % SectionParity.BLOCK_COUNT;
-    byte[] restored = readPaddedBlock(parity, parityIndex);
-    int blockCount = entry.blockChecksums().length;
-    for (int index = parityIndex; index < blockCount; index += SectionParity.BLOCK_COUNT) {
-      if (index != blockIndex) {
-        byte[] block = readPaddedBlock(entry, index);
-        for (int offset = 0; offset < block.length; offset++) {
-          restored[offset] ^= block[offset];
-        }
-      }
-    }
-    return restored;
-  }
-
-  private byte[] readPaddedBlock(SectionEntry entry, int blockIndex) throws IOException {
-    byte[] block = new byte[Section.BLOCK_BYTES];
-    long remainingBytes = entry.length() - ((long) blockIndex << Section.BLOCK_SHIFT);
-    readStoredBlock(
-        entry, blockIndex, ByteBuffer.wrap(block, 0, (int) Math.min(block.length, remainingBytes)));
-    return block;
-  }
-
-  private void readStoredBlock(SectionEntry entry, int blockIndex, ByteBuffer target)
-      throws IOException {
-    file.readFully(target, computeBlockOffset(entry, blockIndex));
-    verifyBlock(entry, blockIndex, target.flip());
-  }
-
-  private void verifyBlock(SectionEntry entry, int blockIndex, ByteBuffer block)
-      throws CorruptDataException {
-    int checksum = ReadableFile.computeChecksum(block);
-    if (checksum != entry.blockChecksums()[blockIndex]) {
-      throw new CorruptDataException(
-          "checksum of the block at offset %d must be %08x, but was %08x in section [%s] of %s"
-              .formatted(
-                  computeBlockOffset(entry, blockIndex),
-                  entry.blockChecksums()[blockIndex],
-                  checksum,
-                  entry.name(),
-                  file));
-    }
-  }
-
-  private static long computeBlockOffset(SectionEntry entry, int blockIndex) {
-    return entry.offset() + ((long) blockIndex << Section.BLOCK_SHIFT);
   }
 }

@@ -4,14 +4,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 import org.apache.lucene.util.IOFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link BlockFile} from start to end. Closing it before {@link #finishFile} deletes the
@@ -25,7 +22,6 @@ public final class BlockFileWriter implements Closeable {
   private final SyncingStream stream;
   private final IndexOutput output;
   private final List<SectionEntry> sections = new ArrayList<>();
-  private final Map<String, SectionParity> paritiesBySection = new LinkedHashMap<>();
   private boolean finished;
 
   public BlockFileWriter(StoreDirectory directory, String name, FileFormat format)
@@ -40,12 +36,6 @@ public final class BlockFileWriter implements Closeable {
   /** Starts a section, whose file pointer starts at 0. Close it before anything else is written. */
   public IndexOutput createSection(String sectionName) {
     return new OutputStreamIndexOutput(name, name, new SectionStream(sectionName), BUFFER_BYTES);
-  }
-
-  /** Like {@link #createSection}, and adds a {@link SectionParity} to the end of the file. */
-  public IndexOutput createSectionWithParity(String sectionName) {
-    paritiesBySection.put(sectionName, new SectionParity());
-    return createSection(sectionName);
   }
 
   /**
@@ -63,11 +53,6 @@ public final class BlockFileWriter implements Closeable {
    * @param opener receives the length of the file
    */
   public <T> T finishFile(byte[] metadata, IOFunction<Long, T> opener) throws IOException {
-    for (Map.Entry<String, SectionParity> entry : paritiesBySection.entrySet()) {
-      try (IndexOutput section = createSection(entry.getKey() + SectionParity.NAME_SUFFIX)) {
-        entry.getValue().writeParity(section);
-      }
-    }
     ByteBuffersDataOutput contents = new ByteBuffersDataOutput();
     contents.writeVInt(metadata.length);
     contents.writeBytes(metadata);
@@ -101,12 +86,10 @@ public final class BlockFileWriter implements Closeable {
     private final String sectionName;
     private final long startOffset = output.getFilePointer();
     private final BlockChecksums checksums = new BlockChecksums();
-    private final @Nullable SectionParity parity;
     private boolean closed;
 
     SectionStream(String sectionName) {
       this.sectionName = sectionName;
-      parity = paritiesBySection.get(sectionName);
     }
 
     @Override
@@ -117,9 +100,6 @@ public final class BlockFileWriter implements Closeable {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       checksums.appendBytes(bytes, offset, length);
-      if (parity != null) {
-        parity.appendBytes(bytes, offset, length);
-      }
       output.writeBytes(bytes, offset, length);
     }
 

@@ -34,8 +34,7 @@ import wulan.runtime.CorruptDataException;
 
 /**
  * A segment in one immutable file; see {@link SegmentLayout} and {@link Layout2Format}. A corrupt
- * block of a section fails the store, unless its parity restores it. A corrupt record fails only
- * the reads of that record.
+ * block of a section fails the store. A corrupt record fails only the reads of that record.
  */
 public final class DiskSegment extends Segment {
   private final ReadableFile file;
@@ -163,7 +162,7 @@ public final class DiskSegment extends Segment {
   }
 
   public @Nullable String getDamage() {
-    return damage != null ? damage : blocks.getDamage();
+    return damage;
   }
 
   public void setDamage(String description) {
