@@ -376,14 +376,13 @@ final class SearchContexts {
           context.runningSearchCount--;
           scheduleExpiry(context);
         };
-    new SearchExecution(
+    SearchExecution.executeSearch(
             services,
             task,
             context.targets,
             completeRequest,
             nowMillis,
-            callback.runBefore(completeSearch))
-        .startSearch();
+            callback.runBefore(completeSearch));
   }
 
   private ContextList selectContexts(SelectContexts request) {

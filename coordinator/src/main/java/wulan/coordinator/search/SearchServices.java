@@ -10,6 +10,7 @@ import wulan.runtime.NodeFormat;
 record SearchServices(
     Lane lane,
     CopyDirectory directory,
+OfflinePeers offlinePeers, StateConfirmer stateConfirmer, SearchRetries retries,
     SearchAdmission admission,
     SearchTasks tasks,
     BlockingExecutor reductionExecutor,
