@@ -1,6 +1,5 @@
 package wulan.coordinator;
 
-import wulan.state.ConfirmStateRequest;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
@@ -189,7 +188,6 @@ public final class NodeServices {
             runtime,
             view,
             () -> cluster.getStats().masterAddress() != null,
-callback -> masterClient.submitRequest(new ConfirmStateRequest(), MasterClient.Completion.APPLIED_LOCALLY, SearchCoordinator.STATE_READ_TIMEOUT_NANOS, callback),
             dependencies.filterParser,
             replication == null ? _ -> {} : replication::recordSearchLatency);
     jobs =

@@ -376,13 +376,14 @@ final class SearchContexts {
           context.runningSearchCount--;
           scheduleExpiry(context);
         };
-    SearchExecution.executeSearch(
+    new SearchExecution(
             services,
             task,
             context.targets,
             completeRequest,
             nowMillis,
-            callback.runBefore(completeSearch));
+            callback.runBefore(completeSearch))
+        .startSearch();
   }
 
   private ContextList selectContexts(SelectContexts request) {

@@ -39,9 +39,6 @@ import wulan.state.NodeInfo;
  */
 public final class SearchCoordinator {
 
-  /** Covers an election. */
-  public static final long STATE_READ_TIMEOUT_NANOS = Nanos.ofSeconds(3);
-
   private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
   private static final long SELECT_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
@@ -64,25 +61,23 @@ public final class SearchCoordinator {
   private final SlowQueryLog slowQueryLog;
 
   /**
-   * {@code stateReader} is a linearizable read of the cluster state, on the data loop.
    * {@code filterParser} converts the JSON of an alias filter. {@code latencyListener} receives the
    * nanoseconds of each request to a node, the network included.
    */
   public SearchCoordinator(
       NodeRuntime runtime,
       ClusterView clusterView,
-      BooleanSupplier masterKnown, Consumer<Callback<ClusterState>> stateReader,
+      BooleanSupplier masterKnown,
       Function<JsonNode, Query> filterParser,
       LongConsumer latencyListener) {
     this.lane = runtime.getLane(Lane.Kind.SEARCH);
     this.callbackLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.clusterView = new SearchLoopView(clusterView, runtime);
     this.filterParser = filterParser;
-    OfflinePeers offlinePeers = new OfflinePeers(runtime, clusterView);
     this.services =
         new SearchServices(
             lane,
-            new CopyDirectory(runtime.getIdentity().id(), clusterView, lane.scheduler(), offlinePeers), offlinePeers, new StateConfirmer(this.clusterView, stateReader), new SearchRetries(lane.scheduler()),
+            new CopyDirectory(runtime.getIdentity().id(), clusterView, lane.scheduler()),
             new SearchAdmission(lane.scheduler()),
             new SearchTasks(lane.scheduler(), runtime.getIdentity().bootId()),
             runtime.getExecutor(NodeRuntime.Pool.REQUEST, lane.scheduler()),
@@ -143,7 +138,14 @@ public final class SearchCoordinator {
         callback,
         (task, targets, done) -> {
           ClientSortValues converter = ClientSortValues.createConverter(targets, request);
-SearchExecution.executeSearch(services, task, targets, converter.convertRequest(request), lane.scheduler().getWallMillis(), converter.convertResponses(done));
+          new SearchExecution(
+                  services,
+                  task,
+                  targets,
+                  converter.convertRequest(request),
+                  lane.scheduler().getWallMillis(),
+                  converter.convertResponses(done))
+              .startSearch();
         });
   }
 

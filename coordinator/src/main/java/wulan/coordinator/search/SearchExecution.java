@@ -94,13 +94,12 @@ final class SearchExecution {
   private int failedFetchCount;
   private boolean completed;
 
-  private SearchExecution(
+  SearchExecution(
       SearchServices services,
       SearchTask task,
       SearchTargets targets,
       SearchRequest request,
       long nowMillis,
-long startNanos,
       Callback<SearchResponse> callback) {
     this.lane = services.lane();
     this.services = services;
@@ -116,20 +115,12 @@ long startNanos,
                   nodeResults.clear();
                   reduction = null;
                 }));
-    this.startNanos = startNanos;
+    this.startNanos = lane.scheduler().getNanos();
     this.job = new SearchJob(request.body(), nowMillis, null);
     this.hashesDoubles = services.format().getVersion() >= 3;
   }
 
-  /** Runs a search, and repeats it if {@link SearchRetries} says so. */
-  static void executeSearch(SearchServices services, SearchTask task, SearchTargets targets, SearchRequest request, long nowMillis, Callback<SearchResponse> callback) {
-    long startNanos = services.lane().scheduler().getNanos();
-    services.retries().runSearch(task, request.timeoutNanos(),
-        attemptCallback -> new SearchExecution(services, task, targets, request, nowMillis, startNanos, attemptCallback).startSearch(),
-        callback);
-  }
-
-  private void startSearch() {
+  void startSearch() {
     task.addEndListener(endListener);
     runStep(this::runFirstRound);
   }
@@ -471,7 +462,7 @@ long startNanos,
             task,
             targets.withShards(listShardsOfResults(nodeResults)),
             groupRequest,
-            job.nowMillis(), lane.scheduler().getNanos(),
+            job.nowMillis(),
             groupCallback);
     execution.job = job.withBody(body);
     execution.startSearch();

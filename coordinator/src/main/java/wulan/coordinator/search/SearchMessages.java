@@ -1,7 +1,5 @@
 package wulan.coordinator.search;
 
-import wulan.runtime.Unit;
-import wulan.state.Settings;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +29,6 @@ public final class SearchMessages {
    * @param readWaitNanos how long to wait for the state lease, and for a copy that is not readable
    * @param minStateVersion if positive, the search is compiled with the mappings of a cluster state
    *     that has at least this version
-   * @param inSyncProof null unless the receiving node is marked offline
    */
   @TypeId(711)
   public record ShardsRequest(
@@ -40,24 +37,8 @@ public final class SearchMessages {
       long readWaitNanos,
       long timeoutNanos,
       ShardsOperation operation,
-      @Since(value = 3, droppable = true) long minStateVersion,
-      @Since(3) @Nullable InSyncProof inSyncProof)
+      @Since(value = 3, droppable = true) long minStateVersion)
       implements Request<ShardsResponse> {}
-
-  /**
-   * Replaces the state lease of an offline node. After the search began, the master has confirmed
-   * that the requested copies are in sync in the process {@code bootId}.
-   *
-   * @param definitions what the coordinator has for each index, since the node may have missed changes
-   */
-  public record InSyncProof(long bootId, Map<IndexUuid, IndexDefinition> definitions) {}
-
-  public record IndexDefinition(long mappingVersion, Settings settings) {}
-
-  /** Succeeds if the receiver is the process {@code bootId}, and its loops run. */
-  @TypeId(796)
-  @Since(3)
-  public record ProbeRequest(long bootId) implements Request<Unit> {}
 
   public sealed interface ShardsOperation {}
 

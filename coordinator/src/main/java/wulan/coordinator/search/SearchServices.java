@@ -10,7 +10,6 @@ import wulan.runtime.NodeFormat;
 record SearchServices(
     Lane lane,
     CopyDirectory directory,
-OfflinePeers offlinePeers, StateConfirmer stateConfirmer, SearchRetries retries,
     SearchAdmission admission,
     SearchTasks tasks,
     BlockingExecutor reductionExecutor,

@@ -1,6 +1,5 @@
 package wulan.coordinator.search;
 
-import wulan.runtime.ShardId;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,10 +38,6 @@ record SearchTargets(
     int getOrdinal() {
       return index.firstOrdinal() + number;
     }
-
-    ShardId getId() {
- return new ShardId(index.metadata().uuid(), number);
-}
 
     ShardFailure toFailure(@Nullable SearchPeer peer, Failure reason) {
       return new ShardFailure(

@@ -1,10 +1,5 @@
 package wulan.coordinator.search;
 
-import java.util.List;
-import java.util.ArrayList;
-import wulan.runtime.Callback;
-import wulan.runtime.Lane;
-import wulan.coordinator.search.SimulatedSearchCluster.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
@@ -101,29 +96,6 @@ class SearchMemoryTest {
       assertThatThrownBy(openScroll::run).hasMessageContaining("http.max_response_memory");
       cluster.simulation.runFor(Nanos.ofSeconds(61));
     }
-  }
-
-  @Test
-  void completesSeveralLargeSearchesThatEachFitAlone() {
-    Limit.RESPONSE_MEMORY.setValue(MEBIBYTE);
-      cluster.bucketKey = "x".repeat(200_000);
-      Node node = cluster.getClientNode();
-      node.searchShards(createFacetRequest(0));
-      List<Integer> statuses = new ArrayList<>();
-      for (int i = 0; i < 16; i++) {
-        node.runtime
-            .getLane(Lane.Kind.DATA)
-            .scheduler()
-            .executeTask(
-                () ->
-                    node.coordinator.executeSearch(
-                        createFacetRequest(0),
-                        Callback.createCallback(
-                            _ -> statuses.add(200),
-                            failure -> statuses.add(failure.getFailure().status()))));
-      }
-      cluster.simulation.runFor(Nanos.ofSeconds(20));
-      assertThat(statuses).hasSize(16).containsOnly(200);
   }
 
   private void assertStatus(int expectedStatus, SearchRequest request) {

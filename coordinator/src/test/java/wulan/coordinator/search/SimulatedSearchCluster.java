@@ -133,7 +133,7 @@ final class SimulatedSearchCluster {
       runtime = machine.startProcess();
       coordinator =
           new SearchCoordinator(
-              runtime, this, () -> masterKnown, callback -> callback.onSuccess(state), _ -> new Query.MatchAll(), _ -> {});
+              runtime, this, () -> masterKnown, _ -> new Query.MatchAll(), _ -> {});
       new ShardSearchService(
           runtime, this, this, this, new ShardSearchCounter(), () -> copiedBytes, _ -> {});
     }
@@ -352,7 +352,7 @@ final class SimulatedSearchCluster {
                 false)));
   }
 
-  void putShards() {
+  private void putShards() {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       List<ShardCopy> copies = new ArrayList<>();
       for (Node node : listHolders(shard)) {
@@ -387,17 +387,11 @@ final class SimulatedSearchCluster {
 
   /** Replaces the process of {@code node}, which keeps its copies. */
   Node restartNode(Node node) {
-    Node restarted = restartProcess(node);
-    putShards();
-    return restarted;
-  }
-
-  /** As {@link #restartNode}, but the copies stay inactive until {@link #putShards}. */
-  Node restartProcess(Node node) {
     node.machine.killProcess();
     Node restarted = new Node(node.machine);
     nodes.set(nodes.indexOf(node), restarted);
     putNode(restarted, state.getNode(node.runtime.getIdentity().id()).name());
+    putShards();
     return restarted;
   }
 

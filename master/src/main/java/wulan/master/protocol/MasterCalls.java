@@ -1,6 +1,5 @@
 package wulan.master.protocol;
 
-import wulan.state.ConfirmStateRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -43,7 +42,6 @@ public final class MasterCalls {
   public static final List<Class<? extends MasterRequest>> REQUEST_TYPES =
       List.of(
           BackupRequest.class,
-          ConfirmStateRequest.class,
           CreateIndexRequest.class,
           ExcludeNodeRequest.class,
           FinalizeUpgradeRequest.class,

@@ -1,6 +1,5 @@
 package wulan.master.service;
 
-import wulan.state.ConfirmStateRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -322,9 +321,7 @@ final class MasterTerm implements MasterContext {
         MasterCalls.Submit.class,
         () -> {
           MasterRequest request = RequestCodec.decodeRequest(submit.request());
-          if (request instanceof ConfirmStateRequest) {
-return;
-} else if (request.isConditional()) {
+          if (request.isConditional()) {
             components.executeRequest(builder, sender, request);
           } else if (!earlierRequests.hasTakenEffect(sender, submit)
               && executeWithinLimits(builder, sender, request)) {
