@@ -232,10 +232,9 @@ final class SourceParser {
   }
 
   private boolean acceptsNewField(SchemaField object, String name) throws IOException {
-    if (dynamicFields == null
-        || isSkipped(
+    if (isSkipped(
             object.dynamic.startsWith("strict") ? Reason.REFUSED : Reason.UNMAPPED,
-            findContainerOffset())) {
+            findContainerOffset()) || dynamicFields == null) {
       return false;
     }
     if (FieldNames.isMetadataField(FieldNames.joinPath(object.getPath(), name))) {
