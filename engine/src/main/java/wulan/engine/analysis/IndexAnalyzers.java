@@ -26,7 +26,6 @@ public final class IndexAnalyzers {
 
   private final AnalysisSettings settings;
   private final NamedAnalyzer keywordAnalyzer;
-  private final boolean predatesPatternLimits;
   private final Map<String, NamedAnalyzer> analyzers = new ConcurrentHashMap<>();
   private final Map<String, NamedAnalyzer> normalizers = new ConcurrentHashMap<>();
 
@@ -35,10 +34,6 @@ public final class IndexAnalyzers {
     this.settings = settings;
     keywordAnalyzer = createNormalizerChain("keyword", List.of(), List.of());
     JsonNode definitions = settings.definitions();
-    predatesPatternLimits =
-        settings.analysisVersion() < 3
-            && List.of("pattern", "patterns", "keywords_pattern").stream()
-                .anyMatch(option -> definitions.findValue(option) != null);
     definitions.path("analyzer").fieldNames().forEachRemaining(this::getAnalyzer);
     definitions.path("normalizer").fieldNames().forEachRemaining(this::getNormalizer);
     definitions
@@ -68,11 +63,6 @@ public final class IndexAnalyzers {
 
   public AnalysisSettings getSettings() {
     return settings;
-  }
-
-  /** Returns whether stored texts can predate the limits of a configured regular expression. */
-  public boolean predatesPatternLimits() {
-    return predatesPatternLimits;
   }
 
   public boolean isConfigured(String analyzerName) {

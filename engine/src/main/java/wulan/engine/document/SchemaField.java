@@ -62,7 +62,6 @@ public final class SchemaField {
   final boolean listedInFieldNames;
   final int ignoreAbove;
   final int analysisVersion;
-  final boolean predatesPatternLimits;
 
   /** That of a {@code scaled_float}, or 0. */
   private final double scalingFactor;
@@ -82,7 +81,6 @@ public final class SchemaField {
             ? null
             : parent.getType() == FieldType.NESTED ? parent.getPath() : parent.nestedPath;
     analysisVersion = analyzers.getSettings().analysisVersion();
-    predatesPatternLimits = analyzers.predatesPatternLimits();
     dateFormat = mapping.getDateFormat(analysisVersion);
     indexed = mapping.isIndexed();
     docValues = mapping.hasDocValues();

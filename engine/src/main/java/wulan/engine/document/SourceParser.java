@@ -232,9 +232,10 @@ final class SourceParser {
   }
 
   private boolean acceptsNewField(SchemaField object, String name) throws IOException {
-    if (isSkipped(
+    if (dynamicFields == null
+        || isSkipped(
             object.dynamic.startsWith("strict") ? Reason.REFUSED : Reason.UNMAPPED,
-            findContainerOffset()) || dynamicFields == null) {
+            findContainerOffset())) {
       return false;
     }
     if (FieldNames.isMetadataField(FieldNames.joinPath(object.getPath(), name))) {

@@ -67,7 +67,7 @@ final class SourceValidator {
     if (storedSource == null) {
       throw failure;
     }
-    StoredValueSet storedValues = new StoredValueSet(schema, storedSource);
+    StoredValueSet storedValues = new StoredValueSet(storedSource);
     // The last attempt maps no field for a stored value, since that can exceed a limit.
     for (boolean mapsStoredValues : new boolean[] {true, false}) {
       refusalPolicy =

@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
@@ -32,15 +30,11 @@ final class ValueParser {
 
   private final boolean format1;
   private final Map<FieldValue, String> misreadableValues = new LinkedHashMap<>();
-  private final Set<String> unindexedPaths = new TreeSet<>();
 
   /** An upper bound on the positions of any one field so far. */
   private long positionCount;
 
   private boolean hasPoint;
-
-  /** Whether the current source field has a {@code copy_to} that can be newer than its value. */
-  private boolean copiedByLaterMapping;
 
   /**
    * With {@code format1}, numbers and dates are read by the rules of format 1, so that a copy that
@@ -63,14 +57,7 @@ final class ValueParser {
     return hasPoint;
   }
 
-  /** Returns the fields with a skipped text that an earlier release can have indexed. */
-  Set<String> getUnindexedPaths() {
-    return unindexedPaths;
-  }
-
   void startSourceField(SchemaField field) {
-    copiedByLaterMapping =
-        !field.copyToPaths.isEmpty() && field.getMapping().revisions().getLast().sinceVersion() > 1;
     if (cost != null) {
       cost.startSourceField(field);
     }
@@ -144,34 +131,19 @@ final class ValueParser {
   private boolean parseText(String text, SchemaField field, @Nullable Document document) {
     countValue(field, field.isAnalyzed() ? text.length() : 0);
     if (document != null) {
-      if (!format1 && field.isAnalyzed()) {
-        checkStoredText(text, field);
+      // The primary accepts a text whose analysis fails if it was stored before its field was
+      // mapped.
+      if (!format1
+          && field.isAnalyzed()
+          && field.getMapping().isAddedLater()
+          && !field.getIndexAnalyzer().knownIndexable().test(text)) {
+        TokenChecker.checkTokens(field, text, _ -> {});
       }
       LuceneFields.addText(document, field, text);
     } else if (cost != null && field.isAnalyzed()) {
       checkTokens(text, field, cost);
     }
     return true;
-  }
-
-  /**
-   * Throws a 400 if the analysis of a committed {@code text} fails, so that the other values of its
-   * document are indexed. That is possible if the text predates the mapping that leads it to {@code
-   * field}, or the limits of regular expressions.
-   */
-  private void checkStoredText(String text, SchemaField field) {
-    boolean mayPredateMapping = copiedByLaterMapping || field.getMapping().isAddedLater();
-    if ((mayPredateMapping || field.predatesPatternLimits)
-        && !field.getIndexAnalyzer().knownIndexable().test(text)) {
-      try {
-        TokenChecker.checkTokens(field, text, _ -> {});
-      } catch (WulanException failure) {
-        if (!mayPredateMapping) {
-          unindexedPaths.add(field.getPath());
-        }
-        throw failure;
-      }
-    }
   }
 
   private void checkTokens(String text, SchemaField field, IndexingCost tokenCost) {

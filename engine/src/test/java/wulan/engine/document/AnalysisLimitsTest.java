@@ -12,12 +12,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.lucene.document.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.AnalyzeRequest;
-import wulan.engine.store.MetaFields;
 import wulan.state.IndexMetadata;
 
 /** Building and running an analyzer takes bounded work, and gives the same result on any node. */
@@ -60,32 +58,6 @@ class AnalysisLimitsTest {
     String source = "{'title':'" + "a".repeat(8000) + " b sepeda'}";
     assertRefusal(() -> validateWrite(index, null, source), "steps");
     assertThat(listIndexedTerms(index, source)).endsWith("sepeda");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {" *", "(?:di)?"})
-  void acceptsALongTextForAPatternWithManyAlternatives(String prefix) {
-    String pattern = prefix + joinWords(1000, 1000).replace(",", "|" + prefix);
-    IndexMetadata index = createPatternIndex("char_filter", "pattern_replace", "pattern", pattern);
-    String source = "{'title':'" + "-".repeat(5000) + "sepeda w1999'}";
-    assertThat(listIndexedTerms(validateWrite(index, null, source), source))
-        .containsExactly("sepeda");
-  }
-
-  @Test
-  void indexesALongStoredTextForAQuadraticPattern() {
-    IndexMetadata index = createPatternIndex("char_filter", "pattern_replace", "pattern", ".*@");
-    assertThat(listIndexedTerms(index, "{'title':'" + "-".repeat(20_000) + "sepeda'}"))
-        .containsExactly("sepeda");
-  }
-
-  @Test
-  void marksOnlyTheFieldOfAnEarlierTextThatExceedsTheStoredBudget() {
-    IndexMetadata index =
-        createPatternIndex("char_filter", "pattern_replace", "pattern", "x" + "(|)".repeat(30) + "(?=y{9000000})");
-    Document document = TestSchemas.parseRootDocument(index, "{'title':'x'}");
-    assertThat(document.getValues("title")).isEmpty();
-    assertThat(document.getValues(MetaFields.UNINDEXED_PATHS)).containsExactly("title");
   }
 
   @Test

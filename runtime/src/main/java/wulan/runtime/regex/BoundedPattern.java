@@ -87,7 +87,6 @@ public final class BoundedPattern {
    * {@code operation} runs again on another thread, so it must be repeatable.
    */
   public <T> T applyMatcher(String text, StepBudget budget, Function<Matcher, T> operation) {
-    budget.addStoredTextSteps(text.length(), source.length());
     long maxStepCount = budget.addCharacters(text.length());
     MeteredText attempt = new MeteredText(text, maxStepCount);
     try {

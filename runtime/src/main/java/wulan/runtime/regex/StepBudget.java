@@ -14,18 +14,12 @@ public final class StepBudget {
   /** Stored text can predate the limit, so it gets this multiple of a request's steps. */
   private static final int STORED_TEXT_FACTOR = 10;
 
-  /** The steps for each pair of a start offset and a character of the stored text or pattern. */
-  private static final int STEPS_PER_CHARACTER_PAIR = 4;
-
-  private static final long MAX_CHARACTER_PAIR_COUNT = 1_250_000_000;
-
   private static final ScopedValue<StepBudget> REQUEST_BUDGET = ScopedValue.newInstance();
   private static final ScopedValue<Boolean> STORED_TEXT = ScopedValue.newInstance();
 
   private final int factor;
   private final @Nullable StepBudget requestBudget;
   private long remainingCount;
-  private long remainingPairCount = MAX_CHARACTER_PAIR_COUNT;
 
   private StepBudget(int factor, @Nullable StepBudget requestBudget) {
     this.factor = factor;
@@ -53,18 +47,6 @@ public final class StepBudget {
 
   public static boolean isInStoredScope() {
     return STORED_TEXT.isBound();
-  }
-
-  /**
-   * For a stored text, adds the steps to scan the text and the pattern from every start offset, as
-   * a leading {@code .*} or a list of alternatives does. Earlier releases accepted such texts.
-   */
-  void addStoredTextSteps(int textLength, int patternLength) {
-    if (factor == STORED_TEXT_FACTOR) {
-      long pairCount = Math.min(remainingPairCount, textLength * ((long) textLength + patternLength));
-      remainingPairCount -= pairCount;
-      remainingCount += STEPS_PER_CHARACTER_PAIR * pairCount;
-    }
   }
 
   /** Adds the steps of {@code characterCount} characters, and returns the available steps. */
