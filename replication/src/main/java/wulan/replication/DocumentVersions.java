@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wulan.api.write.VersionMarker;
 import wulan.api.write.WriteItem;
 
 /**
@@ -11,25 +12,30 @@ import wulan.api.write.WriteItem;
  * falls. The external version belongs to the client's feed, and only a write that carries one
  * changes it. In each method, {@code latest} is the document or its tombstone, or null.
  *
- * <p>A <em>version marker</em> is a tombstone for a document that a reindex has not copied. It has
- * that document's external version, and a {@code _version} one below it, which no other record has.
- * So it refuses the earlier events, and accepts the document itself.
+ * <p>A {@link VersionMarker} changes neither version of its tombstone. Where nothing was deleted,
+ * that tombstone has a {@code _version} of 0 and no external version.
  */
 final class DocumentVersions {
   private DocumentVersions() {}
 
-  /** Returns the version marker of {@code document}, whose external version must be positive. */
+  /**
+   * Returns a tombstone with only the marker of {@code document}, which has an external version.
+   */
   static Operation createMarker(Operation document) {
     return new Operation(
-        document.primaryTerm(),
-        document.seqNo(),
-        document.id(),
-        document.routing(),
-        document.externalVersion() - 1,
-        null,
-        document.mappingVersion(),
-        document.externalVersion(),
-        document.elapsedMillis());
+            document.primaryTerm(),
+            document.seqNo(),
+            document.id(),
+            document.routing(),
+            0,
+            null,
+            document.mappingVersion(),
+            Operation.NO_EXTERNAL_VERSION,
+            document.elapsedMillis())
+        .withMarker(
+            new VersionMarker(
+                document.externalVersion(),
+                !StoredDocument.fromOperation(document, false).isExternalWrite()));
   }
 
   /**
@@ -39,6 +45,7 @@ final class DocumentVersions {
   static @Nullable String findConflict(
       WriteItem item, @Nullable StoredDocument latest, boolean fromJob) {
     WriteItem.Condition condition = item.condition();
+    VersionMarker marker = latest == null ? null : latest.marker();
     String conflict =
         switch (condition) {
           case WriteItem.Unconditional _, WriteItem.AdvanceCursor _ -> null;
@@ -47,13 +54,17 @@ final class DocumentVersions {
               when !fromJob && undoesLaterWrite(external, latest) ->
               "current version [%d] is higher than the one provided [%d]"
                   .formatted(requireNonNull(latest).version(), external.version());
+          case WriteItem.ExternalVersion external
+              when marker != null && precedesMarker(external, marker, fromJob) ->
+              describeExternalConflict(marker.externalVersion(), external);
           case WriteItem.ExternalVersion external -> findExternalConflict(external, latest);
           case WriteItem.Copied copied -> findCopyConflict(item, copied, latest);
         };
     boolean overflows =
         latest != null
-            && latest.version() == Long.MAX_VALUE
-            && findExternalVersion(condition) == null;
+            && getBaseVersion(latest) == Long.MAX_VALUE
+            && findExternalVersion(condition) == null
+            && !addsOnlyMarker(condition, latest);
     return conflict == null && overflows
         ? "current version [" + Long.MAX_VALUE + "] cannot be incremented"
         : conflict;
@@ -64,8 +75,8 @@ final class DocumentVersions {
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
       return copied.version();
     }
-    if (condition instanceof WriteItem.Copied copied && raisesTombstone(copied, latest)) {
-      return Math.max(requireNonNull(latest).version(), copied.externalVersion());
+    if (addsOnlyMarker(condition, latest)) {
+      return latest == null ? 0 : latest.version();
     }
     if (findExternalVersion(condition)
         instanceof WriteItem.ExternalVersion(long externalVersion, _, long version, _)) {
@@ -79,8 +90,16 @@ final class DocumentVersions {
       if (repeatsLastWrite || latest.version() == Long.MAX_VALUE) {
         return latest.version();
       }
+      return latest.version() + 1;
     }
-    return latest == null ? 1 : latest.version() + 1;
+    return latest == null ? 1 : getBaseVersion(latest) + 1;
+  }
+
+  /** Returns the {@code _version} that a write without an external version increments. */
+  private static long getBaseVersion(StoredDocument latest) {
+    return Math.max(
+        latest.version(),
+        VersionMarker.computeLastRefusedVersion(latest.externalVersion(), latest.marker()));
   }
 
   /** Returns the external version after a write that has no conflict. */
@@ -89,8 +108,8 @@ final class DocumentVersions {
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
       return copied.externalVersion();
     }
-    if (condition instanceof WriteItem.Copied copied && raisesTombstone(copied, latest)) {
-      return copied.externalVersion() - 1;
+    if (addsOnlyMarker(condition, latest)) {
+      return latest == null ? Operation.NO_EXTERNAL_VERSION : latest.externalVersion();
     }
     if (findExternalVersion(condition)
         instanceof WriteItem.ExternalVersion(long version, _, _, _)) {
@@ -99,19 +118,58 @@ final class DocumentVersions {
     if (latest == null) {
       return Operation.NO_EXTERNAL_VERSION;
     }
-    return latest.isMarker() ? latest.externalVersion() - 1 : latest.externalVersion();
+    return VersionMarker.computeLastRefusedVersion(latest.externalVersion(), latest.marker());
   }
 
   /**
-   * Returns whether {@code copied} is a version marker that replaces the tombstone of a delete. The
-   * result stays an ordinary tombstone, with the preceding external version.
+   * Returns {@code operation}, which has its two versions, with the components of format version 3.
    */
-  private static boolean raisesTombstone(WriteItem.Copied copied, @Nullable StoredDocument latest) {
-    return copied.isMarker() && latest != null && !latest.isMarker();
+  static Operation completeOperation(
+      Operation operation, WriteItem.Condition condition, @Nullable StoredDocument latest) {
+    boolean externalWrite =
+        addsOnlyMarker(condition, latest)
+            ? latest != null && latest.externalWrite()
+            : isExternalWrite(condition);
+    Operation completed =
+        externalWrite && operation.version() > operation.externalVersion()
+            ? operation.markExternalWrite()
+            : operation;
+    if (!operation.isDelete() || !(condition instanceof WriteItem.Copied copied)) {
+      return completed;
+    }
+    VersionMarker marker =
+        latest == null || copied.mode().isExact() || hasNewerMarker(copied, latest)
+            ? copied.marker()
+            : latest.marker();
+    return marker == null ? completed : completed.withMarker(marker);
+  }
+
+  /** Returns whether a copied tombstone has a marker, but no delete that follows {@code latest}. */
+  private static boolean addsOnlyMarker(
+      WriteItem.Condition condition, @Nullable StoredDocument latest) {
+    return condition instanceof WriteItem.Copied copied
+        && copied.marker() != null
+        && !copied.mode().isExact()
+        && (copied.externalVersion() < 0
+            || findCopiedVersionConflict(copied, false, latest) != null);
+  }
+
+  private static boolean precedesMarker(
+      WriteItem.ExternalVersion provided, VersionMarker marker, boolean fromJob) {
+    boolean winsTie = !isExternalWrite(provided) || (fromJob && provided.allowEqual());
+    return marker.isNewerThan(new VersionMarker(provided.version(), winsTie));
+  }
+
+  private static boolean hasNewerMarker(WriteItem.Copied copied, StoredDocument latest) {
+    VersionMarker marker = copied.marker();
+    return marker != null
+        && marker.isNewerThan(
+            new VersionMarker(latest.externalVersion(), !latest.isExternalWrite()))
+        && (latest.marker() == null || marker.isNewerThan(latest.marker()));
   }
 
   /** Returns whether the write is an event of a feed, or the copy of one that nothing followed. */
-  static boolean isExternalWrite(WriteItem.Condition condition) {
+  private static boolean isExternalWrite(WriteItem.Condition condition) {
     return switch (condition) {
       case WriteItem.ExternalVersion external ->
           external.externalWrite() || external.version() == external.documentVersion();
@@ -127,8 +185,7 @@ final class DocumentVersions {
     return latest != null
         && provided.allowEqual()
         && provided.version() == latest.externalVersion()
-        && !latest.isExternalWrite()
-        && !latest.isMarker();
+        && !latest.isExternalWrite();
   }
 
   private static WriteItem.@Nullable ExternalVersion findExternalVersion(
@@ -150,22 +207,28 @@ final class DocumentVersions {
       return null;
     }
     boolean deletes = item.action() instanceof WriteItem.Delete;
-    // A concurrent reindex of other documents can have read a later version of this one.
-    if (!deletes && latest.isMarker()) {
-      return null;
-    }
     boolean related =
         latest.externalVersion() >= 0 && Objects.equals(item.routing(), latest.routing());
     if (!latest.deleted()
         && (copied.mode() == WriteItem.CopyMode.KEEP_LIVE || (deletes && !related))) {
       return "document already exists (current version [" + latest.version() + "])";
     }
-    return copied.externalVersion() < 0
+    if (latest.deleted() && hasNewerMarker(copied, latest)) {
+      return null;
+    }
+    // A marker refuses no document here, because a concurrent reindex of other documents can have
+    // read a later version of this one.
+    return copied.externalVersion() < 0 && !deletes
         ? null
-        : findExternalConflict(
-            new WriteItem.ExternalVersion(
-                copied.externalVersion(), !deletes, copied.version(), copied.externalWrite()),
-            latest);
+        : findCopiedVersionConflict(copied, !deletes, latest);
+  }
+
+  private static @Nullable String findCopiedVersionConflict(
+      WriteItem.Copied copied, boolean allowEqual, @Nullable StoredDocument latest) {
+    return findExternalConflict(
+        new WriteItem.ExternalVersion(
+            copied.externalVersion(), allowEqual, copied.version(), copied.externalWrite()),
+        latest);
   }
 
   private static @Nullable String findSeqNoConflict(
@@ -193,10 +256,15 @@ final class DocumentVersions {
             && (provided.allowEqual() || provided.documentVersion() > latest.version()))) {
       return null;
     }
+    return describeExternalConflict(latest.externalVersion(), provided);
+  }
+
+  private static String describeExternalConflict(
+      long currentVersion, WriteItem.ExternalVersion provided) {
     return "current version [%d] is higher %s the one provided [%d]"
         .formatted(
-            latest.externalVersion(),
-            provided.allowEqual() ? "than" : "or equal to",
+            currentVersion,
+            provided.allowEqual() && currentVersion > provided.version() ? "than" : "or equal to",
             provided.version());
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.api.write.VersionMarker;
 import wulan.replication.source.OmittedValue;
 import wulan.replication.source.PartialSource;
 import wulan.runtime.codec.Since;
@@ -21,6 +22,7 @@ import wulan.runtime.codec.Since;
  *     omits any is a <em>patch</em>
  * @param externalWrite whether this write carried {@code externalVersion}, although earlier writes
  *     had raised {@code version} above it. See {@link StoredDocument#isExternalWrite}
+ * @param marker null unless this is a delete that a reindex has written for an excluded document
  */
 public record Operation(
     long primaryTerm,
@@ -34,7 +36,8 @@ public record Operation(
     @Since(value = 2, defaultValue = "-2") long externalVersion,
     @Since(2) long elapsedMillis,
     @Since(2) List<OmittedValue> omittedValues,
-    @Since(value = 3, droppable = true) boolean externalWrite) {
+    @Since(value = 3, droppable = true) boolean externalWrite,
+    @Since(3) @Nullable VersionMarker marker) {
   /** The external version of an ID that has only had unversioned writes. */
   public static final long NO_EXTERNAL_VERSION = -1;
 
@@ -64,7 +67,8 @@ public record Operation(
         externalVersion,
         elapsedMillis,
         List.of(),
-        false);
+        false,
+        null);
   }
 
   @Override
@@ -109,7 +113,8 @@ public record Operation(
         externalVersion,
         elapsedMillis,
         newSource.omittedValues(),
-        externalWrite);
+        externalWrite,
+        marker);
   }
 
   /** Returns this operation with {@link #externalWrite} set, which needs format version 3. */
@@ -126,7 +131,26 @@ public record Operation(
         externalVersion,
         elapsedMillis,
         omittedValues,
-        true);
+        true,
+        marker);
+  }
+
+  /** Returns this delete with {@code newMarker}, which needs format version 3. */
+  public Operation withMarker(VersionMarker newMarker) {
+    return new Operation(
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        source,
+        mappingVersion,
+        wallMillis,
+        externalVersion,
+        elapsedMillis,
+        omittedValues,
+        externalWrite,
+        newMarker);
   }
 
   /** Returns whether a primary that wrote format 1 validated this operation. */

@@ -119,7 +119,7 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
               operation ->
                   operation.isDelete()
                       ? isEffective.test(operation)
-                      : operation.externalVersion() > 0,
+                      : operation.externalVersion() >= 0,
               operation ->
                   operation.isDelete() ? operation : DocumentVersions.createMarker(operation));
       case ScanRequest.Changes(long afterSeqNo, SourceFilter sourceFilter, long startSeqNo) ->

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.api.write.VersionMarker;
 import wulan.runtime.codec.Since;
 
 /**
@@ -24,7 +25,8 @@ public record StoredDocument(
     long externalVersion,
     long elapsedMillis,
     boolean format1,
-    @Since(value = 3, droppable = true) boolean externalWrite) {
+    @Since(value = 3, droppable = true) boolean externalWrite,
+    @Since(value = 3, droppable = true) @Nullable VersionMarker marker) {
   /** Creates a document of the current format. */
   public StoredDocument(
       long primaryTerm,
@@ -47,7 +49,8 @@ public record StoredDocument(
         externalVersion,
         elapsedMillis,
         false,
-        false);
+        false,
+        null);
   }
 
   public static StoredDocument fromOperation(Operation operation, boolean includeSource) {
@@ -62,7 +65,8 @@ public record StoredDocument(
         operation.externalVersion(),
         operation.elapsedMillis(),
         operation.isFormat1(),
-        operation.externalWrite());
+        operation.externalWrite(),
+        operation.marker());
   }
 
   /** Returns the operation that wrote this live document, whose source must have been read. */
@@ -79,17 +83,13 @@ public record StoredDocument(
         externalVersion,
         elapsedMillis,
         List.of(),
-        externalWrite);
+        externalWrite,
+        null);
   }
 
   /** Returns whether no write without an external version has followed the last one with it. */
   public boolean isExternalWrite() {
     return externalWrite || version == externalVersion;
-  }
-
-  /** Returns whether this is a version marker; see {@link DocumentVersions}. */
-  boolean isMarker() {
-    return deleted && version < externalVersion;
   }
 
   /** Returns the length of {@code document}'s source, or 0 if either is null. */

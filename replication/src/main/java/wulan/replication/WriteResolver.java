@@ -553,10 +553,8 @@ final class WriteResolver {
               index.mapping().version(),
               DocumentVersions.computeExternalVersion(item.condition(), latest),
               shard.elapsedMillis());
-      if (operation.version() > operation.externalVersion()
-          && DocumentVersions.isExternalWrite(item.condition())
-          && shard.state().formatVersion() >= 3) {
-        operation = operation.markExternalWrite();
+      if (shard.state().formatVersion() >= 3) {
+        operation = DocumentVersions.completeOperation(operation, item.condition(), latest);
       }
       boolean existed = latest != null && !latest.deleted();
       WriteResult result =

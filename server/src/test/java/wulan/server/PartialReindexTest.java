@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -131,13 +132,106 @@ class PartialReindexTest {
     sendEvent(201, "limited", "unversioned", "external", 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10})
+  void refusesTheLastEventOfAnEditedDocument(int version) {
+    String source = "updated-" + version;
+    createEditedDocument(source, version);
+    copyMatches(source, "active", source + "-2", "");
+    cluster.sendOk("POST", "/" + source + "-2/_forcemerge?max_num_segments=1", null);
+    copyIndex(200, source + "-2", source + "-3");
+
+    for (String index : List.of(source + "-2", source + "-3")) {
+      sendEvent(409, index, "sold", "external", version);
+      sendEvent(409, index, "sold", "external_gte", version);
+      sendEvent(201, index, "sold", "external", version + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'version_type':'external'", ",'version_type':'external_gte'"})
+  void acceptsTheCopyOfAnEditedDocument(String options) {
+    String source = "revised" + options.replaceAll("\\W", "");
+    createEditedDocument(source, 10);
+    copyMatches(source, "active", source + "-2", options);
+
+    copyMatches(source, "sold", source + "-2", options);
+
+    assertThat(cluster.sendOk("GET", "/" + source + "-2/_doc/sold", null).path("_version").asInt())
+        .isEqualTo(11);
+  }
+
+  @Test
+  void secondReindexMarksAnEditSinceTheFirst() {
+    sendEvent(201, "twice", "sold", "external", 10);
+    copyMatches("twice", "active", "twice-2", "");
+    cluster.sendExpecting(200, "POST", "/twice/_update/sold", "{'doc':{'status':'sold'}}");
+    copyMatches("twice", "active", "twice-2", "");
+    copyMatches("active", "twice-2", "");
+
+    sendEvent(409, "twice-2", "sold", "external", 10);
+    cluster.sendExpecting(404, "DELETE", "/twice-2/_doc/sold", null);
+    sendEvent(409, "twice-2", "sold", "external_gte", 10);
+  }
+
+  @Test
+  void markerOverAnUnversionedTombstoneAcceptsALaterReindex() {
+    for (int version = 1; version <= 7; version++) {
+      cluster.sendOk("PUT", "/merged/_doc/sold", "{}");
+    }
+    cluster.sendExpecting(200, "DELETE", "/merged/_doc/sold", null);
+    sendEvent(201, "second", "sold", "external", 3);
+    copyMatches("active", "merged", "");
+
+    copyIndex(200, "second", "merged");
+
+    assertThat(cluster.sendOk("GET", "/merged/_doc/sold", null).path("_version").asInt())
+        .isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteUnderAMarkerRefusesOnlyOlderCopies(boolean markerFirst) {
+    String prefix = "layered-" + markerFirst;
+    cluster.sendExpecting(200, "PUT", "/" + prefix + "-deletes", "{}");
+    cluster.sendExpecting(
+        404, "DELETE", "/" + prefix + "-deletes/_doc/sold?version_type=external&version=2", null);
+    for (boolean copiesMarker : List.of(markerFirst, !markerFirst)) {
+      copyMatches(copiesMarker ? "all" : prefix + "-deletes", "active", prefix, "");
+    }
+
+    sendEvent(409, prefix, "sold", "external", 4);
+    sendEvent(201, prefix + "-documents", "sold", "external", 1);
+    copyIndex(409, prefix + "-documents", prefix);
+    sendEvent(200, prefix + "-documents", "sold", "external", 3);
+    copyIndex(200, prefix + "-documents", prefix);
+  }
+
+  private static void createEditedDocument(String index, int version) {
+    sendEvent(201, index, "sold", "external", version);
+    cluster.sendExpecting(200, "POST", "/" + index + "/_update/sold", "{'doc':{'status':'sold'}}");
+  }
+
+  private static void copyIndex(int expectedStatus, String source, String destination) {
+    cluster.sendExpecting(
+        expectedStatus,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'%s'},'dest':{'index':'%s'}}".formatted(source, destination));
+  }
+
   private static JsonNode copyMatches(String status, String destination, String options) {
+    return copyMatches("all", status, destination, options);
+  }
+
+  private static JsonNode copyMatches(
+      String source, String status, String destination, String options) {
     return cluster.sendExpecting(
         200,
         "POST",
         "/_reindex",
-        "{'source':{'index':'all','query':{'match':{'status':'%s'}}},'dest':{'index':'%s'%s}}"
-            .formatted(status, destination, options));
+        "{'source':{'index':'%s','query':{'match':{'status':'%s'}}},'dest':{'index':'%s'%s}}"
+            .formatted(source, status, destination, options));
   }
 
   private static JsonNode sendEvent(

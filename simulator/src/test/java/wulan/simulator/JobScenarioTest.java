@@ -172,7 +172,7 @@ class JobScenarioTest {
             "a",
             null,
             new WriteItem.Delete(),
-            new WriteItem.Copied(9, -1, WriteItem.CopyMode.MIRROR, false));
+            new WriteItem.Copied(9, -1, WriteItem.CopyMode.MIRROR, false, null));
     JobWrite batch =
         new JobWrite(
             destination,

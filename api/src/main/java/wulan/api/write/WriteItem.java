@@ -108,19 +108,16 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    *
    * @param externalWrite whether the last write carried {@code externalVersion}, although {@code
    *     version} is higher
+   * @param marker the marker of a tombstone, or null
    */
   @TypeId(4)
   public record Copied(
       long version,
       long externalVersion,
       CopyMode mode,
-      @Since(value = 3, droppable = true) boolean externalWrite)
-      implements Condition {
-    /** Returns whether this tombstone stands for a live document that a reindex has not copied. */
-    public boolean isMarker() {
-      return version < externalVersion;
-    }
-  }
+      @Since(value = 3, droppable = true) boolean externalWrite,
+      @Since(3) @Nullable VersionMarker marker)
+      implements Condition {}
 
   /**
    * Makes the later items of a shard's request a batch of a job. It is the condition of the first

@@ -62,12 +62,12 @@ final class JobItems {
     // Otherwise a live document of the destination can have another origin.
     boolean deletes =
         job.readsWholeIndex()
-            && !copyVersions(operation, WriteItem.CopyMode.KEEP_LIVE).isMarker()
+            && operation.externalVersion() >= 0
             && !copy.createOnly()
             && copy.versionType() != JobAction.VersionType.INTERNAL
             && copy.routing().equals("keep");
-    // A tombstone without an external version refuses no write.
-    return operation.externalVersion() < 0
+    // A tombstone without an external version or a marker refuses no write.
+    return operation.externalVersion() < 0 && operation.marker() == null
         ? null
         : new WriteItem(
             operation.id(),
@@ -104,6 +104,10 @@ final class JobItems {
 
   private static WriteItem.Copied copyVersions(Operation operation, WriteItem.CopyMode mode) {
     return new WriteItem.Copied(
-        operation.version(), operation.externalVersion(), mode, operation.externalWrite());
+        operation.version(),
+        operation.externalVersion(),
+        mode,
+        operation.externalWrite(),
+        operation.marker());
   }
 }

@@ -13,6 +13,7 @@ import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
+import wulan.api.write.VersionMarker;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.StoredDocument;
@@ -198,7 +199,9 @@ public final class JobBatchResolver {
       boolean needed =
           !live
               && copied.mode() == WriteItem.CopyMode.MIRROR
-              && copied.externalVersion() > latest.externalVersion();
+              && VersionMarker.computeLastRefusedVersion(copied.externalVersion(), copied.marker())
+                  > VersionMarker.computeLastRefusedVersion(
+                      latest.externalVersion(), latest.marker());
       return needed ? null : SKIPPED;
     }
     // If the other document stays, the counts differ, and the alias does not move.

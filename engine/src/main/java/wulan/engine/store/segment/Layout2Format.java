@@ -135,7 +135,8 @@ final class Layout2Format {
             version,
             0,
             List.of(),
-            false),
+            false,
+            null),
         head,
         List.of());
   }

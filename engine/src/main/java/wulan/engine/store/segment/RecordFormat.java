@@ -12,6 +12,7 @@ import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
+import wulan.api.write.VersionMarker;
 import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.value.ValueReference;
@@ -84,6 +85,9 @@ final class RecordFormat {
       for (StoredValue value : record.getValues()) {
         writeValue(fields, value, operation.seqNo());
       }
+    } else if (operation.marker() instanceof VersionMarker(long externalVersion, boolean edited)) {
+      fields.writeVLong(externalVersion);
+      fields.writeByte((byte) (edited ? 1 : 0));
     }
     output.writeInt(fields.getPosition());
     output.writeInt(ReadableFile.computeChecksum(header, 0, fields.getPosition()));
@@ -115,6 +119,10 @@ final class RecordFormat {
     int routingLength = fields.readVInt() - 1;
     String routing = routingLength < 0 ? null : readString(fields, bytes, routingLength);
     int headLength = fields.readVInt();
+    VersionMarker marker =
+        headLength == 0 && fields.getPosition() < PREFIX_LENGTH + readHeaderLength(bytes)
+            ? new VersionMarker(fields.readVLong(), fields.readByte() != 0)
+            : null;
     Operation header =
         new Operation(
             primaryTerm,
@@ -128,7 +136,8 @@ final class RecordFormat {
             externalVersion,
             elapsedMillis,
             List.of(),
-            signedVersion < 0);
+            signedVersion < 0,
+            marker);
     if (headLength == 0) {
       return StoredRecord.createTombstone(header);
     }
@@ -151,7 +160,7 @@ final class RecordFormat {
   static byte[] readWithHeader(ByteSource source, long offset, int length, boolean whole)
       throws IOException {
     byte[] bytes = source.readBytes(offset, whole ? length : Math.min(length, HEADER_READ_BYTES));
-    int headerLength = (int) BitUtil.VH_LE_INT.get(bytes, 0);
+    int headerLength = readHeaderLength(bytes);
     if (headerLength <= 0 || headerLength > length - PREFIX_LENGTH) {
       throw new CorruptDataException(
           "the record header at offset %d has the invalid length %d"
@@ -192,6 +201,10 @@ final class RecordFormat {
     String text = new String(bytes, fields.getPosition(), length, UTF_8);
     fields.skipBytes(length);
     return text;
+  }
+
+  private static int readHeaderLength(byte[] bytes) {
+    return (int) BitUtil.VH_LE_INT.get(bytes, 0);
   }
 
   private static void writeValue(DataOutput fields, StoredValue value, long recordSeqNo)
