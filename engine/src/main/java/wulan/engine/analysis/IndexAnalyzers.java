@@ -19,6 +19,7 @@ import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 
 /** The configured and built-in analyzers and normalizers of an index. Thread-safe. */
 public final class IndexAnalyzers {
@@ -26,6 +27,7 @@ public final class IndexAnalyzers {
 
   private final AnalysisSettings settings;
   private final NamedAnalyzer keywordAnalyzer;
+  private final StepBudget.Origin storedTextOrigin;
   private final Map<String, NamedAnalyzer> analyzers = new ConcurrentHashMap<>();
   private final Map<String, NamedAnalyzer> normalizers = new ConcurrentHashMap<>();
 
@@ -34,6 +36,13 @@ public final class IndexAnalyzers {
     this.settings = settings;
     keywordAnalyzer = createNormalizerChain("keyword", List.of(), List.of());
     JsonNode definitions = settings.definitions();
+    boolean hasPatterns =
+        Stream.of("pattern", "patterns", "keywords_pattern")
+            .anyMatch(option -> definitions.findValue(option) != null);
+    storedTextOrigin =
+        hasPatterns && settings.analysisVersion() < 3
+            ? StepBudget.Origin.STORED_WITHOUT_LIMIT
+            : StepBudget.Origin.STORED;
     definitions.path("analyzer").fieldNames().forEachRemaining(this::getAnalyzer);
     definitions.path("normalizer").fieldNames().forEachRemaining(this::getNormalizer);
     definitions
@@ -63,6 +72,11 @@ public final class IndexAnalyzers {
 
   public AnalysisSettings getSettings() {
     return settings;
+  }
+
+  /** Returns the origin that determines the steps of regular expressions on committed texts. */
+  public StepBudget.Origin getStoredTextOrigin() {
+    return storedTextOrigin;
   }
 
   public boolean isConfigured(String analyzerName) {

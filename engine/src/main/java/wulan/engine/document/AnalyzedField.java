@@ -21,6 +21,8 @@ public final class AnalyzedField extends Field {
     if (field.getIndexAnalyzer().knownIndexable().test(stringValue())) {
       return gap + terms.emitTerms(stringValue(), consumer);
     }
-    return gap + StepBudget.runInStoredScope(() -> terms.emitTerms(stringValue(), consumer));
+    return gap
+        + StepBudget.runInStoredScope(
+            field.storedTextOrigin, () -> terms.emitTerms(stringValue(), consumer));
   }
 }

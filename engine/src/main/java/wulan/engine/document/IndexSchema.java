@@ -155,6 +155,7 @@ public final class IndexSchema {
    */
   public List<Document> parseDocument(Operation operation) {
     return StepBudget.runInStoredScope(
+        analyzers.getStoredTextOrigin(),
         () ->
             SourceIndexer.parseDocuments(
                 getSchemaAt(operation.mappingVersion()),

@@ -17,7 +17,10 @@ public final class IndexSchemas {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .weakValues()
-          .build(settings -> StepBudget.runInStoredScope(() -> new IndexAnalyzers(settings)));
+          .build(
+              settings ->
+                  StepBudget.runInStoredScope(
+                      StepBudget.Origin.STORED, () -> new IndexAnalyzers(settings)));
   private final LoadingCache<IndexMetadata, IndexSchema> schemas =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build(this::createSchema);
 

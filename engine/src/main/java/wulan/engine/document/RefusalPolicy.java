@@ -2,6 +2,8 @@ package wulan.engine.document;
 
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.regex.StepBudget;
 
 /** Decides which values a {@link SourceParser} skips instead of refusing the source. */
 @FunctionalInterface
@@ -25,4 +27,9 @@ interface RefusalPolicy {
 
   /** See {@link StoredValueSet#containsValue} for {@code parser} and {@code containerOffset}. */
   boolean skipsValue(Reason reason, JsonParser parser, long containerOffset) throws IOException;
+
+  /** Returns the budget for the current scalar if the request is not charged for its analysis. */
+  default @Nullable StepBudget findSeparateBudget(JsonParser parser) throws IOException {
+    return null;
+  }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.analysis.NamedAnalyzer;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
 import wulan.state.mapping.DateFormat;
@@ -62,6 +63,7 @@ public final class SchemaField {
   final boolean listedInFieldNames;
   final int ignoreAbove;
   final int analysisVersion;
+  final StepBudget.Origin storedTextOrigin;
 
   /** That of a {@code scaled_float}, or 0. */
   private final double scalingFactor;
@@ -81,6 +83,7 @@ public final class SchemaField {
             ? null
             : parent.getType() == FieldType.NESTED ? parent.getPath() : parent.nestedPath;
     analysisVersion = analyzers.getSettings().analysisVersion();
+    storedTextOrigin = analyzers.getStoredTextOrigin();
     dateFormat = mapping.getDateFormat(analysisVersion);
     indexed = mapping.isIndexed();
     docValues = mapping.hasDocValues();

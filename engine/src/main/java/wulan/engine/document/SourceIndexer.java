@@ -28,8 +28,15 @@ final class SourceIndexer {
   static List<Document> parseDocuments(
       IndexSchema schema, String id, byte[] source, boolean format1, long maxBytes) {
     FieldBudgets budgets = fitsMemory(schema, source, maxBytes) ? null : new FieldBudgets(schema);
-    List<Document> documents =
-        SourceParser.parseDocuments(schema, id, source, new ValueParser(null, format1), budgets);
+    ValueParser values = new ValueParser(null, format1);
+    List<Document> documents = SourceParser.parseDocuments(schema, id, source, values, budgets);
+    for (String path : values.getUnindexedPaths()) {
+      MetaFields.addUnindexedPath(documents, schema.getMapping(), path);
+      LOGGER.warn(
+          "a text of field [{}] in document [{}] exceeds a limit of analysis, so it is stored but not indexed; shorten it",
+          path,
+          id);
+    }
     if (budgets != null) {
       budgets
           .getExceededPaths()
@@ -50,11 +57,17 @@ final class SourceIndexer {
   /** Adds a stored source to {@code cost}, and returns its values that could be misread. */
   static Set<ValueParser.FieldValue> walkStoredSource(
       IndexSchema schema, byte[] source, IndexingCost cost) {
+    return walkStoredSource(schema, source, cost, RefusalPolicy.SKIP_ALL);
+  }
+
+  /** As the overload, with a {@code refusalPolicy} that must skip every value. */
+  static Set<ValueParser.FieldValue> walkStoredSource(
+      IndexSchema schema, byte[] source, IndexingCost cost, RefusalPolicy refusalPolicy) {
     ValueParser values = new ValueParser(cost, false);
     // One budget for all values bounds the time of the walk, and a failing value is skipped.
     return StepBudget.runInRequestScope(
         () -> {
-          SourceParser.checkSource(schema, "", source, values, RefusalPolicy.SKIP_ALL, null);
+          SourceParser.checkSource(schema, "", source, values, refusalPolicy, null);
           return values.getMisreadableValues().keySet();
         });
   }

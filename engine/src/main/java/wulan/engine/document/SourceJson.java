@@ -7,6 +7,9 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import wulan.runtime.Json;
 import wulan.state.mapping.MappingErrors;
@@ -46,6 +49,60 @@ final class SourceJson {
       }
     } catch (IOException exception) {
       throw MappingErrors.createParsingError("failed to parse", Json.toParseFailure(exception));
+    }
+  }
+
+  /** Parses a stored source into a tree whose numbers return their literal from {@code asText}. */
+  static JsonNode parseWithNumberText(byte[] source) {
+    ObjectNode root = Json.createObject();
+    readSource(Json.MAPPER, source, parser -> readMembers(parser, root));
+    return root;
+  }
+
+  private static void readMembers(JsonParser parser, ObjectNode object) throws IOException {
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      object.set(name, readWithNumberText(parser));
+    }
+  }
+
+  private static JsonNode readWithNumberText(JsonParser parser) throws IOException {
+    if (parser.isExpectedStartObjectToken()) {
+      ObjectNode object = Json.createObject();
+      readMembers(parser, object);
+      return object;
+    } else if (parser.isExpectedStartArrayToken()) {
+      ArrayNode array = Json.MAPPER.createArrayNode();
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        array.add(readWithNumberText(parser));
+      }
+      return array;
+    }
+    return parser.currentToken().isNumeric()
+        ? new NumberLiteral(parser.getText())
+        : readTree(parser);
+  }
+
+  /** A number with its text in the source, which is what fields index. */
+  private static final class NumberLiteral extends DoubleNode {
+    private static final long serialVersionUID = 1;
+
+    private final String text;
+
+    NumberLiteral(String text) {
+      super(Double.parseDouble(text));
+      this.text = text;
+    }
+
+    @Override
+    public String asText() {
+      return text;
+    }
+
+    /** Returns false, so that readers convert the exact text instead of the rounded value. */
+    @Override
+    public boolean isDouble() {
+      return false;
     }
   }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.document.RefusalPolicy.Reason;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.mapping.FieldNames;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.MappingErrors;
@@ -232,10 +233,10 @@ final class SourceParser {
   }
 
   private boolean acceptsNewField(SchemaField object, String name) throws IOException {
-    if (dynamicFields == null
-        || isSkipped(
+    if (isSkipped(
             object.dynamic.startsWith("strict") ? Reason.REFUSED : Reason.UNMAPPED,
-            findContainerOffset())) {
+            findContainerOffset())
+        || dynamicFields == null) {
       return false;
     }
     if (FieldNames.isMetadataField(FieldNames.joinPath(object.getPath(), name))) {
@@ -313,7 +314,7 @@ final class SourceParser {
     }
     try {
       if (budgets == null || budgets.tryReserve(field, scalar ? parser.getTextLength() : 0)) {
-        valueParser.parseValue(parser, field, scope.document());
+        parseValue(field, scope);
       } else {
         parser.skipChildren();
       }
@@ -332,6 +333,22 @@ final class SourceParser {
     }
     for (int i = 0; scalar && i < field.multiFields.size(); i++) {
       parseLeaf(field.multiFields.get(i), scope);
+    }
+  }
+
+  private void parseValue(SchemaField field, Scope scope) throws IOException {
+    StepBudget separateBudget =
+        (field.isAnalyzed() || field.normalized) && parser.currentToken().isScalarValue()
+            ? refusalPolicy.findSeparateBudget(parser)
+            : null;
+    if (separateBudget == null) {
+      valueParser.parseValue(parser, field, scope.document());
+    } else {
+      separateBudget.runInSharedScope(
+          () -> {
+            valueParser.parseValue(parser, field, scope.document());
+            return true;
+          });
     }
   }
 

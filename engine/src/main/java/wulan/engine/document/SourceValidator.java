@@ -2,7 +2,9 @@ package wulan.engine.document;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +41,8 @@ final class SourceValidator {
   private final long maxBytes = Limit.INDEXING_MEMORY.getValue();
   private final NumberKinds numberKinds = new NumberKinds();
 
-  private RefusalPolicy refusalPolicy = RefusalPolicy.SKIP_NONE;
+  /** Creates the policy of one walk. */
+  private Supplier<RefusalPolicy> policyFactory = () -> RefusalPolicy.SKIP_NONE;
 
   /** The cost of the last walk that passed its maximum. */
   private @Nullable IndexingCost exceededCost;
@@ -67,17 +70,10 @@ final class SourceValidator {
     if (storedSource == null) {
       throw failure;
     }
-    StoredValueSet storedValues = new StoredValueSet(storedSource);
+    StoredValueSet storedValues = new StoredValueSet(schema, storedSource);
     // The last attempt maps no field for a stored value, since that can exceed a limit.
     for (boolean mapsStoredValues : new boolean[] {true, false}) {
-      refusalPolicy =
-          (reason, parser, containerOffset) ->
-              switch (reason) {
-                    case REFUSED -> true;
-                    case REFUSED_SINCE_FORMAT_3 -> formatVersion >= 3;
-                    case UNMAPPED -> !mapsStoredValues;
-                  }
-                  && storedValues.containsValue(parser, source, containerOffset);
+      policyFactory = () -> new StoredValuePolicy(storedValues, formatVersion, mapsStoredValues);
       try {
         return validateOnce();
       } catch (WulanException refusal) {
@@ -85,6 +81,42 @@ final class SourceValidator {
       }
     }
     throw failure;
+  }
+
+  /** Exempts the values that the stored version of the document has. */
+  private final class StoredValuePolicy implements RefusalPolicy {
+    private final StoredValueSet storedValues;
+    private final int formatVersion;
+    private final boolean mapsStoredValues;
+    private final StepBudget storedTextBudget;
+
+    StoredValuePolicy(StoredValueSet storedValues, int formatVersion, boolean mapsStoredValues) {
+      this.storedValues = storedValues;
+      this.formatVersion = formatVersion;
+      this.mapsStoredValues = mapsStoredValues;
+      // Before format version 3, a failing text is refused, so it gets the steps of a copy.
+      storedTextBudget =
+          StepBudget.createShared(
+              formatVersion >= 3
+                  ? StepBudget.Origin.REQUEST
+                  : schema.getAnalyzers().getStoredTextOrigin());
+    }
+
+    @Override
+    public boolean skipsValue(Reason reason, JsonParser parser, long containerOffset)
+        throws IOException {
+      return switch (reason) {
+            case REFUSED -> true;
+            case REFUSED_SINCE_FORMAT_3 -> formatVersion >= 3;
+            case UNMAPPED -> !mapsStoredValues;
+          }
+          && storedValues.containsValue(parser, source, containerOffset);
+    }
+
+    @Override
+    public @Nullable StepBudget findSeparateBudget(JsonParser parser) throws IOException {
+      return storedValues.containsValue(parser, source, -1) ? storedTextBudget : null;
+    }
   }
 
   private @Nullable JsonNode validateOnce() {
@@ -175,7 +207,7 @@ final class SourceValidator {
             StepBudget.runInRequestScope(
                 () -> {
                   SourceParser.checkSource(
-                      schema, id, source, values, refusalPolicy, dynamicFields);
+                      schema, id, source, values, policyFactory.get(), dynamicFields);
                   return new Walk(cost, values, dynamicFields);
                 });
         if (!dynamicFields.isOutdated()) {

@@ -46,7 +46,7 @@ public final class StoredFields {
   /** Returns the values of each selected field that has any. */
   public ObjectNode extractFields(byte[] source) {
     ObjectNode fields = Json.createObject();
-    JsonNode document = Json.parseJson(source);
+    JsonNode document = SourceJson.parseWithNumberText(source);
     readersByName.forEach(
         (name, reader) -> {
           ArrayNode values = reader.values.readValues(document);

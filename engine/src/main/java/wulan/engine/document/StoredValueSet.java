@@ -6,19 +6,37 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.apache.lucene.internal.hppc.BitMixer;
 import org.apache.lucene.internal.hppc.LongHashSet;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 
 /**
- * The scalars, arrays and objects of a stored source, each with its dotted path. It depends on no
- * mapping, so it holds whatever a later mapping can come to refuse. It keeps 64-bit hashes.
+ * The scalars, arrays and objects of a stored source, as 64-bit hashes that ignore whitespace,
+ * escapes and the order of members. A value matches with the same JSON type, keys and enclosing
+ * arrays, which any mapping treats alike. One that the mapping does not index also matches in
+ * another notation of its path and its numbers.
  */
 final class StoredValueSet {
-  private final LongHashSet hashes = new LongHashSet();
+  private final IndexSchema schema;
+  private final byte[] storedSource;
+  private final LongHashSet exactHashes = new LongHashSet();
 
-  StoredValueSet(byte[] source) {
-    SourceJson.readSource(Json.MAPPER, source, parser -> addChildren(parser, source));
+  /** Computed on first use, because that analyzes the stored texts. */
+  private @Nullable LongHashSet unindexedHashes;
+
+  StoredValueSet(IndexSchema schema, byte[] storedSource) {
+    this.schema = schema;
+    this.storedSource = storedSource;
+    SourceJson.readSource(
+        Json.MAPPER,
+        storedSource,
+        parser -> hashTree(parser, false, hash -> exactHashes.add(hashExactPath(parser, hash))));
   }
 
   /**
@@ -28,47 +46,143 @@ final class StoredValueSet {
    * @param containerOffset where that value starts in {@code source}; negative for a scalar
    */
   boolean containsValue(JsonParser parser, byte[] source, long containerOffset) throws IOException {
+    long valueHash =
+        readValue(parser, source, containerOffset, value -> hashTree(value, false, _ -> {}));
+    return exactHashes.contains(hashExactPath(parser, valueHash))
+        || hashLeaves(parser, source, containerOffset).allMatch(getUnindexedHashes()::contains);
+  }
+
+  private LongHashSet getUnindexedHashes() {
+    if (unindexedHashes == null) {
+      LongHashSet hashes = new LongHashSet();
+      SourceIndexer.walkStoredSource(
+          schema,
+          storedSource,
+          IndexingCost.createUpperBound(Long.MAX_VALUE, 0),
+          (_, parser, containerOffset) -> {
+            hashLeaves(parser, storedSource, containerOffset).forEach(hashes::add);
+            return true;
+          });
+      unindexedHashes = hashes;
+    }
+    return unindexedHashes;
+  }
+
+  /** Applies {@code reader} to a value without advancing {@code parser}. */
+  private static <T> T readValue(
+      JsonParser parser, byte[] source, long containerOffset, IOFunction<JsonParser, T> reader)
+      throws IOException {
     if (containerOffset < 0) {
-      return hashes.contains(hashScalar(parser));
+      return reader.apply(parser);
     }
     int start = Math.toIntExact(containerOffset);
     try (JsonParser value = Json.MAPPER.createParser(source, start, source.length - start)) {
       value.nextToken();
-      int length = Math.toIntExact(value.skipChildren().currentLocation().getByteOffset());
-      return hashes.contains(hashValue(parser, source, start, length));
+      return reader.apply(value);
     }
   }
 
-  private void addChildren(JsonParser parser, byte[] source) throws IOException {
-    for (JsonToken token = parser.nextToken(); !token.isStructEnd(); token = parser.nextToken()) {
-      if (token.isScalarValue()) {
-        hashes.add(hashScalar(parser));
-      } else if (token.isStructStart()) {
-        int start = Math.toIntExact(parser.currentTokenLocation().getByteOffset());
-        addChildren(parser, source);
-        int end = Math.toIntExact(parser.currentLocation().getByteOffset());
-        hashes.add(hashValue(parser, source, start, end - start));
+  /**
+   * Hashes each scalar, array and empty object that a value has outside arrays, with its dotted
+   * path.
+   */
+  private static LongStream hashLeaves(JsonParser parser, byte[] source, long containerOffset)
+      throws IOException {
+    String path = getDottedPath(parser);
+    return readValue(
+        parser,
+        source,
+        containerOffset,
+        value -> {
+          LongStream.Builder hashes = LongStream.builder();
+          addLeafHashes(value, path, hashes);
+          return hashes.build();
+        });
+  }
+
+  private static void addLeafHashes(JsonParser parser, String path, LongConsumer consumer)
+      throws IOException {
+    if (!parser.isExpectedStartObjectToken()) {
+      consumer.accept(combineHashes(hashTree(parser, true, _ -> {}), hashText(path)));
+      return;
+    }
+    String name = parser.nextFieldName();
+    if (name == null) {
+      consumer.accept(hashText(path));
+    }
+    for (; name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      addLeafHashes(parser, path + "." + name, consumer);
+    }
+  }
+
+  /**
+   * Reads the current value, and passes its hash and those of its descendants to {@code consumer}.
+   */
+  private static long hashTree(JsonParser parser, boolean normalizesNumbers, LongConsumer consumer)
+      throws IOException {
+    JsonToken token = parser.currentToken();
+    long hash = token.id();
+    if (token == JsonToken.START_ARRAY) {
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        hash = combineHashes(hash, hashTree(parser, normalizesNumbers, consumer));
       }
+    } else if (token == JsonToken.START_OBJECT) {
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        parser.nextToken();
+        hash += combineHashes(hashText(name), hashTree(parser, normalizesNumbers, consumer));
+      }
+    } else if (normalizesNumbers && token.isNumeric()) {
+      hash = hashText(normalizeNumber(parser.getText()));
+    } else {
+      hash = combineHashes(hash, hashText(parser.getText()));
+    }
+    consumer.accept(hash);
+    return hash;
+  }
+
+  private static String normalizeNumber(String literal) {
+    try {
+      return new BigDecimal(literal).stripTrailingZeros().toString();
+    } catch (NumberFormatException | ArithmeticException _) {
+      return literal; // The exponent exceeds 32 bits.
     }
   }
 
-  private static long hashScalar(JsonParser parser) throws IOException {
-    byte[] text = parser.getText().getBytes(UTF_8);
-    return hashValue(parser, text, 0, text.length);
+  private static long hashExactPath(JsonParser parser, long valueHash) {
+    long hash = valueHash;
+    for (JsonStreamContext context = getEnclosingContext(parser);
+        !context.inRoot();
+        context = context.getParent()) {
+      hash = combineHashes(hash, context.inArray() ? 1 : hashText(context.getCurrentName()));
+    }
+    return hash;
   }
 
-  /** Hashes the path as one dotted name, so that its notation does not matter. */
-  private static long hashValue(JsonParser parser, byte[] bytes, int offset, int length) {
+  private static String getDottedPath(JsonParser parser) {
     StringBuilder path = new StringBuilder();
-    for (JsonStreamContext context = parser.getParsingContext();
-        context != null;
+    for (JsonStreamContext context = getEnclosingContext(parser);
+        !context.inRoot();
         context = context.getParent()) {
-      if (context.getCurrentName() != null) {
+      if (context.inObject()) {
         path.insert(0, "." + context.getCurrentName());
       }
     }
-    byte[] pathBytes = path.toString().getBytes(UTF_8);
-    return StringHelper.murmurhash3_x64_128(bytes, offset, length, 0)[0]
-        ^ StringHelper.murmurhash3_x64_128(pathBytes, 0, pathBytes.length, 1)[0];
+    return path.toString();
+  }
+
+  private static JsonStreamContext getEnclosingContext(JsonParser parser) {
+    return parser.isExpectedStartArrayToken() || parser.isExpectedStartObjectToken()
+        ? parser.getParsingContext().getParent()
+        : parser.getParsingContext();
+  }
+
+  private static long hashText(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    return StringHelper.murmurhash3_x64_128(bytes, 0, bytes.length, 0)[0];
+  }
+
+  private static long combineHashes(long first, long second) {
+    return BitMixer.mix64(BitMixer.mix64(first) + second);
   }
 }

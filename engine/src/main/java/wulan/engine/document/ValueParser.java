@@ -9,13 +9,17 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.analysis.NamedAnalyzer;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.GeoPoint;
@@ -30,11 +34,15 @@ final class ValueParser {
 
   private final boolean format1;
   private final Map<FieldValue, String> misreadableValues = new LinkedHashMap<>();
+  private final Set<String> unindexedPaths = new TreeSet<>();
 
   /** An upper bound on the positions of any one field so far. */
   private long positionCount;
 
   private boolean hasPoint;
+
+  /** Whether the current source field has a {@code copy_to} that can be newer than its value. */
+  private boolean copiedByLaterMapping;
 
   /**
    * With {@code format1}, numbers and dates are read by the rules of format 1, so that a copy that
@@ -57,7 +65,13 @@ final class ValueParser {
     return hasPoint;
   }
 
+  /** Returns the fields with a skipped text that an earlier release can have indexed. */
+  Set<String> getUnindexedPaths() {
+    return unindexedPaths;
+  }
+
   void startSourceField(SchemaField field) {
+    copiedByLaterMapping = !field.copyToPaths.isEmpty() && field.getMapping().isRevisedLater();
     if (cost != null) {
       cost.startSourceField(field);
     }
@@ -128,22 +142,50 @@ final class ValueParser {
     }
   }
 
-  private boolean parseText(String text, SchemaField field, @Nullable Document document) {
+  private boolean parseText(String text, SchemaField field, @Nullable Document document)
+      throws IOException {
     countValue(field, field.isAnalyzed() ? text.length() : 0);
     if (document != null) {
-      // The primary accepts a text whose analysis fails if it was stored before its field was
-      // mapped.
-      if (!format1
-          && field.isAnalyzed()
-          && field.getMapping().isAddedLater()
-          && !field.getIndexAnalyzer().knownIndexable().test(text)) {
-        TokenChecker.checkTokens(field, text, _ -> {});
+      if (field.isAnalyzed()) {
+        checkStoredText(text, field);
       }
       LuceneFields.addText(document, field, text);
     } else if (cost != null && field.isAnalyzed()) {
       checkTokens(text, field, cost);
     }
     return true;
+  }
+
+  /**
+   * Throws a 400 if the analysis of a committed {@code text} fails, so that the other values of its
+   * document are indexed. That is possible if the text predates the mapping that leads it to {@code
+   * field}, or the limits of regular expressions.
+   */
+  private void checkStoredText(String text, SchemaField field) throws IOException {
+    NamedAnalyzer analyzer = field.getIndexAnalyzer();
+    if (mayPredateMapping(field)) {
+      if (!analyzer.knownIndexable().test(text)) {
+        TokenChecker.checkTokens(field, text, _ -> {});
+      }
+    } else if (mayPredateLimits(field) && !analyzer.knownIndexable().test(text)) {
+      try {
+        analyzer.terms().emitTerms(text, (_, _) -> {});
+      } catch (WulanException failure) {
+        unindexedPaths.add(field.getPath());
+        throw failure;
+      }
+    }
+  }
+
+  /**
+   * Returns whether the current value can be older than the mapping that leads it to {@code field}.
+   */
+  private boolean mayPredateMapping(SchemaField field) {
+    return !format1 && (copiedByLaterMapping || field.getMapping().isRevisedLater());
+  }
+
+  private static boolean mayPredateLimits(SchemaField field) {
+    return field.storedTextOrigin == StepBudget.Origin.STORED_WITHOUT_LIMIT;
   }
 
   private void checkTokens(String text, SchemaField field, IndexingCost tokenCost) {
@@ -177,10 +219,7 @@ final class ValueParser {
         && text.length() <= IndexWriter.MAX_TERM_LENGTH / UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR) {
       countValue(field, text.length());
     } else {
-      BytesRef term =
-          cost != null && field.normalized
-              ? cost.countCharFilterGrowth(() -> field.toTerm(text))
-              : field.toTerm(text);
+      BytesRef term = field.normalized ? normalizeText(text, field) : field.toTerm(text);
       TokenChecker.checkTermLength(field, term);
       countValue(field, term.length);
       if (document != null) {
@@ -188,6 +227,19 @@ final class ValueParser {
       }
     }
     return true;
+  }
+
+  private BytesRef normalizeText(String text, SchemaField field) {
+    try {
+      return cost == null
+          ? field.toTerm(text)
+          : cost.countCharFilterGrowth(() -> field.toTerm(text));
+    } catch (WulanException failure) {
+      if (mayPredateLimits(field) && !mayPredateMapping(field)) {
+        unindexedPaths.add(field.getPath());
+      }
+      throw failure;
+    }
   }
 
   private boolean checkBase64(String text, SchemaField field) {

@@ -5,6 +5,7 @@ import static wulan.engine.document.TestSchemas.SCHEMAS;
 import static wulan.engine.document.TestSchemas.assertRefusal;
 import static wulan.engine.document.TestSchemas.createIndex;
 import static wulan.engine.document.TestSchemas.listIndexedTerms;
+import static wulan.engine.document.TestSchemas.toBytes;
 import static wulan.engine.document.TestSchemas.toJson;
 import static wulan.engine.document.TestSchemas.validateWrite;
 
@@ -12,10 +13,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.lucene.document.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.AnalyzeRequest;
+import wulan.engine.store.MetaFields;
 import wulan.state.IndexMetadata;
 
 /** Building and running an analyzer takes bounded work, and gives the same result on any node. */
@@ -58,6 +61,46 @@ class AnalysisLimitsTest {
     String source = "{'title':'" + "a".repeat(8000) + " b sepeda'}";
     assertRefusal(() -> validateWrite(index, null, source), "steps");
     assertThat(listIndexedTerms(index, source)).endsWith("sepeda");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" *", "(?:di)?"})
+  void acceptsALongTextForAPatternWithManyAlternatives(String prefix) {
+    String pattern = prefix + joinWords(1000, 1000).replace(",", "|" + prefix);
+    IndexMetadata index = createPatternIndex("char_filter", "pattern_replace", "pattern", pattern);
+    String source = "{'title':'" + "-".repeat(20_000) + "sepeda w1999'}";
+    assertThat(listIndexedTerms(validateWrite(index, null, source), source))
+        .containsExactly("sepeda");
+  }
+
+  @Test
+  void keepsALongTextOfAnEarlierReleaseForAQuadraticPattern() {
+    IndexMetadata index = createVersion2Index(".*@");
+    String source = "{'title':'" + "-".repeat(20_000) + "sepeda'}";
+    assertThat(listIndexedTerms(index, source)).containsExactly("sepeda");
+    assertThat(
+            new SourceValidator(
+                    SCHEMAS.getSchema(index), "1", toBytes(source), () -> toBytes(source))
+                .validateSource(2))
+        .isNull();
+  }
+
+  @Test
+  void chargesARequestOnlyForItsNewTexts() {
+    IndexMetadata index = createPatternIndex("char_filter", "pattern_replace", "pattern", ".*@");
+    String stored = "{'title':['" + "-".repeat(8000) + "']}";
+    String updated = stored.replace("]", ",'" + "-".repeat(1000) + "sepeda']");
+    assertThat(listIndexedTerms(validateWrite(index, stored, updated), updated))
+        .containsExactly("sepeda");
+    assertRefusal(() -> validateWrite(index, stored, stored.replace('-', '+')), "steps");
+  }
+
+  @Test
+  void marksOnlyTheFieldOfAnEarlierTextThatExceedsTheStoredBudget() {
+    IndexMetadata index = createVersion2Index("x" + "(|)".repeat(30) + "(?=y{9000000})");
+    Document document = TestSchemas.parseRootDocument(index, "{'title':'x'}");
+    assertThat(document.getValues("title")).isEmpty();
+    assertThat(document.getValues(MetaFields.UNINDEXED_PATHS)).containsExactly("title");
   }
 
   @Test
@@ -124,6 +167,12 @@ class AnalysisLimitsTest {
                 pattern,
                 kind,
                 kind.equals("tokenizer") ? "" : ",'analysis.analyzer.a.tokenizer':'standard'"));
+  }
+
+  private static IndexMetadata createVersion2Index(String pattern) {
+    IndexMetadata index = createPatternIndex("char_filter", "pattern_replace", "pattern", pattern);
+    return new IndexMetadata(
+        index.uuid(), index.name(), 1, 0, index.settings(), index.mapping(), index.aliases(), 2);
   }
 
   private static IndexMetadata createSynonymIndex(String rules, int analyzerCount) {

@@ -25,6 +25,9 @@ class StoredFieldsTest {
           "type":"keyword","ignore_above":4 | {"a":["Bandung","Solo"]} | a | {"a":["Solo"]}
           "type":"keyword","normalizer":"lowercase" | {"a":"Solo"} | a | {"a":["solo"]}
           "type":"scaled_float","scaling_factor":10 | {"a":1.26} | a | {"a":[1.3]}
+          "type":"keyword" | {"a":[1.50,12345678.5,1e3,-0]} | a | {"a":["1.50","12345678.5","1e3","-0"]}
+          "type":"text" | {"b":0.00001} | a | {"a":["0.00001"]}
+          "type":"long" | {"a":[9007199254740993.0,-0]} | a | {"a":[9007199254740993,0]}
           "type":"geo_point" | {"a":[106.5,-6.25]} | a | {"a":["-6.25, 106.5"]}
           "type":"keyword" | {"b":"Bandung"} | b | {}
           """)

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexableField;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import wulan.replication.Operation;
@@ -77,14 +78,17 @@ final class TestSchemas {
         1, 0, "1", null, 1, source, mappingVersion, Operation.NO_EXTERNAL_VERSION, 0);
   }
 
+  static Document parseRootDocument(IndexMetadata index, String source) {
+    return SCHEMAS
+        .getSchema(index)
+        .parseDocument(createWrite(toBytes(source), index.mapping().version()))
+        .getLast();
+  }
+
   /** Returns the terms that a copy indexes for the text fields of a committed {@code source}. */
   static List<String> listIndexedTerms(IndexMetadata index, String source) {
     List<String> terms = new ArrayList<>();
-    for (IndexableField field :
-        SCHEMAS
-            .getSchema(index)
-            .parseDocument(createWrite(toBytes(source), index.mapping().version()))
-            .getLast()) {
+    for (IndexableField field : parseRootDocument(index, source)) {
       if (field instanceof AnalyzedField text) {
         try {
           text.emitTerms((term, _) -> terms.add(term.utf8ToString()));

@@ -87,7 +87,7 @@ public final class BoundedPattern {
    * {@code operation} runs again on another thread, so it must be repeatable.
    */
   public <T> T applyMatcher(String text, StepBudget budget, Function<Matcher, T> operation) {
-    long maxStepCount = budget.addCharacters(text.length());
+    long maxStepCount = budget.addText(text.length(), source.length());
     MeteredText attempt = new MeteredText(text, maxStepCount);
     try {
       return attempt.runOperation(operation);
@@ -165,8 +165,8 @@ public final class BoundedPattern {
     private void checkLimits() {
       if (stepCount > maxStepCount) {
         throw createFailure(
-            "exceeds the limit of %d steps and %d for each character; avoid nested or adjacent repetitions of the same characters"
-                .formatted(StepBudget.BASE_STEP_COUNT, StepBudget.STEPS_PER_CHARACTER));
+            "exceeds the remaining limit of %d steps; avoid nested or adjacent repetitions of the same characters"
+                .formatted(maxStepCount));
       }
       long frameCount =
           STACK_WALKER.walk(

@@ -8,7 +8,8 @@ import java.util.regex.Pattern;
 /**
  * Rewrites a valid pattern so that backtracking is observable even where it reads no character, as
  * in {@code (|)(|)(|)}. A probe is a lookahead that always succeeds; with transparent bounds, it
- * calls {@link CharSequence#length}. One follows each quantifier and each alternative.
+ * calls {@link CharSequence#length}. One follows each quantifier and each alternative, and one
+ * precedes an alternative at intervals, because alternatives can fail without a read.
  */
 final class PatternProbes {
   private static final String PROBE = "(?!\\z0)";
@@ -20,12 +21,22 @@ final class PatternProbes {
   private static final Pattern ESCAPE =
       Pattern.compile("(?s)\\\\(?:[pPxN]\\s*+\\{[^}]*+}|b\\{g}|c.|.)");
 
+  /** The state of an enclosing group, which its closing parenthesis restores. */
+  private record Group(int flags, int branchProbeOffset) {}
+
   private final String pattern;
   private final StringBuilder output = new StringBuilder();
-  private final Deque<Integer> enclosingFlags = new ArrayDeque<>();
+  private final Deque<Group> enclosingGroups = new ArrayDeque<>();
   private int flags;
   private int offset;
-  private long repetitionCount;
+
+  /** The offset of the current group, or of its last alternative that starts with a probe. */
+  private int branchProbeOffset;
+
+  private int lastProbeOffset;
+  private int maxProbeDistance;
+  private int maxGroupDepth;
+  private long maxRepetitionCount;
   private int maxClassLength;
 
   PatternProbes(String source, int flags) {
@@ -42,7 +53,10 @@ final class PatternProbes {
 
   /** Returns the steps of one probe, which stand for the unobserved work since the last one. */
   long getProbeStepCount() {
-    return 1 + (pattern.length() + repetitionCount) / OPERATIONS_PER_STEP;
+    int probeDistance = Math.max(maxProbeDistance, pattern.length() - lastProbeOffset);
+    long unobservedLength =
+        Math.min(pattern.length(), (maxGroupDepth + 1L) * (OPERATIONS_PER_STEP + probeDistance));
+    return 1 + (unobservedLength + maxRepetitionCount) / OPERATIONS_PER_STEP;
   }
 
   /** Returns the steps of one read, which can test every range of a character class. */
@@ -78,17 +92,31 @@ final class PatternProbes {
       case '[' -> copyClass();
       case '(' -> copyGroupStart();
       case ')' -> {
-        output.append(PROBE);
-        flags = enclosingFlags.isEmpty() ? flags : enclosingFlags.pop();
+        insertProbe(output.length());
+        if (!enclosingGroups.isEmpty()) {
+          Group group = enclosingGroups.pop();
+          flags = group.flags();
+          branchProbeOffset = group.branchProbeOffset();
+        }
         copyCharacter();
       }
       case '|' -> {
-        output.append(PROBE);
+        insertProbe(output.length());
         copyCharacter();
+        if (offset - branchProbeOffset >= OPERATIONS_PER_STEP) {
+          insertProbe(output.length());
+          branchProbeOffset = offset;
+        }
       }
       case '*', '+', '?', '{' -> copyQuantifier();
       default -> copyCharacter();
     }
+  }
+
+  private void insertProbe(int outputOffset) {
+    output.insert(outputOffset, PROBE);
+    maxProbeDistance = Math.max(maxProbeDistance, offset - lastProbeOffset);
+    lastProbeOffset = offset;
   }
 
   private void copyEscape() {
@@ -124,7 +152,9 @@ final class PatternProbes {
   }
 
   private void copyGroupStart() {
-    enclosingFlags.push(flags);
+    enclosingGroups.push(new Group(flags, branchProbeOffset));
+    maxGroupDepth = Math.max(maxGroupDepth, enclosingGroups.size());
+    branchProbeOffset = offset;
     copyCharacter();
     if (!tryCopyCharacter("?")) {
       return;
@@ -137,7 +167,8 @@ final class PatternProbes {
       flags = enabling ? flags | flag : flags & ~flag;
     }
     if (tryCopyCharacter(")")) {
-      enclosingFlags.pop(); // The flags apply to the rest of the enclosing group.
+      // The flags apply to the rest of the enclosing group.
+      branchProbeOffset = enclosingGroups.pop().branchProbeOffset();
     }
   }
 
@@ -147,14 +178,14 @@ final class PatternProbes {
       while (tryCopyCharacter("0123456789")) {
         minimum = 10 * minimum + pattern.charAt(offset - 1) - '0';
       }
-      repetitionCount += minimum;
+      maxRepetitionCount = Math.max(maxRepetitionCount, minimum);
       boolean closed = false;
       while (!closed && hasToken()) {
         closed = copyCharacter() == '}';
       }
     }
     int end = output.length();
-    output.insert(tryCopyCharacter("?+") ? output.length() : end, PROBE);
+    insertProbe(tryCopyCharacter("?+") ? output.length() : end);
   }
 
   private boolean tryCopyCharacter(String candidates) {

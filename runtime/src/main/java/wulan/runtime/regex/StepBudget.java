@@ -8,59 +8,98 @@ import org.jspecify.annotations.Nullable;
  * or one probe of {@link PatternProbes}, so the count is equal on every node. Not thread-safe.
  */
 public final class StepBudget {
-  static final long BASE_STEP_COUNT = 50_000_000;
-  static final int STEPS_PER_CHARACTER = 64;
+  /** Where a text comes from, which determines its steps. */
+  public enum Origin {
+    REQUEST(1, 500_000_000),
+    /** A committed text, which a request can repeat without being charged for it. */
+    STORED(10, 500_000_000),
+    /** A committed text that a release without a limit of steps can have indexed. */
+    STORED_WITHOUT_LIMIT(10, 20_000_000_000L);
 
-  /** Stored text can predate the limit, so it gets this multiple of a request's steps. */
-  private static final int STORED_TEXT_FACTOR = 10;
+    private final int factor;
+    private final long maxScanStepCount;
 
-  private static final ScopedValue<StepBudget> REQUEST_BUDGET = ScopedValue.newInstance();
-  private static final ScopedValue<Boolean> STORED_TEXT = ScopedValue.newInstance();
+    Origin(int factor, long maxScanStepCount) {
+      this.factor = factor;
+      this.maxScanStepCount = maxScanStepCount;
+    }
+  }
 
-  private final int factor;
-  private final @Nullable StepBudget requestBudget;
+  private static final long BASE_STEP_COUNT = 50_000_000;
+  private static final int STEPS_PER_CHARACTER = 64;
+
+  /** The steps for each character that a match attempt at one start offset scans. */
+  private static final int STEPS_PER_SCANNED_CHARACTER = 4;
+
+  private static final ScopedValue<StepBudget> SHARED_BUDGET = ScopedValue.newInstance();
+  private static final ScopedValue<Origin> ORIGIN = ScopedValue.newInstance();
+
+  private final Origin origin;
+  private final @Nullable StepBudget sharedBudget;
   private long remainingCount;
+  private long ungrantedScanStepCount;
 
-  private StepBudget(int factor, @Nullable StepBudget requestBudget) {
-    this.factor = factor;
-    this.requestBudget = requestBudget;
-    remainingCount = factor * BASE_STEP_COUNT;
+  private StepBudget(Origin origin, @Nullable StepBudget sharedBudget) {
+    this.origin = origin;
+    this.sharedBudget = sharedBudget;
+    remainingCount = origin.factor * BASE_STEP_COUNT;
+    ungrantedScanStepCount = origin.maxScanStepCount;
   }
 
   /** Returns the budget for one text in the calling thread's scope. */
   public static StepBudget createForText() {
     return new StepBudget(
-        isInStoredScope() ? STORED_TEXT_FACTOR : 1,
-        REQUEST_BUDGET.isBound() ? REQUEST_BUDGET.get() : null);
+        ORIGIN.orElse(Origin.REQUEST), SHARED_BUDGET.isBound() ? SHARED_BUDGET.get() : null);
+  }
+
+  /** Returns a budget for {@link #runInSharedScope}, with the steps of one text. */
+  public static StepBudget createShared(Origin origin) {
+    return new StepBudget(origin, null);
+  }
+
+  /** Runs {@code task}, all of whose texts are also charged to this budget. */
+  public <T, X extends Throwable> T runInSharedScope(ScopedValue.CallableOp<T, X> task) throws X {
+    return ScopedValue.where(SHARED_BUDGET, this).where(ORIGIN, origin).call(task);
   }
 
   /** Runs {@code task}, all of whose texts together also get the steps of one text. */
   public static <T> T runInRequestScope(Supplier<T> task) {
-    return ScopedValue.where(REQUEST_BUDGET, new StepBudget(1, null)).call(task::get);
+    return ScopedValue.where(SHARED_BUDGET, createShared(Origin.REQUEST)).call(task::get);
   }
 
-  /** Runs {@code task} on text that is already committed. */
-  public static <T, X extends Throwable> T runInStoredScope(ScopedValue.CallableOp<T, X> task)
-      throws X {
-    return ScopedValue.where(STORED_TEXT, true).call(task);
+  /** Runs {@code task} on committed texts of {@code origin}. */
+  public static <T, X extends Throwable> T runInStoredScope(
+      Origin origin, ScopedValue.CallableOp<T, X> task) throws X {
+    return ScopedValue.where(ORIGIN, origin).call(task);
   }
 
   public static boolean isInStoredScope() {
-    return STORED_TEXT.isBound();
+    return ORIGIN.orElse(Origin.REQUEST) != Origin.REQUEST;
   }
 
-  /** Adds the steps of {@code characterCount} characters, and returns the available steps. */
-  long addCharacters(int characterCount) {
-    remainingCount += (long) factor * STEPS_PER_CHARACTER * characterCount;
-    return requestBudget == null
+  /**
+   * Adds the steps of a text, and returns the available steps. They include a scan of the pattern
+   * from every start offset, which a list of alternatives needs. {@link
+   * Origin#STORED_WITHOUT_LIMIT} adds such scans of the text, which a leading {@code .*} needs.
+   */
+  long addText(int textLength, int patternLength) {
+    long scanLength =
+        (long) patternLength + (origin == Origin.STORED_WITHOUT_LIMIT ? textLength : 0);
+    long scanStepCount =
+        STEPS_PER_SCANNED_CHARACTER
+            * Math.min(
+                ungrantedScanStepCount / STEPS_PER_SCANNED_CHARACTER, textLength * scanLength);
+    ungrantedScanStepCount -= scanStepCount;
+    remainingCount += scanStepCount + (long) origin.factor * STEPS_PER_CHARACTER * textLength;
+    return sharedBudget == null
         ? remainingCount
-        : Math.min(remainingCount, requestBudget.addCharacters(characterCount));
+        : Math.min(remainingCount, sharedBudget.addText(textLength, patternLength));
   }
 
   void subtractSteps(long stepCount) {
     remainingCount = Math.max(0, remainingCount - stepCount);
-    if (requestBudget != null) {
-      requestBudget.subtractSteps(stepCount);
+    if (sharedBudget != null) {
+      sharedBudget.subtractSteps(stepCount);
     }
   }
 }

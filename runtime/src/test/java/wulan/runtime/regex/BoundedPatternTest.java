@@ -28,12 +28,15 @@ class BoundedPatternTest {
   private static final List<String> TEXT_TOKENS =
       List.of("a", "a", "b", "A", "1", " ", "\n", "(", ")", "|", "]", "?", "#", "0", "!", "😀");
 
-  @Test
-  void findsTheMatchesOfTheUnchangedPattern() {
+  /** A long first alternative makes a probe precede the second one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsTheMatchesOfTheUnchangedPattern(boolean hasLongAlternative) {
+    String prefix = hasLongAlternative ? "z".repeat(64) + "|" : "";
     Random random = new Random(1);
     int validCount = 0;
     while (validCount < Integer.getInteger("wulan.patterns", 30_000)) {
-      String source = joinRandomTokens(PATTERN_TOKENS, random);
+      String source = prefix + joinRandomTokens(PATTERN_TOKENS, random);
       int flags = List.of(0, 0, Pattern.COMMENTS, Pattern.LITERAL).get(random.nextInt(4));
       String text = joinRandomTokens(TEXT_TOKENS, random);
       List<String> expected;
@@ -55,6 +58,7 @@ class BoundedPatternTest {
         "([a-z]+[0-9]*){1,12}[0-9]",
         "(|)".repeat(60) + "\\z\\A",
         "\\z" + "(a?|b?)".repeat(60) + "\\A",
+        "(|)".repeat(60) + "(?:" + "\\z|".repeat(5000) + "\\z)",
         "^?".repeat(60) + "\\z",
         "(?:(?:(?:){2000}){2000}){2000000}",
         "(?:^{1000000}){1000000}",

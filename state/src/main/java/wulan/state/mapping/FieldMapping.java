@@ -106,6 +106,11 @@ public record FieldMapping(
     return revisions.getFirst().sinceVersion() > 1;
   }
 
+  /** Returns whether documents can have been stored before the current parameters applied. */
+  public boolean isRevisedLater() {
+    return revisions.getLast().sinceVersion() > 1;
+  }
+
   /** Returns the definition as of a mapping version, or null if the field was added later. */
   @Nullable FieldMapping findAtVersion(long version) {
     List<Revision> earlier =

@@ -10,10 +10,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open bugs of parsing and analysis. Each test asserts the right behavior. */
-class DocumentKnownIssuesTest {
+/** Values are validated, indexed and returned as their source spells them. */
+class StoredValuesTest {
   private static final String PATTERN_INDEX =
       """
       {'settings': {'number_of_shards': 1, 'analysis': {
@@ -36,9 +35,6 @@ class DocumentKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An invalid value passes as the stored one if only its JSON type differs.",
-      withExceptions = AssertionError.class)
   void refusesAStringThatSpellsTheStoredNumber() {
     cluster.sendExpecting(
         200,
@@ -51,9 +47,6 @@ class DocumentKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The steps that a pattern is charged grow with the square of its alternatives.",
-      withExceptions = AssertionError.class)
   void analyzesAnOrdinaryTextWithAPatternOfManyAlternatives() {
     String pattern =
         IntStream.range(0, 1000).mapToObj(" *phrase%03d"::formatted).collect(joining("|"));
@@ -64,9 +57,6 @@ class DocumentKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A stored text that fails in a later copy_to target makes its document incomplete.",
-      withExceptions = AssertionError.class)
   void searchesADocumentWhoseTextFailsInALaterCopyTarget() {
     cluster.sendExpecting(
         200, "PUT", "/copies", PATTERN_INDEX.formatted("([a-z]+[0-9]*){1,12}[0-9]"));
@@ -82,9 +72,6 @@ class DocumentKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "stored_fields prints a JSON number in a keyword field as a double.",
-      withExceptions = AssertionError.class)
   void returnsANumberInAStoredKeywordAsItWasSent() {
     cluster.sendExpecting(
         200,
