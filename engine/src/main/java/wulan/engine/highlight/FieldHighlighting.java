@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.queries.function.FunctionScoreQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.join.ToParentBlockJoinQuery;
 import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
@@ -135,6 +136,7 @@ final class FieldHighlighting extends UnifiedHighlighter {
     return switch (query) {
       case PhrasePrefixQuery phrase -> phrase.toSpanQuery();
       case CombinedScoreQuery functionScore -> functionScore.getQuery();
+      case FunctionScoreQuery functionScore -> functionScore.getWrappedQuery();
       case ToParentBlockJoinQuery nested -> nested.getChildQuery();
       default -> null;
     };

@@ -67,6 +67,26 @@ public final class CombinedScoreQuery extends Query {
     return options.minScore() == null;
   }
 
+  /** Returns whether a boost of {@code query} only multiplies its scores. */
+  static boolean isProportionalToBoost(Query query) {
+    var visitor =
+        new QueryVisitor() {
+          boolean isProportional = true;
+
+          @Override
+          public QueryVisitor getSubVisitor(Occur occur, Query parent) {
+            if (parent instanceof CombinedScoreQuery combined) {
+              isProportional &=
+                  combined.keepsAllMatches()
+                      && combined.options.boostMode() == ScoreFunction.BoostMode.MULTIPLY;
+            }
+            return super.getSubVisitor(occur, parent);
+          }
+        };
+    query.visit(visitor);
+    return visitor.isProportional;
+  }
+
   /**
    * Returns a query with the matches of {@code query} under {@code boost}, in which each boost that
    * affects a {@code min_score} is inside its {@code function_score}.

@@ -15,6 +15,8 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.queries.function.FunctionScoreQuery;
+import org.apache.lucene.search.DoubleValuesSource;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.SloppyMath;
@@ -45,7 +47,11 @@ final class ScoreFunctions {
   private ScoreFunctions() {}
 
   static Query compileQuery(Compilation compilation, FunctionScore request) {
-    Query query = compilation.compileQuery(request.query());
+    return compileFunctions(compilation, compilation.compileQuery(request.query()), request);
+  }
+
+  private static Query compileFunctions(
+      Compilation compilation, Query query, FunctionScore request) {
     List<CombinedScoreQuery.WeightedFunction> functions = new ArrayList<>();
     for (ScoreFunction function : request.functions()) {
       compilation.countLeaf();
@@ -72,8 +78,14 @@ final class ScoreFunctions {
   }
 
   static Query compileBoosting(Compilation compilation, Boosting boosting) {
-    return compileQuery(
+    Query positive = compilation.compileQuery(boosting.positive());
+    // The boost of a boosting query multiplies its result. FunctionScoreQuery does that, instead
+    // of passing the boost to its clause.
+    return compileFunctions(
         compilation,
+        CombinedScoreQuery.isProportionalToBoost(positive)
+            ? positive
+            : new FunctionScoreQuery(positive, DoubleValuesSource.SCORES),
         multiplyScores(
             boosting.positive(),
             new ScoreFunction(

@@ -41,6 +41,8 @@ class DifferentialTest {
   private static final String ANALYSIS_INDEX = "wulan-test-analysis-" + SEED;
   private static final String NUMBER_INDEX = "wulan-test-numbers-" + SEED;
 
+  private static final String LARGE_INDEX = "wulan-test-large-" + SEED;
+
   private static TestCluster cluster;
   private static SearchServer actualServer;
   private static SearchServer peer;
@@ -88,6 +90,22 @@ class DifferentialTest {
                 .filter(body -> !body.get("query").has("fuzzy"))
                 .findFirst()
                 .orElseThrow());
+  }
+
+  /** The shard is large enough for top tiers, and for a count that ends at track_total_hits. */
+  @Test
+  void ranksTheFirstPageOfALargeShardAsThePeerDoes() {
+    RandomRequests requests = new RandomRequests(SEED + 2);
+    List<ObjectNode> documents =
+        IntStream.range(0, 20_000).mapToObj(requests::createDocument).toList();
+    for (SearchServer server : List.of(actualServer, peer)) {
+      server.loadIndex(LARGE_INDEX, RandomRequests.createIndexDefinition(1), documents);
+      server.sendRequest("POST", "/" + LARGE_INDEX + "/_flush", "");
+    }
+    compareSearches(
+        LARGE_INDEX,
+        false,
+        () -> requests.createQuerySearch().put("size", 10).put("track_total_hits", 100));
   }
 
   @Test
@@ -165,7 +183,13 @@ class DifferentialTest {
   /** Describes how the two responses differ, or returns null if they do not. */
   private static String findDifference(
       String index, ObjectNode body, boolean usesGlobalStatistics) {
-    JsonNode expected = peer.summarizeSearch(index, body, usesGlobalStatistics);
+    // With a limit, OpenSearch omits matches of a range that is the negative clause of boosting.
+    ObjectNode exactBody = body.deepCopy().put("track_total_hits", true);
+    ObjectNode expected = (ObjectNode) peer.summarizeSearch(index, exactBody, usesGlobalStatistics);
+    int maxTotal = body.path("track_total_hits").asInt(Integer.MAX_VALUE);
+    if (expected.path("total").asInt() > maxTotal) {
+      expected.put("total", maxTotal);
+    }
     JsonNode actual = actualServer.summarizeSearch(index, body, usesGlobalStatistics);
     if (expected.path("status").asInt() >= 500 || expected.path("failed").asInt() > 0) {
       return actual.path("status").asInt() >= 500 ? actual.toString() : null;
@@ -174,6 +198,16 @@ class DifferentialTest {
           ? null
           : "expected " + expected.path("error") + ", but was " + actual.path("error");
     }
-    return JsonComparison.findDifference("", expected, actual, false);
+    return JsonComparison.findDifference("", removeTiedIds(expected), removeTiedIds(actual), false);
+  }
+
+  /** A page by score that omits matches can end in a tie, so only its scores are comparable. */
+  private static JsonNode removeTiedIds(JsonNode summary) {
+    if (summary.has("order") || summary.path("total").asInt() <= summary.path("ids").size()) {
+      return summary;
+    }
+    ObjectNode result = summary.<ObjectNode>deepCopy().without("ids");
+    summary.path("scores").forEach(result.putArray("scores")::add);
+    return result;
   }
 }

@@ -1,0 +1,15 @@
+# The boost of a `boosting` query changed its matches
+
+**Found by** `DifferentialTest` with other seeds. With a `function_score` as the `positive` clause, a `boost` on `boosting` let documents below `min_score` match,
+and had no effect with `boost_mode: replace`. Under a field sort, the `function_score` lost its own boost, and so its matches.
+
+**Cause.** `boosting` is compiled as a `function_score`, which passes its boost to its clause. Lucene's query for `boosting` multiplies the result instead.
+
+**Fix.** A `positive` clause whose scores are not proportional to its boost is wrapped in Lucene's `FunctionScoreQuery`.
+
+**Cost.** Lucene evaluates such a clause instead of the executor. Other `boosting` queries are unchanged.
+
+**Test.** The scenario "function_score inside boosting" of `SearchCasesTest`, which `DifferentialTest` also runs on OpenSearch.
+
+`DifferentialTest` now also ranks a shard of 20,000 documents. Its only differences were a `negative_boost` that OpenSearch omits when
+`track_total_hits` is limited. The first guess, its query cache, was wrong.
