@@ -7,9 +7,14 @@ deleted the newer one of the original.
 
 **Fix.** A policy records the run IDs of its last 1,024 snapshots. It neither counts nor deletes a snapshot from that period that it has not started.
 
-Both clusters still own the snapshots from before the copy. And a clone can still mark a running snapshot of the original as failed, because it cannot tell
-that from one of its own whose end it has forgotten (`RepositoryKnownIssuesTest`).
+Such a snapshot also shows that the earlier ones have two owners, so neither expires them. Each cluster also keeps its next snapshot. Without that, the oldest foreign
+snapshot is always a recent one, and the other cluster expires nothing at all. A running snapshot for which the state has no run, no end and no
+start of a policy counts as another cluster's, and is failed only [after a week](abandoned-snapshots.md).
 
-**Cost.** Up to 14 KB of cluster state for each policy, in format version 3. After the masters' state is rolled back, the snapshots that it has forgotten do not expire until 1,024 more have started.
+**Not fixable.** Until the original starts a snapshot, a clone is indistinguishable from a cluster that has moved to other machines, and applies its retention.
+A snapshot that was running during the copy belongs to both.
 
-**Test.** `SnapshotScenarioTest.expiresNoSnapshotThatACloneOfTheClusterHasStarted`.
+**Cost.** Up to 14 KB of cluster state for each policy, in format version 3. After the masters' state is rolled back, the snapshots that it has forgotten, and those before them, do not expire until 1,024 more have started.
+A forgotten running snapshot stays `IN_PROGRESS` for a week, unless it is deleted.
+
+**Tests.** `SnapshotScenarioTest.expiresNoSnapshotThatACloneOfTheClusterHasStarted`, `keepsExpiringSnapshotsWhileACloneExpiresItsOwn` and `SharedRepositoryTest.failsNoSnapshotThatACloneOfTheClusterIsTaking`.

@@ -22,10 +22,13 @@ import org.junit.jupiter.api.io.TempDir;
 import wulan.coordinator.repository.Repository;
 import wulan.coordinator.repository.RepositorySweep;
 import wulan.coordinator.repository.SnapshotEntry;
+import wulan.runtime.NodeId;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.ClusterState;
 import wulan.state.Settings;
+import wulan.state.StateChange;
+import wulan.state.StateDelta;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.ShardOutcome;
@@ -176,6 +179,20 @@ class SharedRepositoryTest {
     assertThat(repository.readRoot().findRun(abandoned.id()).getState())
         .isEqualTo(SnapshotEntry.State.FAILED);
     assertThat(pack).doesNotExist();
+  }
+
+  @Test
+  void failsNoSnapshotThatACloneOfTheClusterIsTaking() throws IOException {
+    BackupRun.Snapshot run = first.registerSnapshot();
+    long clusterUuid = repository.readRoot().findRun(run.id()).clusterUuid();
+    StateDelta delta =
+        new StateDelta(
+            1, 1, 0, List.of(new StateChange.SetMaster(clusterUuid, new NodeId(1), "wulan", 1)));
+
+    repository.failAbandonedSnapshots(ClusterState.EMPTY.applyDelta(delta, delta.toBytes()), 0);
+
+    assertThat(repository.readRoot().findRun(run.id()).getState())
+        .isEqualTo(SnapshotEntry.State.IN_PROGRESS);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
@@ -145,15 +146,40 @@ class SnapshotScenarioTest {
   void expiresNoSnapshotThatACloneOfTheClusterHasStarted() throws IOException {
     putPolicy(1, Long.MAX_VALUE);
     checked.simulation.runFor(MINUTE_NANOS);
+    SnapshotEntry shared = listSnapshots().getLast();
+    takeSnapshotOfClone(99);
+    checked.simulation.runFor(MINUTE_NANOS);
+    SnapshotEntry firstAfterCopy = listSnapshots().getLast();
+
+    checked.simulation.runFor(3 * MINUTE_NANOS);
+
+    assertThat(listSnapshots())
+        .extracting(SnapshotEntry::name)
+        .hasSize(4)
+        .startsWith(shared.name(), "foreign-99", firstAfterCopy.name());
+  }
+
+  @Test
+  void keepsExpiringSnapshotsWhileACloneExpiresItsOwn() throws IOException {
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(MINUTE_NANOS);
+    for (long runId = 1; runId <= 5; runId++) {
+      takeSnapshotOfClone(runId).dropSnapshots(runId > 2 ? Set.of(runId - 1) : Set.of());
+      checked.simulation.runFor(MINUTE_NANOS);
+    }
+
+    assertThat(listSnapshots()).filteredOn(entry -> entry.name().startsWith("minutely")).hasSize(3);
+  }
+
+  private Repository takeSnapshotOfClone(long runId) throws IOException {
     ClusterState state = checked.checker.getLatestState();
-    SnapshotEntry own = listSnapshots().getLast();
     BackupRun.Snapshot foreign =
         new BackupRun.Snapshot(
-            99,
-            "foreign",
+            runId,
+            "foreign-" + runId,
             state.backups().policies().get("minutely").spec(),
             "minutely",
-            own.startMillis() + 1000,
+            listSnapshots().getLast().startMillis() + 1000,
             state.version(),
             new TreeMap<>(),
             0,
@@ -162,10 +188,7 @@ class SnapshotScenarioTest {
         new Repository(DEFINITION, checked.cluster.getRepository(), FormatVersions.BASE);
     long sequence = repository.registerSnapshot(foreign, state.clusterUuid()).sequence();
     repository.commitSnapshot(foreign.withRegistration(sequence, new TreeMap<>()), state, 1, 0);
-
-    checked.simulation.runFor(3 * MINUTE_NANOS);
-
-    assertThat(listSnapshots()).extracting(SnapshotEntry::name).hasSize(2).contains("foreign");
+    return repository;
   }
 
   @Test

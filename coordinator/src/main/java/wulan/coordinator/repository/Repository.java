@@ -152,7 +152,11 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
    */
   private static @Nullable String findAbandonment(
       ClusterState state, RepositoryRoot root, SnapshotEntry entry) {
-    if (entry.clusterUuid() != state.clusterUuid()) {
+    boolean sameUuid = entry.clusterUuid() == state.clusterUuid();
+    if (sameUuid && state.backups().runs().containsKey(entry.runId())) {
+      return null;
+    } else if (!sameUuid || !state.backups().hasStartedRun(entry.runId())) {
+      // A cluster on copied data directories has the same UUID.
       long laterCount =
           root.entries().stream()
               .filter(other -> other.sequence() > entry.sequence())
@@ -161,8 +165,7 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
       return laterCount < 2
           ? null
           : "its cluster has not finished it within " + ABANDONED_AGE.toDays() + " days";
-    } else if (entry.startVersion() > state.version()
-        || state.backups().runs().containsKey(entry.runId())) {
+    } else if (entry.startVersion() > state.version()) {
       return null;
     }
     BackupChange.EndRun end = state.backups().findEnd(entry.runId());

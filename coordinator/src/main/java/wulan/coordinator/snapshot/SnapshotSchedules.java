@@ -1,5 +1,7 @@
 package wulan.coordinator.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
 import com.cronutils.model.time.ExecutionTime;
@@ -12,7 +14,9 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Ids;
@@ -80,20 +84,43 @@ public final class SnapshotSchedules {
       if (!policy.spec().repository().equals(repository)) {
         continue;
       }
-      List<SnapshotEntry> scheduled =
+      Map<Boolean, List<SnapshotEntry>> entriesByStarted =
           snapshots.stream()
               .filter(
                   entry ->
                       entry.clusterUuid() == state.clusterUuid()
-                          && policy.name().equals(entry.policyName())
-                          && policy.hasStarted(entry.runId(), entry.startMillis()))
-              .toList();
+                          && policy.name().equals(entry.policyName()))
+              .collect(
+                  Collectors.partitioningBy(
+                      entry -> policy.hasStarted(entry.runId(), entry.startMillis())));
+      List<SnapshotEntry> scheduled = requireNonNull(entriesByStarted.get(true));
+      long lastRetainedSequence =
+          findLastRetainedSequence(scheduled, requireNonNull(entriesByStarted.get(false)));
+      Predicate<SnapshotEntry> isExclusive = entry -> entry.sequence() > lastRetainedSequence;
       Predicate<SnapshotEntry> hasIndex = entry -> !entry.indices().isEmpty();
       expired.addAll(
-          applyRetention(state, policy, scheduled.stream().filter(hasIndex).toList(), hasIndex));
-      expired.addAll(applyRetention(state, policy, scheduled, hasIndex.negate()));
+          applyRetention(state, policy, scheduled.stream().filter(hasIndex).toList(), isExclusive));
+      expired.addAll(applyRetention(state, policy, scheduled, hasIndex.negate().and(isExclusive)));
     }
     return expired;
+  }
+
+  /**
+   * Returns the sequence up to which no snapshot of {@code own} expires, or -1. A cluster on copied
+   * data directories has started those of {@code foreign}, and also owns the ones before them. The
+   * next one of {@code own} stays too, because that cluster finds the same boundary by it.
+   */
+  private static long findLastRetainedSequence(
+      List<SnapshotEntry> own, List<SnapshotEntry> foreign) {
+    if (foreign.isEmpty()) {
+      return -1;
+    }
+    long forkSequence = foreign.getFirst().sequence();
+    return own.stream()
+        .mapToLong(SnapshotEntry::sequence)
+        .filter(sequence -> sequence > forkSequence)
+        .findFirst()
+        .orElse(forkSequence);
   }
 
   /**

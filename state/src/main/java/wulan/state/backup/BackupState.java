@@ -177,6 +177,16 @@ public record BackupState(
     }
   }
 
+  /**
+   * Returns whether a recorded end or a policy shows that this cluster has started {@code runId}.
+   */
+  public boolean hasStartedRun(long runId) {
+    return findEnd(runId) != null
+        || policies.values().stream()
+            .flatMap(policy -> policy.starts().stream())
+            .anyMatch(start -> start.runId() == runId);
+  }
+
   public @Nullable EndRun findEnd(long runId) {
     return endedRuns.stream().filter(end -> end.runId() == runId).findAny().orElse(null);
   }
