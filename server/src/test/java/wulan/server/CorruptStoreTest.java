@@ -235,8 +235,8 @@ class CorruptStoreTest {
     Path shards = cluster.getDataDirectory(node).resolve("shards");
     TestCluster.waitUntil(() -> listDirectory(shards).size() == 1);
     Path index = listDirectory(shards).getFirst().resolve("index");
-    // The commit file and one segment; replaced segments are deleted in the background.
-    TestCluster.waitUntil(() -> listDirectory(index).size() == 2);
+    // The commit file, its mirror and one segment; replaced segments are deleted in the background.
+    TestCluster.waitUntil(() -> listDirectory(index).size() == 3);
     for (Path file : listDirectory(index)) {
       byte[] content = Files.readAllBytes(file);
       int start = new String(content, ISO_8859_1).indexOf(marker) + offset;
@@ -277,7 +277,7 @@ class CorruptStoreTest {
 
   private static List<Path> listDirectory(Path directory) throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
-      return paths.toList();
+      return paths.sorted().toList();
     }
   }
 }

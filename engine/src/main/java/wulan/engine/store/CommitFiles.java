@@ -15,8 +15,11 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.FileFormat;
 import wulan.engine.store.file.ReadableFile;
+import wulan.engine.store.file.RedundantRead;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.transfer.VerifiedFiles;
@@ -35,12 +38,18 @@ import wulan.runtime.codec.RecordCodec;
  * A store's last commit: a file {@code commit-GENERATION} with a {@link Manifest}. Renaming that
  * file into place is the atomic step. One thread at a time writes commits; the other methods are
  * thread-safe.
+ *
+ * <p>The file {@code mirror-GENERATION} has the same manifest, and is read if the commit file is
+ * corrupt or unreadable. It is written only after its commit is durable, and is neither synced nor
+ * transferred.
  */
 final class CommitFiles {
   /** The version in the header is the format version of the manifest. */
   private static final FileFormat FORMAT = new FileFormat("WulanCommit", FormatVersions.BASE);
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitFiles.class);
   private static final String FILE_PREFIX = "commit-";
+  private static final String MIRROR_PREFIX = "mirror-";
   private static final String PENDING_PREFIX = "pending-";
   private static final int BUFFER_BYTES = 8192;
   private static final Codec<Manifest> CODEC = RecordCodec.getCodec(Manifest.class);
@@ -48,6 +57,7 @@ final class CommitFiles {
   private final StoreFiles files;
   private final StoreDirectory directory;
   private long generation;
+  private @Nullable String mirrorName;
 
   // Written under the monitor.
   private volatile Manifest lastManifest = Manifest.EMPTY;
@@ -63,7 +73,7 @@ final class CommitFiles {
     List<String> names = directory.listFiles();
     long lastGeneration = findGeneration(names);
     if (lastGeneration > 0) {
-      return readManifest(directory, FILE_PREFIX + lastGeneration);
+      return readCommitOrMirror(directory, lastGeneration);
     }
     if (!names.stream().allMatch(name -> name.startsWith(PENDING_PREFIX))) {
       throw new CorruptDataException(directory.getPath() + " has no commit file, but has " + names);
@@ -83,6 +93,15 @@ final class CommitFiles {
     // The process can have died between the rename and the fsync of the directory.
     directory.syncNames();
     adoptCommit(manifest);
+    if (isCorrupt(directory, FILE_PREFIX + generation)) {
+      try {
+        writeCommit(manifest);
+      } catch (StoreRefusedException refusal) {
+        LOGGER.warn("a corrupt commit file stays until the next commit: {}", refusal.getMessage());
+      }
+    } else if (isCorrupt(directory, MIRROR_PREFIX + generation)) {
+      writeMirror(manifest);
+    }
     return manifest;
   }
 
@@ -115,6 +134,7 @@ final class CommitFiles {
     directory.syncNames();
     adoptCommit(manifest);
     newNames.forEach(files::releaseFile);
+    writeMirror(manifest);
   }
 
   Commit getLastCommit() {
@@ -171,6 +191,38 @@ final class CommitFiles {
             .toList();
     lastFileNames.forEach(files::retainFile);
     previousNames.forEach(files::releaseFile);
+    if (mirrorName != null) {
+      files.releaseFile(mirrorName);
+    }
+    mirrorName = MIRROR_PREFIX + generation;
+    files.retainFile(mirrorName);
+  }
+
+  private static Manifest readCommitOrMirror(StoreDirectory directory, long generation)
+      throws IOException {
+    return RedundantRead.readWithFallback(
+        () -> readManifest(directory, FILE_PREFIX + generation),
+        () -> readManifest(directory, MIRROR_PREFIX + generation));
+  }
+
+  /** A failure does not fail the commit, because the next commit or open writes a mirror again. */
+  private void writeMirror(Manifest manifest) {
+    try {
+      directory.deleteFile(MIRROR_PREFIX + generation);
+      writeManifest(manifest, MIRROR_PREFIX + generation);
+    } catch (IOException exception) {
+      LOGGER.warn("a commit file has no mirror: {}", exception.toString());
+    }
+  }
+
+  /** Returns true for a missing file too, and false after a read error, which can be transient. */
+  private static boolean isCorrupt(StoreDirectory directory, String name) {
+    try {
+      readManifest(directory, name);
+      return false;
+    } catch (IOException exception) {
+      return StoreHealth.isCorruption(exception);
+    }
   }
 
   private void writeManifest(Manifest manifest, String name) throws IOException {

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.segment.IndexedSourceReader;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.StoredRecord;
@@ -18,6 +19,7 @@ import wulan.engine.store.segment.StoredValue;
 import wulan.engine.store.segment.TailSegment;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueReference;
+import wulan.engine.store.value.ValueScanner;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.replication.ReadFailedException;
@@ -38,6 +40,7 @@ import wulan.runtime.CorruptDataException;
  */
 record OperationApplier(
     Supplier<SegmentList> segments,
+    StoreDirectory directory,
     ValueAppender appender,
     boolean skipsCorruptValues,
     BooleanSupplier isSoleCopy) {
@@ -78,7 +81,7 @@ record OperationApplier(
       if (operation.isPatch() && !mayLoseValues) {
         throw exception;
       }
-      base = createLostBase(operation);
+      base = recoverBase(operation);
     }
     StoredRecord record;
     if (base.source() == null) {
@@ -106,17 +109,21 @@ record OperationApplier(
   }
 
   /**
-   * Replaces each value that {@code operation} omits by one whose reads fail, because the record
-   * that had or referenced it is corrupt.
+   * Searches the value files for the values that {@code operation} omits, because the record that
+   * had or referenced them is corrupt. One that is not found is replaced by one whose reads fail.
    */
-  private Base createLostBase(Operation operation) throws IOException {
+  private Base recoverBase(Operation operation) throws IOException {
     if (operation.isDelete()) {
       return new Base(null, List.of());
     }
+    Map<ValueDigest, ValueReference> references =
+        new ValueScanner(directory, appender, operation.getPartialSource().collectDigests())
+            .copyValues(segments.get().getValues().getFiles());
     List<StoredValue> values = new ArrayList<>();
     for (OmittedValue omitted : operation.getPartialSource().omittedValues()) {
-      values.add(
-          new StoredValue(omitted, appender.appendLostValue(operation.id()), operation.seqNo()));
+      ValueReference found = references.get(omitted.digest());
+      ValueReference reference = found != null ? found : appender.appendLostValue(operation.id());
+      values.add(new StoredValue(omitted, reference, operation.seqNo()));
     }
     return new Base(operation.getPartialSource(), values);
   }

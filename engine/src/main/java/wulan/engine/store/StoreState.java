@@ -68,7 +68,9 @@ final class StoreState {
             nextOrigin,
             () -> limits.computeValueFileBytes(segments.getValues().computeSizeBytes()),
             file -> replaceFiles(segments.getSegments(), List.of(), List.of(file)));
-    applier = new OperationApplier(() -> segments, appender, skipsCorruptValues, () -> soleCopy);
+    applier =
+        new OperationApplier(
+            () -> segments, files.getDirectory(), appender, skipsCorruptValues, () -> soleCopy);
     files.setFailureListener(health::failStore);
   }
 

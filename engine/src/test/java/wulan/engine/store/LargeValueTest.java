@@ -471,9 +471,46 @@ class LargeValueTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPatchKeepsTheValuesOfARecordWhoseHeaderIsCorrupt(boolean compactsFiles) throws IOException {
+    // Zstandard stores these in several blocks, with run-length encoding, and in one block.
+    String members =
+        "\"a\":%s,\"b\":\"%s\",\"c\":\"%s\""
+            .formatted(
+                IntStream.range(0, 60_000).boxed().toList(), "b".repeat(400_000), "c".repeat(2000));
+    String source = "{\"details\":{" + members + "},\"price\":%d}";
+    // The commit puts a checksum table before the values.
+    store.applyOperations(INDEX, List.of(history.addOperation("id1", "photo")));
+    store.commitStore(new byte[0]);
+    store.applyOperations(INDEX, List.of(history.addSource("id100", source.formatted(1))));
+    if (compactsFiles) {
+      editListings("photo");
+      editListings("photo");
+      store.forceMerge(1);
+    }
+    store.commitStore(new byte[0]);
+    store.close();
+    corruptHeader("id100");
+    List<Operation> patches = List.of(history.addSource("id100", source.formatted(2)));
+    reopenStore();
+    assertThatThrownBy(() -> store.applyOperations(INDEX, patches))
+        .isInstanceOf(CorruptDataException.class);
+    reopenStore();
+    store.setSoleCopy(true);
+
+    store.applyOperations(INDEX, patches);
+    store.commitStore(new byte[0]);
+
+    reopenStore();
+    verifyStore();
+  }
+
   @Test
   void aLostValueIsStillKnownAfterARestart() throws IOException {
+    Path valueFile = findValueFile("id71");
     aCopyLosesNoValueWhileAnotherCopyIsInSync();
+    Files.write(valueFile, new byte[(int) Files.size(valueFile)]);
     reopenStore();
     store.setSoleCopy(true);
     store.applyOperations(INDEX, history.listOperations(ID_COUNT - 1));
@@ -506,9 +543,6 @@ class LargeValueTest {
     store.setSoleCopy(true);
     store.applyOperations(INDEX, operations);
 
-    assertThat(store.getDocument("id71", false).seqNo()).isEqualTo(operations.getFirst().seqNo());
-    assertThat(isCorrupt("id71")).isTrue();
-    store.applyOperations(INDEX, List.of(history.addOperation("id71")));
     store.refreshReader();
     verifyStore();
     store.commitStore(new byte[0]);

@@ -1,6 +1,7 @@
 package wulan.engine.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.ListingHistory.INDEX;
 import static wulan.engine.store.TestIndices.SHARD_ID;
 
@@ -10,10 +11,16 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.engine.store.file.BlockFile;
+import wulan.engine.store.file.ReadableFile;
+import wulan.engine.store.file.SectionEntry;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.ShardStore;
 import wulan.runtime.CorruptDataException;
@@ -22,17 +29,26 @@ import wulan.runtime.CorruptDataException;
 class SegmentCorruptionTest {
   private static final int ID_COUNT = 600;
   private static final int RANGE_BYTES = 16 << 10;
+  private static final int SECTOR_BYTES = 4096;
 
   @TempDir Path root;
 
   private final ListingHistory history = new ListingHistory(1, ID_COUNT);
   private LuceneStoreProvider provider;
   private FaultyDirectory directory;
+  private BiPredicate<String, Long> isUnreadable = (_, _) -> false;
   private Path segmentFile;
 
   @BeforeEach
   void createStore() throws IOException {
-    provider = TestIndices.createProvider(root, path -> directory = new FaultyDirectory(path));
+    provider =
+        TestIndices.createProvider(
+            root,
+            path -> {
+              directory = new FaultyDirectory(path);
+              directory.isUnreadable = isUnreadable;
+              return directory;
+            });
     try (ShardStore store = provider.openStore(SHARD_ID, INDEX)) {
       store.applyOperations(INDEX, history.addOperations(3 * ID_COUNT));
       store.forceMerge(1);
@@ -60,7 +76,7 @@ class SegmentCorruptionTest {
     int refusedCount = 0;
     for (int offset = 0; offset < intact.length; offset += RANGE_BYTES) {
       try (ShardStore store = provider.openStore(SHARD_ID, INDEX)) {
-        zeroRange(intact, offset);
+        zeroRange(intact, offset, RANGE_BYTES);
         history.verifyDocuments(store, history.getLastSeqNo());
       } catch (CorruptDataException | CorruptRecordException _) {
         refusedCount++;
@@ -74,7 +90,7 @@ class SegmentCorruptionTest {
 
   @Test
   void reindexingKeepsSourcesDeletionsAndTombstones() throws IOException {
-    zeroRange(Files.readAllBytes(segmentFile), 64);
+    zeroRange(Files.readAllBytes(segmentFile), 64, RANGE_BYTES);
     try (ShardStore store = provider.openStore(SHARD_ID, INDEX)) {
       try {
         store.verifyFile(segmentFile.getFileName().toString());
@@ -92,9 +108,110 @@ class SegmentCorruptionTest {
     }
   }
 
-  private void zeroRange(byte[] intact, int offset) throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"tables", "dictionary", "tables.parity"})
+  void servesAndRewritesASegmentWithACorruptSection(String sectionName) throws IOException {
+    String name = segmentFile.getFileName().toString();
+    SectionEntry section = findSection(sectionName);
+    flipBit(segmentFile, (int) (section.offset() + section.length() / 2));
+
+    ShardStore store = provider.openStore(SHARD_ID, INDEX);
+
+    history.verifyDocuments(store, history.getLastSeqNo());
+    store.verifyFile(name);
+    try (ShardStore.PinnedCommit pin = store.pinLastCommit()) {
+      assertThat(pin.listFiles()).noneMatch(file -> file.name().equals(name));
+    }
+    assertThat(store.findFault()).isNull();
+    history.verifyDocuments(store, history.getLastSeqNo());
+  }
+
+  @Test
+  void servesASegmentWithAnyCorruptSectorOutsideItsRecords() throws IOException {
+    byte[] intact = Files.readAllBytes(segmentFile);
+    for (int offset = (int) findSection("tables").offset();
+        offset < intact.length;
+        offset += SECTOR_BYTES / 2) {
+      zeroRange(intact, offset, SECTOR_BYTES);
+      try (ShardStore store = provider.openStore(SHARD_ID, INDEX)) {
+        history.verifyDocuments(store, history.getLastSeqNo());
+      }
+    }
+    zeroRange(intact, 0, SECTOR_BYTES);
+    history.verifyDocuments(provider.openStore(SHARD_ID, INDEX), history.getLastSeqNo());
+  }
+
+  @Test
+  void servesAStoreWhoseCommitFileIdTableAndLastSectorAreUnreadable() throws IOException {
+    long tablesOffset = findSection("tables").offset();
+    // The sector has the trailer of the table of contents, which precedes the checksum table.
+    long length = Files.size(segmentFile);
+    long sectorIndex = (length - Math.ceilDiv(length, (64 << 10) + 4) * 4 - 8) / SECTOR_BYTES;
+    isUnreadable =
+        (name, offset) ->
+            name.startsWith("commit")
+                || (segmentFile.endsWith(name)
+                    && (offset == tablesOffset || offset / SECTOR_BYTES == sectorIndex));
+
+    ShardStore store = provider.openStore(SHARD_ID, INDEX);
+
+    history.verifyDocuments(store, history.getLastSeqNo());
+    assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.UNREADABLE_RECORDS);
+  }
+
+  /** Each open must restore both files, or the next corruption would leave no intact one. */
+  @Test
+  void opensAStoreWhoseCommitFileOrMirrorIsCorrupt() throws IOException {
+    for (String prefix : List.of("commit", "mirror", "commit")) {
+      flipBit(findFile(prefix), 30);
+
+      assertThat(provider.describeStore(SHARD_ID).commit().seqNo())
+          .isEqualTo(history.getLastSeqNo());
+      try (ShardStore store = provider.openStore(SHARD_ID, INDEX)) {
+        history.verifyDocuments(store, history.getLastSeqNo());
+      }
+    }
+  }
+
+  @Test
+  void keepsTheFilesOfAStoreWhoseCommitFileAndMirrorAreCorrupt() throws IOException {
+    flipBit(findFile("commit"), 30);
+    flipBit(findFile("mirror"), 30);
+    List<String> names = directory.listFiles();
+
+    assertThatThrownBy(() -> provider.openStore(SHARD_ID, INDEX))
+        .isInstanceOf(CorruptDataException.class);
+    assertThat(directory.listFiles()).isEqualTo(names);
+  }
+
+  private SectionEntry findSection(String sectionName) throws IOException {
+    try (ReadableFile file = new ReadableFile(directory, segmentFile.getFileName().toString())) {
+      return BlockFile.readContents(file).sections().stream()
+          .filter(entry -> entry.name().equals(sectionName))
+          .findAny()
+          .orElseThrow();
+    }
+  }
+
+  private Path findFile(String prefix) throws IOException {
+    return directory
+        .getPath()
+        .resolve(
+            directory.listFiles().stream()
+                .filter(name -> name.startsWith(prefix))
+                .findAny()
+                .orElseThrow());
+  }
+
+  private static void flipBit(Path file, int offset) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[offset] ^= 1;
+    Files.write(file, content, StandardOpenOption.WRITE);
+  }
+
+  private void zeroRange(byte[] intact, int offset, int length) throws IOException {
     byte[] content = intact.clone();
-    Arrays.fill(content, offset, Math.min(content.length, offset + RANGE_BYTES), (byte) 0);
+    Arrays.fill(content, offset, Math.min(content.length, offset + length), (byte) 0);
     Files.write(segmentFile, content, StandardOpenOption.WRITE);
   }
 

@@ -104,11 +104,15 @@ class StoreFaultTest {
   void refusesToOpenAStoreWithAMissingOrTruncatedFile() throws IOException {
     for (int fault = 0; fault < 4; fault++) {
       Path root = createStore("fault" + fault, 100);
-      Path file = listFiles(findShard(root).getIndexPath()).get(fault % 2);
+      // The commit file and its mirror, or the segment.
+      List<Path> files = listFiles(findShard(root).getIndexPath());
+      files = fault % 2 == 0 ? files.subList(0, 2) : files.subList(2, 3);
       if (fault < 2) {
-        Files.delete(file);
+        Files.delete(files.getFirst());
       } else {
-        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
+        for (Path file : files) {
+          Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
+        }
       }
       assertThatThrownBy(() -> verifyStore(root)).isInstanceOf(CorruptDataException.class);
     }
@@ -275,7 +279,7 @@ class StoreFaultTest {
         endSeqNo += 50;
         assertThatThrownBy(() -> store.commitStore(new byte[0]))
             .isInstanceOf(StoreRefusedException.class);
-        assertThat(listFiles(findShard(root).getIndexPath())).hasSize(2);
+        assertThat(listFiles(findShard(root).getIndexPath())).hasSize(3);
       }
       store.refreshReader();
       try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
@@ -307,7 +311,7 @@ class StoreFaultTest {
         assertThatThrownBy(store::pinLastCommit).isInstanceOf(CorruptRecordException.class);
       }
 
-      TestIndices.waitUntil(() -> listFiles(findShard(root).getIndexPath()).size() == 3);
+      TestIndices.waitUntil(() -> listFiles(findShard(root).getIndexPath()).size() == 4);
     }
   }
 
@@ -390,7 +394,7 @@ class StoreFaultTest {
       store.commitStore(new byte[] {7});
       // A search switches the shard to the policy that merges these two segments.
       provider.acquireSnapshot(SHARD_ID).close();
-      while (listFiles(findShard(directory).getIndexPath()).size() > 2) {
+      while (listFiles(findShard(directory).getIndexPath()).size() > 3) {
         store.refreshReader();
       }
       assertThat(store.getLastCommit().metadata()).containsExactly(7);
@@ -416,7 +420,7 @@ class StoreFaultTest {
       while (pinnedFiles.stream().anyMatch(Files::exists)) {
         Thread.onSpinWait();
       }
-      assertThat(listFiles(indexPath)).hasSize(2);
+      assertThat(listFiles(indexPath)).hasSize(3);
     }
   }
 
@@ -480,7 +484,7 @@ class StoreFaultTest {
       store.forceMerge(1);
       store.commitStore(new byte[0]);
       // Replaced segments are deleted in the background, and must not be the ones corrupted.
-      TestIndices.waitUntil(() -> listFiles(findShard(root).getIndexPath()).size() == 2);
+      TestIndices.waitUntil(() -> listFiles(findShard(root).getIndexPath()).size() == 3);
     }
     return root;
   }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 
 /** Corruption of a shard's last copy that costs more than the corrupt bytes. */
@@ -42,16 +41,6 @@ class StoreKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "A corrupt commit file makes the shard red although its records are intact.",
-      withExceptions = AssertionError.class)
-  void opensAStoreWhoseCommitFileIsCorrupt() throws IOException {
-    corruptFile("commit", "WulanCommit");
-
-    assertThatCode(() -> provider.openStore(SHARD_ID, INDEX)).doesNotThrowAnyException();
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "One corrupt live document prevents every file copy of its shard.",
       withExceptions = AssertionError.class)
   void copiesTheFilesOfAStoreWithACorruptDocument() throws IOException {
@@ -60,23 +49,6 @@ class StoreKnownIssuesTest {
     var _ = catchThrowable(() -> store.getDocument("id2", true));
 
     assertThatCode(() -> store.pinLastCommit().close()).doesNotThrowAnyException();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A patch of a record with a corrupt header loses the intact values that it omits.",
-      withExceptions = AssertionError.class)
-  void keepsTheValuesOfARecordWhoseHeaderIsCorrupt() throws IOException {
-    corruptFile("segment", "\3id1\0");
-    List<Operation> patches = List.of(history.addOperation("id1", "price"));
-    try (ShardStore failing = provider.openStore(SHARD_ID, INDEX)) {
-      var _ = catchThrowable(() -> failing.applyOperations(INDEX, patches));
-    }
-    ShardStore store = provider.openStore(SHARD_ID, INDEX);
-    store.setSoleCopy(true);
-    store.applyOperations(INDEX, patches);
-
-    assertThatCode(() -> store.getDocument("id1", true)).doesNotThrowAnyException();
   }
 
   /**

@@ -4,11 +4,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 import org.apache.lucene.util.IOFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link BlockFile} from start to end. Closing it before {@link #finishFile} deletes the
@@ -17,11 +20,15 @@ import org.apache.lucene.util.IOFunction;
 public final class BlockFileWriter implements Closeable {
   private static final int BUFFER_BYTES = 32 << 10;
 
+  /** Padding would add over 3% to a smaller file. */
+  private static final int MIN_PADDED_FILE_BYTES = 256 << 10;
+
   private final StoreDirectory directory;
   private final String name;
   private final SyncingStream stream;
   private final IndexOutput output;
   private final List<SectionEntry> sections = new ArrayList<>();
+  private final Map<String, SectionParity> paritiesBySection = new LinkedHashMap<>();
   private boolean finished;
 
   public BlockFileWriter(StoreDirectory directory, String name, FileFormat format)
@@ -36,6 +43,12 @@ public final class BlockFileWriter implements Closeable {
   /** Starts a section, whose file pointer starts at 0. Close it before anything else is written. */
   public IndexOutput createSection(String sectionName) {
     return new OutputStreamIndexOutput(name, name, new SectionStream(sectionName), BUFFER_BYTES);
+  }
+
+  /** Like {@link #createSection}, and adds a {@link SectionParity} to the end of the file. */
+  public IndexOutput createSectionWithParity(String sectionName) {
+    paritiesBySection.put(sectionName, new SectionParity());
+    return createSection(sectionName);
   }
 
   /**
@@ -53,6 +66,14 @@ public final class BlockFileWriter implements Closeable {
    * @param opener receives the length of the file
    */
   public <T> T finishFile(byte[] metadata, IOFunction<Long, T> opener) throws IOException {
+    byte[] padding =
+        new byte[output.getFilePointer() < MIN_PADDED_FILE_BYTES ? 0 : BlockFile.PADDING_BYTES];
+    output.writeBytes(padding, padding.length);
+    for (Map.Entry<String, SectionParity> entry : paritiesBySection.entrySet()) {
+      try (IndexOutput section = createSection(entry.getKey() + SectionParity.NAME_SUFFIX)) {
+        entry.getValue().writeParity(section);
+      }
+    }
     ByteBuffersDataOutput contents = new ByteBuffersDataOutput();
     contents.writeVInt(metadata.length);
     contents.writeBytes(metadata);
@@ -61,9 +82,9 @@ public final class BlockFileWriter implements Closeable {
       section.writeEntry(contents);
     }
     byte[] bytes = contents.toArrayCopy();
-    output.writeBytes(bytes, bytes.length);
-    output.writeInt(bytes.length);
-    output.writeInt(ReadableFile.computeChecksum(bytes, 0, bytes.length));
+    writeContents(bytes);
+    output.writeBytes(padding, padding.length);
+    writeContents(bytes);
     // Lucene's output passes on its buffer when it is asked for its own checksum.
     long _ = output.getChecksum();
     stream.writeChecksumTable();
@@ -82,14 +103,22 @@ public final class BlockFileWriter implements Closeable {
     }
   }
 
+  private void writeContents(byte[] bytes) throws IOException {
+    output.writeBytes(bytes, bytes.length);
+    output.writeInt(bytes.length);
+    output.writeInt(ReadableFile.computeChecksum(bytes, 0, bytes.length));
+  }
+
   private final class SectionStream extends OutputStream {
     private final String sectionName;
     private final long startOffset = output.getFilePointer();
     private final BlockChecksums checksums = new BlockChecksums();
+    private final @Nullable SectionParity parity;
     private boolean closed;
 
     SectionStream(String sectionName) {
       this.sectionName = sectionName;
+      parity = paritiesBySection.get(sectionName);
     }
 
     @Override
@@ -100,6 +129,9 @@ public final class BlockFileWriter implements Closeable {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       checksums.appendBytes(bytes, offset, length);
+      if (parity != null) {
+        parity.appendBytes(bytes, offset, length);
+      }
       output.writeBytes(bytes, offset, length);
     }
 

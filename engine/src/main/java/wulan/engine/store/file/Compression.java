@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictDecompress;
+import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import java.io.Closeable;
 import java.io.IOException;
@@ -54,6 +55,8 @@ public final class Compression {
     }
   }
 
+  private static final int BLOCK_HEADER_LENGTH = 3;
+  private static final int MAX_BLOCK_BYTES = 128 << 10;
   private static final Cleaner CLEANER = Cleaner.create();
   private static final ThreadLocal<Contexts> CONTEXTS = ThreadLocal.withInitial(Contexts::new);
 
@@ -109,6 +112,44 @@ public final class Compression {
       System.arraycopy(bytes, offset, result, prefixLength, length);
     }
     return Arrays.copyOf(result, prefixLength + storedLength);
+  }
+
+  /**
+   * Returns the length of the frame that starts at {@code offset}, by the block headers of RFC
+   * 8878, or 0 if no frame of {@link #createCompressor} starts there and ends by {@code endOffset}.
+   */
+  public static int measureFrame(ByteSource source, long offset, long endOffset)
+      throws IOException {
+    // The frame header is a descriptor without flags, and the window size.
+    long position = offset + 2;
+    if (position > endOffset || source.readBytes(offset, 1)[0] != 0) {
+      return 0;
+    }
+    while (position + BLOCK_HEADER_LENGTH <= endOffset) {
+      byte[] bytes = source.readBytes(position, BLOCK_HEADER_LENGTH);
+      int header = (bytes[0] & 0xFF) | (bytes[1] & 0xFF) << 8 | (bytes[2] & 0xFF) << 16;
+      int blockSize = header >>> 3;
+      boolean runLengthEncoded = (header >>> 1 & 3) == 1;
+      position += BLOCK_HEADER_LENGTH + (runLengthEncoded ? 1 : blockSize);
+      if (header == 0 || blockSize > MAX_BLOCK_BYTES || position > endOffset) {
+        return 0;
+      } else if ((header & 1) != 0) {
+        return Math.toIntExact(position - offset);
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the decompressed length, or -1 if the range is no frame or exceeds {@code target}. */
+  public static int tryDecompress(byte[] stored, int offset, int storedLength, byte[] target) {
+    try {
+      return CONTEXTS
+          .get()
+          .getDecompressor(null)
+          .decompressByteArray(target, 0, target.length, stored, offset, storedLength);
+    } catch (ZstdException _) {
+      return -1;
+    }
   }
 
   /** Returns the {@code length} bytes whose verified stored form is a range of {@code stored}. */

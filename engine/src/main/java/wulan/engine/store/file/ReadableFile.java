@@ -48,6 +48,11 @@ public final class ReadableFile implements ByteSource, Closeable {
     return name;
   }
 
+  /** Returns whether a read of the file has failed, and no retry of it has succeeded yet. */
+  public boolean hasUnreadableRange() {
+    return directory.getUnreadableRanges().containsFile(name);
+  }
+
   public long readLength() throws IOException {
     return channel.size();
   }

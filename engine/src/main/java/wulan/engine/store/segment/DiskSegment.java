@@ -22,10 +22,10 @@ import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.CachedFrames;
 import wulan.engine.store.file.ReadableFile;
+import wulan.engine.store.file.RedundantRead;
 import wulan.engine.store.file.ReferenceCount;
 import wulan.engine.store.file.SectionEntry;
 import wulan.engine.store.file.StoreFiles;
-import wulan.engine.store.file.UnreadableRanges;
 import wulan.engine.store.tail.DecodedLuceneIndex;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
@@ -34,7 +34,8 @@ import wulan.runtime.CorruptDataException;
 
 /**
  * A segment in one immutable file; see {@link SegmentLayout} and {@link Layout2Format}. A corrupt
- * block of a section fails the store. A corrupt record fails only the reads of that record.
+ * block of a section fails the store, unless its parity restores it. A corrupt record fails only
+ * the reads of that record.
  */
 public final class DiskSegment extends Segment {
   private final ReadableFile file;
@@ -47,7 +48,6 @@ public final class DiskSegment extends Segment {
   private final @Nullable FixedBitSet rootDocs;
   private final ReferenceCount references;
   private final RecordCache recordCache;
-  private final UnreadableRanges unreadableRanges;
 
   /** Null if the segment has only tombstones, or needs reindexing. */
   private final @Nullable SegmentIndex index;
@@ -72,11 +72,10 @@ public final class DiskSegment extends Segment {
     file = new ReadableFile(files.getDirectory(), name);
     List<Closeable> resources = new ArrayList<>(List.of(file));
     // An index is rebuilt from the records only if a read of the file has already failed before.
-    boolean unreadable = files.getDirectory().getUnreadableRanges().containsFile(name);
-    unreadableRanges = files.getDirectory().getUnreadableRanges();
+    boolean unreadable = file.hasUnreadableRange();
     try {
       sizeBytes = file.readLength();
-      layout2 = SegmentLayout.FORMAT.readVersion(file) == Layout2Format.VERSION;
+      layout2 = hasLayout2(file);
       boolean indexIntact = true;
       List<SectionEntry> sections;
       if (layout2) {
@@ -122,6 +121,16 @@ public final class DiskSegment extends Segment {
     reportsFailures = true;
   }
 
+  /** Without its header, a file of the current layout is recognized by its table of contents. */
+  private static boolean hasLayout2(ReadableFile file) throws IOException {
+    return RedundantRead.readWithFallback(
+        () -> SegmentLayout.FORMAT.readVersion(file) == Layout2Format.VERSION,
+        () -> {
+          BlockFile.readContents(file);
+          return false;
+        });
+  }
+
   public String getName() {
     return file.getName();
   }
@@ -158,11 +167,11 @@ public final class DiskSegment extends Segment {
 
   /** Returns whether a read of the file has failed, and no retry of it has succeeded yet. */
   public boolean hasUnreadableRange() {
-    return unreadableRanges.containsFile(getName());
+    return file.hasUnreadableRange();
   }
 
   public @Nullable String getDamage() {
-    return damage;
+    return damage != null ? damage : blocks.getDamage();
   }
 
   public void setDamage(String description) {

@@ -106,12 +106,13 @@ public final class SegmentWriter {
               writer.getFrameOutput().getFilePointer(),
               headBytes,
               selection == null ? 0 : selection.populationCount());
-      try (IndexOutput section = writer.createSection(SegmentTables.SECTION)) {
+      try (IndexOutput section = writer.createSectionWithParity(SegmentTables.SECTION)) {
         tables.writeTables(section);
       }
       if (selection != null) {
         byte[] dictionary = selection.dictionary().getBytes();
-        try (IndexOutput section = writer.createSection(SegmentLayout.DICTIONARY_SECTION)) {
+        try (IndexOutput section =
+            writer.createSectionWithParity(SegmentLayout.DICTIONARY_SECTION)) {
           section.writeBytes(dictionary, dictionary.length);
         }
       }

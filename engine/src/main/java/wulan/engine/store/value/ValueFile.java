@@ -1,11 +1,14 @@
 package wulan.engine.store.value;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,11 @@ import wulan.runtime.CorruptDataException;
  * table of IDs and offsets. Thread-safe.
  */
 public final class ValueFile {
+  /** Receives the ID of a value and the offset of its frame. */
+  interface OffsetVisitor {
+    void visitOffset(long id, long offset) throws IOException;
+  }
+
   static final FileFormat FORMAT = new FileFormat("WulanValues", 1);
   public static final String NAME_PREFIX = "values";
   static final String TABLE_SECTION = "offsets";
@@ -181,6 +189,14 @@ public final class ValueFile {
     corruptIds.add(reference.id());
     damage = description;
     return description;
+  }
+
+  /** Visits every value of a compacted file. */
+  void visitOffsets(OffsetVisitor visitor) throws IOException {
+    IndexInput entries = requireNonNull(table).openInput();
+    while (entries.getFilePointer() < entries.length()) {
+      visitor.visitOffset(entries.readLong(), entries.readLong());
+    }
   }
 
   private long findOffset(ValueReference reference) throws IOException {

@@ -50,7 +50,7 @@ public final class ValueFileWriter implements Closeable {
 
   /** Returns the open file, which is not yet durable. */
   public ValueFile finishFile() throws IOException {
-    try (IndexOutput table = writer.createSection(ValueFile.TABLE_SECTION)) {
+    try (IndexOutput table = writer.createSectionWithParity(ValueFile.TABLE_SECTION)) {
       for (Map.Entry<Long, Long> entry : offsetsById.entrySet()) {
         table.writeLong(entry.getKey());
         table.writeLong(entry.getValue());

@@ -94,13 +94,18 @@ class BlockFileTest {
   }
 
   @Test
-  void refusesACorruptTableOfContents() throws IOException {
-    writeFile(100);
+  void refusesATableOfContentsOnlyIfBothCopiesAreCorrupt() throws IOException {
+    byte[] expected = writeFile(100)[0];
     byte[] intact = Files.readAllBytes(path.resolve("file"));
-    for (int offset = FORMAT.getHeaderLength() + 100;
-        offset < intact.length - Long.BYTES;
-        offset++) {
+    int startOffset = FORMAT.getHeaderLength() + 100;
+    int copyLength = (intact.length - Integer.BYTES - startOffset) / 2;
+    for (int offset = startOffset; offset < startOffset + copyLength; offset++) {
       byte[] corrupt = intact.clone();
+      corrupt[offset + copyLength] ^= 4;
+      Files.write(path.resolve("file"), corrupt);
+      try (BlockFile file = openFile(new StoreDirectory(path))) {
+        assertThat(readRange(file.getSection("0"), 0, 100)).isEqualTo(expected);
+      }
       corrupt[offset] ^= 4;
       Files.write(path.resolve("file"), corrupt);
       try (ReadableFile file = new ReadableFile(new StoreDirectory(path), "file")) {
