@@ -5,7 +5,8 @@ and had no effect with `boost_mode: replace`. Under a field sort, the `function_
 
 **Cause.** `boosting` is compiled as a `function_score`, which passes its boost to its clause. Lucene's query for `boosting` multiplies the result instead.
 
-**Fix.** A `positive` clause whose scores are not proportional to its boost is wrapped in Lucene's `FunctionScoreQuery`.
+**Fix.** A `positive` clause whose scores are not proportional to its boost is wrapped in Lucene's `FunctionScoreQuery`. The executor also dropped such boosts
+inside `dis_max`, `nested` and another `function_score` when it needed no scores, and now leaves those clauses to Lucene.
 
 **Cost.** Lucene evaluates such a clause instead of the executor. Other `boosting` queries are unchanged.
 

@@ -99,6 +99,10 @@ final class MatcherFactory {
       case PhraseQuery phrase when isExactPhrase(phrase) -> new TermFilter(addPhrase(phrase));
       case ConstantScoreQuery constant -> createFilter(constant.getQuery());
       case BoostQuery boosted -> createFilter(boosted.getQuery());
+      // Lucene keeps the boosts inside these, which decide what reaches a min_score.
+      case CombinedScoreQuery _, DisjunctionMaxQuery _, NestedQuery _
+          when !CombinedScoreQuery.isProportionalToBoost(query) ->
+          new LuceneMatcher(query, false, 1);
       case CombinedScoreQuery combined when combined.keepsAllMatches() ->
           createFilter(combined.getQuery());
       case ColumnQuery column -> {

@@ -68,7 +68,7 @@ public final class CombinedScoreQuery extends Query {
   }
 
   /** Returns whether a boost of {@code query} only multiplies its scores. */
-  static boolean isProportionalToBoost(Query query) {
+  public static boolean isProportionalToBoost(Query query) {
     var visitor =
         new QueryVisitor() {
           boolean isProportional = true;
