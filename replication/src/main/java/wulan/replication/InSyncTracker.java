@@ -18,13 +18,15 @@ import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
 import wulan.state.IndexMetadata;
 import wulan.state.MasterClient;
+import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.shard.AnnounceRemovalRequest;
 import wulan.state.shard.ChangeInSyncRequest;
 import wulan.state.shard.ChangeInSyncRequest.Addition;
-import wulan.state.shard.ShardRequest;
+import wulan.state.witness.WalWitnessRequest;
+import wulan.state.witness.WalWitnesses;
 
 /**
  * Decides which copies a primary requires for a commit, and asks the master to change the in-sync
@@ -56,6 +58,12 @@ final class InSyncTracker {
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private boolean requestInFlight;
 
+  /**
+   * Whether a request of this epoch can still make the primary the only in-sync copy. Its WAL
+   * position does not cover later operations, so those need a mark.
+   */
+  private boolean lastRemovalPending;
+
   /** {@code onRequestCompleted} runs after the outcome of a request to the master is applied. */
   InSyncTracker(ReplicationContext context, TermState term, Runnable onRequestCompleted) {
     this.context = context;
@@ -71,14 +79,18 @@ final class InSyncTracker {
 
   /**
    * Returns the highest sequence number that is durable on the primary and on every required copy
-   * except {@code excluded}. That is the commit point while one of them has not matched its log.
-   * The only in-sync copy also requires a mark on its witnesses, which this call requests.
+   * except {@code excluded}. That is the commit point while one of them has not matched its log. A
+   * copy that can be the only in-sync one also requires a mark on its witnesses, which this call
+   * requests.
    */
   long computeCommitLimit(@Nullable ReplicaProgress excluded) {
     if (!areAllCopiesKnown()) {
       return term.log.getCommitPoint();
     }
-    long seqNo = countInSyncCopies() == 1 ? witnessedLog.advanceMark() : term.log.getDurableSeqNo();
+    long seqNo =
+        lastRemovalPending || countInSyncCopies() == 1
+            ? witnessedLog.advanceMark()
+            : term.log.getDurableSeqNo();
     for (ReplicaProgress replica : replicas) {
       if (replica != excluded && replica.isRequiredForCommit()) {
         seqNo = Math.min(seqNo, replica.isStreaming() ? replica.getDurableSeqNo() : -1);
@@ -149,13 +161,15 @@ final class InSyncTracker {
       }
     }
     replicas = currentReplicas;
+    lastRemovalPending &= newRouting.epoch() == routing.epoch();
     routing = newRouting;
     checkInSyncCopiesRequired();
   }
 
   /**
-   * Asks the master to add the copies that have caught up. Asks it to remove the failing copies
-   * only with {@code hasBlockedRequests}, so that an idle shard keeps every copy promotable.
+   * Asks the master to add the copies that have caught up, and to remove the retiring ones. Asks it
+   * to remove the failing copies only with {@code hasBlockedRequests}, so that an idle shard keeps
+   * every copy promotable.
    */
   void requestChanges(boolean hasBlockedRequests) {
     if (requestInFlight) {
@@ -198,21 +212,46 @@ final class InSyncTracker {
     if (hasBlockedRequests) {
       removableCopies.forEach(copy -> removals.add(copy.allocationId()));
     }
-    if (!additions.isEmpty() || !removals.isEmpty()) {
-      submitRequest(
-          new ChangeInSyncRequest(
-              term.shardId,
-              term.primaryTerm,
-              routing.epoch(),
-              additions,
-              removals,
-              context.nodeLog.getWal().getDurablePosition(),
-              term.findEmptyTermStart()),
-          () -> {});
+    for (ShardCopy copy : routing.copies()) {
+      if (copy.retiring() && !removals.contains(copy.allocationId())) {
+        removals.add(copy.allocationId());
+      }
+    }
+    // A request without changes starts a new epoch, which voids a pending removal.
+    if (!additions.isEmpty() || !removals.isEmpty() || lastRemovalPending) {
+      submitChanges(additions, removals);
     } else if (!unreportedReplicas.isEmpty()) {
       reportSilentReplicas(unreportedReplicas);
     }
     checkInSyncCopiesRequired();
+  }
+
+  /** Asks for witnesses first if the primary needs them after {@code removals}. */
+  private void submitChanges(List<Addition> additions, List<Long> removals) {
+    List<NodeId> removedNodeIds =
+        routing.copies().stream()
+            .filter(copy -> copy.isInSync() && removals.contains(copy.allocationId()))
+            .map(ShardCopy::nodeId)
+            .toList();
+    if (!removedNodeIds.isEmpty()
+        && removedNodeIds.size() == countInSyncCopies() - 1
+        && context.clusterView.getState().formatVersion() >= WalWitnesses.MIN_FORMAT_VERSION) {
+      if (!context.walMarks.isEnabled()) {
+        submitRequest(new WalWitnessRequest.Assign(removedNodeIds), () -> {});
+        return;
+      }
+      lastRemovalPending = true;
+    }
+    submitRequest(
+        new ChangeInSyncRequest(
+            term.shardId,
+            term.primaryTerm,
+            routing.epoch(),
+            additions,
+            removals,
+            context.nodeLog.getWal().getDurablePosition(),
+            term.findEmptyTermStart()),
+        () -> {});
   }
 
   /**
@@ -311,7 +350,7 @@ final class InSyncTracker {
                     replica.scheduleRemoval(context.scheduler.getNanos() + REMOVAL_DELAY_NANOS)));
   }
 
-  private void submitRequest(ShardRequest request, Runnable onSuccess) {
+  private void submitRequest(MasterRequest request, Runnable onSuccess) {
     requestInFlight = true;
     context.masterClient.submitRequest(
         request,

@@ -2,6 +2,7 @@ package wulan.state;
 
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
+import wulan.runtime.codec.Since;
 import wulan.state.witness.WalWitnesses;
 
 /**
@@ -11,9 +12,14 @@ import wulan.state.witness.WalWitnesses;
  * @param inSyncBootId the stored form of {@link #getSyncState} (its sign) and {@link
  *     #getInSyncBootId} (its magnitude). Only this class interprets it
  * @param replacedAllocationId the copy to retire once this one is in sync (a relocation), or 0
+ * @param retiring whether the primary must remove this in-sync copy, which is then dropped
  */
 public record ShardCopy(
-    long allocationId, NodeId nodeId, long inSyncBootId, long replacedAllocationId) {
+    long allocationId,
+    NodeId nodeId,
+    long inSyncBootId,
+    long replacedAllocationId,
+    @Since(3) boolean retiring) {
   /** A copy's membership in the in-sync set. */
   public enum SyncState {
     /** The copy can lack acknowledged writes. */
@@ -22,6 +28,11 @@ public record ShardCopy(
     IN_SYNC,
     /** In sync, but inactive until the failed store of this last copy is open again. */
     STORE_FAILED
+  }
+
+  /** Describes a copy that is not retiring. */
+  public ShardCopy(long allocationId, NodeId nodeId, long inSyncBootId, long replacedAllocationId) {
+    this(allocationId, nodeId, inSyncBootId, replacedAllocationId, false);
   }
 
   public SyncState getSyncState() {
@@ -91,11 +102,15 @@ public record ShardCopy(
 
   /** Returns this in-sync copy as {@link SyncState#STORE_FAILED}. */
   public ShardCopy markStoreFailed() {
-    return new ShardCopy(allocationId, nodeId, -getInSyncBootId(), replacedAllocationId);
+    return new ShardCopy(allocationId, nodeId, -getInSyncBootId(), replacedAllocationId, retiring);
+  }
+
+  public ShardCopy withRetiring(boolean newRetiring) {
+    return new ShardCopy(allocationId, nodeId, inSyncBootId, replacedAllocationId, newRetiring);
   }
 
   /** Returns this copy as one that replaces no other. */
   public ShardCopy endRelocation() {
-    return new ShardCopy(allocationId, nodeId, inSyncBootId, 0);
+    return new ShardCopy(allocationId, nodeId, inSyncBootId, 0, retiring);
   }
 }

@@ -298,7 +298,8 @@ final class PlacementTracker {
         long id = copy.allocationId();
         boolean active = copy.isActive(state);
         boolean leaving =
-            routing.copies().stream().anyMatch(other -> other.replacedAllocationId() == id);
+            (copy.retiring() && copy.getSyncState() != ShardCopy.SyncState.STORE_FAILED)
+                || routing.copies().stream().anyMatch(other -> other.replacedAllocationId() == id);
         TrackedShard.Copy earlier =
             shard.findCopy(old -> old.leaving() && old.routing().allocationId() == id);
         if (active

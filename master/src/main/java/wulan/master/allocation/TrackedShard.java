@@ -13,7 +13,8 @@ final class TrackedShard {
   /**
    * A copy with its node.
    *
-   * @param leaving whether another copy of the shard replaces this one
+   * @param leaving whether another copy of the shard replaces this one, or it retires without a
+   *     failure of its store
    * @param rebuilt whether it is leaving, because its node had failed
    * @param recoverySource the primary's node while this copy recovers from it, or null
    */

@@ -111,6 +111,7 @@ final class RequestQueue {
    * Executes queued requests in order while {@code hasCapacity}, and returns whether there was one.
    */
   boolean executeBatch(RequestExecutor executor, BooleanSupplier hasCapacity) {
+    Map<Key, PendingRequest> postponed = new LinkedHashMap<>();
     while (!queued.isEmpty() && hasCapacity.getAsBoolean()) {
       Map.Entry<Key, PendingRequest> entry = queued.pollFirstEntry();
       PendingRequest pending = entry.getValue();
@@ -122,12 +123,17 @@ final class RequestQueue {
         queuedBytes -= pending.submit.request().getEncodedSize();
       } catch (DeferredRequestException deferral) {
         pending.preparation = deferral.getPreparation();
+        if (pending.preparation == null) {
+          postponed.put(entry.getKey(), pending);
+          continue;
+        }
         deferred.put(entry.getKey(), pending);
         if (deferred.size() == 1) {
           startPreparation(pending);
         }
       }
     }
+    queued.putAll(postponed);
     return !executed.isEmpty();
   }
 

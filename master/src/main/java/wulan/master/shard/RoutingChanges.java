@@ -28,12 +28,17 @@ final class RoutingChanges {
             .toList());
   }
 
-  /** Starts a new term with an in-sync copy as the primary. */
+  /** Starts a new term with an in-sync copy as the primary, which ends its retirement. */
   static ShardRouting promoteCopy(ShardRouting routing, long allocationId) {
     ShardCopy copy = routing.findAllocation(allocationId);
     Invariants.checkInvariant(
         copy != null && copy.isInSync(), "copy %s is not in sync in %s", allocationId, routing);
-    return routing.withPrimary(routing.primaryTerm() + 1, allocationId);
+    return routing
+        .withCopies(
+            routing.copies().stream()
+                .map(other -> other.equals(copy) ? other.withRetiring(false) : other)
+                .toList())
+        .withPrimary(routing.primaryTerm() + 1, allocationId);
   }
 
   /** Replaces the copies. A primary that is no longer in sync loses its role. */

@@ -31,7 +31,11 @@ final class RoutingRequests {
     ShardRouting updated = RoutingChanges.replaceCopies(routing, routing.copies());
     for (long allocationId : request.removedAllocationIds()) {
       ShardCopy copy = routing.findAllocation(allocationId);
-      if (copy != null && copy.isInSync() && copy.allocationId() != routing.primaryAllocationId()) {
+      if (copy != null && copy.retiring()) {
+        updated = RoutingChanges.dropCopy(updated, allocationId);
+      } else if (copy != null
+          && copy.isInSync()
+          && copy.allocationId() != routing.primaryAllocationId()) {
         LOG.info(
             "shard {}: the copy on node {} leaves the in-sync set, because it holds up requests",
             ShardDescriptions.describeShard(state, request.shardId()),

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.master.ChangeCursor;
+import wulan.master.DeferredRequestException;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.runtime.IndexUuid;
@@ -51,6 +52,9 @@ public final class ShardSupervisor implements MasterComponent {
   private final ChangeCursor changeCursor = new ChangeCursor();
   private boolean scanned;
 
+  /** The nodes of the {@link ForgetNodeRequest}s that the current batch has deferred. */
+  private final Set<NodeId> retiringNodeIds = new TreeSet<>();
+
   /** Whether an offline node has come back with an empty disk; dropped when a node changes. */
   private final Map<NodeId, Boolean> emptyDisks = new HashMap<>();
 
@@ -59,8 +63,9 @@ public final class ShardSupervisor implements MasterComponent {
   }
 
   /**
-   * Drops a surplus copy. Returns {@code routing} itself if that is unsafe now: the copy is the
-   * primary, or it is in sync and the shard has no active primary.
+   * Drops a surplus copy, or marks it as retiring. Returns {@code routing} itself if it has that
+   * mark, or if either is unsafe now: the copy is the primary, or it is in sync and the shard has
+   * no active primary.
    */
   public static ShardRouting retireCopy(
       ClusterState state, ShardRouting routing, long allocationId) {
@@ -70,10 +75,39 @@ public final class ShardSupervisor implements MasterComponent {
         || (copy.isInSync() && routing.findActivePrimary(state) == null)) {
       return routing;
     }
-    return RoutingChanges.dropCopy(routing, allocationId);
+    return dropOrMarkRetiring(state, routing, copy);
   }
 
-  /** Refuses, without a confirmation, to forget a node that a shard without a primary needs. */
+  /**
+   * Only the primary can reduce the in-sync set to itself, because its WAL position must replace
+   * the other copy as the evidence of an old disk.
+   */
+  private static ShardRouting dropOrMarkRetiring(
+      ClusterState state, ShardRouting routing, ShardCopy copy) {
+    if (!leavesSoleCopy(state, routing, List.of(copy.nodeId()))) {
+      return RoutingChanges.dropCopy(routing, copy.allocationId());
+    }
+    ShardCopy retiringCopy = copy.withRetiring(true);
+    return routing.copies().contains(retiringCopy)
+        ? routing
+        : RoutingChanges.updateCopy(routing, retiringCopy);
+  }
+
+  /** Returns whether dropping the copies on {@code nodeIds} makes the shard depend on witnesses. */
+  private static boolean leavesSoleCopy(
+      ClusterState state, ShardRouting routing, List<NodeId> nodeIds) {
+    return state.formatVersion() >= WalWitnesses.MIN_FORMAT_VERSION
+        && routing.findSoleInSyncCopy() == null
+        && routing.copies().stream()
+                .filter(copy -> copy.isInSync() && !nodeIds.contains(copy.nodeId()))
+                .count()
+            == 1;
+  }
+
+  /**
+   * Without a confirmation, refuses to forget a node that a shard without a primary needs, and
+   * defers the request while the node has a primary's last replica.
+   */
   @Override
   public void checkRequest(ClusterState state, MasterRequest request) {
     if (!(request instanceof ForgetNodeRequest forget)) {
@@ -97,6 +131,20 @@ public final class ShardSupervisor implements MasterComponent {
               + " (accept_data_loss=true)");
     } else if (!shards.isEmpty()) {
       LOG.warn("an operator accepted the loss of in-sync copies of the shards {}", shards);
+    } else if (!forget.acceptDataLoss()) {
+      deferUntilRetired(state, forget.nodeIds());
+    }
+  }
+
+  private void deferUntilRetired(ClusterState state, List<NodeId> nodeIds) {
+    List<ShardId> shardIds =
+        state.listShardIds().stream()
+            .filter(id -> leavesSoleCopy(state, requireNonNull(state.getShard(id)), nodeIds))
+            .toList();
+    if (!shardIds.isEmpty()) {
+      dirtyShards.addAll(shardIds);
+      retiringNodeIds.addAll(nodeIds);
+      throw new DeferredRequestException(null);
     }
   }
 
@@ -130,7 +178,7 @@ public final class ShardSupervisor implements MasterComponent {
       }
       locations.addShard(shardId, routing);
       ShardRouting updated = dropForgottenNodes(state, routing);
-      updated = retireRelocatedCopies(state, ensurePrimary(state, shardId, updated));
+      updated = retireObsoleteCopies(state, ensurePrimary(state, shardId, updated));
       updated = DataLossOverride.skipLostFirstTerm(builder, shardId, updated);
       updated = dropObsoleteRetentions(state, updated);
       if (updated != routing) {
@@ -138,6 +186,7 @@ public final class ShardSupervisor implements MasterComponent {
       }
     }
     dirtyShards.clear();
+    retiringNodeIds.clear();
   }
 
   /**
@@ -313,11 +362,13 @@ public final class ShardSupervisor implements MasterComponent {
         .orElse(null);
   }
 
-  private static ShardRouting retireRelocatedCopies(ClusterState state, ShardRouting routing) {
+  private ShardRouting retireObsoleteCopies(ClusterState state, ShardRouting routing) {
     ShardRouting updated = routing;
     for (ShardCopy copy : routing.copies()) {
       if (copy.replacedAllocationId() != 0 && copy.isActive(state)) {
         updated = retireCopy(state, updated, copy.replacedAllocationId());
+      } else if (retiringNodeIds.contains(copy.nodeId())) {
+        updated = retireCopy(state, updated, copy.allocationId());
       }
     }
     return updated;
@@ -408,7 +459,7 @@ public final class ShardSupervisor implements MasterComponent {
    */
   private static ShardRouting failCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
     if (findSuccessor(state, routing, copy.allocationId()) != null) {
-      return RoutingChanges.dropCopy(routing, copy.allocationId());
+      return dropOrMarkRetiring(state, routing, copy.markStoreFailed());
     }
     return copy.getSyncState() == ShardCopy.SyncState.IN_SYNC
         ? RoutingChanges.updateCopy(routing, copy.markStoreFailed())

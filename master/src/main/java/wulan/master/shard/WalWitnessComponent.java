@@ -32,6 +32,9 @@ public final class WalWitnessComponent implements MasterComponent {
     NodeInfo node = builder.getState().findProcess(sender);
     if (node != null && builder.getState().formatVersion() >= WalWitnesses.MIN_FORMAT_VERSION) {
       switch (request) {
+        case WalWitnessRequest.Assign(List<NodeId> avoidedIds) ->
+            WalWitnessAssigner.assignWitnesses(
+                builder, node, 0, other -> !avoidedIds.contains(other.getId()));
         case WalWitnessRequest.Replace replace -> replaceWitnesses(builder, node, replace);
         case WalWitnessRequest.Verify verify -> verifyDisk(builder, node, verify);
         case ChangeInSyncRequest change -> recordRemoval(builder, node, change);

@@ -71,6 +71,8 @@ public record CopyView(
             : routing.findActivePrimary(state) != null;
     List<ShardCopy> copies = new ArrayList<>(routing.copies());
     copies.removeIf(copy -> isRepresentedByAnother(state, routing, copy));
+    copies.removeIf(
+        copy -> canRecover && copy.retiring() && findReplacement(routing, copy) == null);
     copies.sort(Comparator.comparing(copy -> copy.allocationId() != routing.primaryAllocationId()));
     List<CopyView> views = new ArrayList<>();
     for (ShardCopy copy : copies) {

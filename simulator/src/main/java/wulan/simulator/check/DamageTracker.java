@@ -25,7 +25,9 @@ public final class DamageTracker {
   /** For each process whose disk was damaged later: whether the system must notice the damage. */
   private final Map<Long, Boolean> detectabilityByBootId = new HashMap<>();
 
-  private final Set<NodeId> damagedNodeIds = new TreeSet<>();
+  /** For each node, the boot IDs of the processes whose WAL marks it may have lost. */
+  private final Map<NodeId, Set<Long>> lostMarkBootIds = new HashMap<>();
+
   private final Set<ShardId> lostShards = new TreeSet<>();
   private final Set<ShardId> rolledBackShards = new TreeSet<>();
 
@@ -33,8 +35,15 @@ public final class DamageTracker {
   public void recordDamage(List<NodeIdentity> processes, boolean detectable, ClusterState state) {
     processes.forEach(
         process -> detectabilityByBootId.merge(process.bootId(), detectable, Boolean::logicalAnd));
-    processes.forEach(process -> damagedNodeIds.add(process.id()));
     examineState(state);
+  }
+
+  /** Records that {@code witnessId} may have lost the marks of each process that has witnesses. */
+  public void recordLostMarks(NodeId witnessId, ClusterState state) {
+    Set<Long> bootIds = lostMarkBootIds.computeIfAbsent(witnessId, _ -> new TreeSet<>());
+    state.nodes().values().stream()
+        .flatMap(node -> node.walWitnesses().stream())
+        .forEach(witnesses -> bootIds.add(witnesses.bootId()));
   }
 
   /**
@@ -98,7 +107,9 @@ public final class DamageTracker {
     ShardCopy copy = routing.findSoleInSyncCopy();
     WalWitnesses witnesses = copy == null ? null : copy.findUnreadWitnesses(state);
     return witnesses != null
-        && (witnesses.nodeIds().stream().anyMatch(damagedNodeIds::contains)
+        && (witnesses.nodeIds().stream()
+                .anyMatch(
+                    id -> lostMarkBootIds.getOrDefault(id, Set.of()).contains(witnesses.bootId()))
             || state.nodes().values().stream().filter(NodeInfo::dataNode).count() < 2);
   }
 

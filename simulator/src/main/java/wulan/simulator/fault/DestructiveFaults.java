@@ -121,6 +121,15 @@ final class DestructiveFaults {
   private Runnable replaceDisk(String name, SimulatedNode node, Replacement replacement) {
     LOG.warn("{} gets a {} (detectable: {})", node, name, replacement.detectable);
     eventCounter.accept(name + (node.isMasterEligible() ? " on a master" : " on a data node"));
+    if (replacement.disk != node.getMachine().getDisk()
+        || name.equals("corrupt Raft log")
+        || name.equals("corrupt metadata file")) {
+      // A node whose metadata is unreadable gets an empty disk later.
+      node.listIdentities()
+          .forEach(
+              process ->
+                  checker.getDamage().recordLostMarks(process.id(), checker.getLatestState()));
+    }
     // A dedicated data node can run on with its corrupt block, until it reads it or restarts.
     if (replacement.disk != node.getMachine().getDisk()
         || node.isMasterEligible()

@@ -8,13 +8,22 @@ import wulan.state.MasterRequest;
 
 /**
  * A request of a node about its own {@link WalWitnesses}. It does nothing unless the sender is the
- * registered process, and the witnesses still have {@code expectedVersion}.
+ * registered process, and the witnesses still have any {@code expectedVersion}.
  */
 public sealed interface WalWitnessRequest extends MasterRequest {
   @Override
   default boolean isConditional() {
     return true;
   }
+
+  /**
+   * Gives the sending process witnesses if it has none, before it removes a shard's last replicas.
+   *
+   * @param avoidedNodeIds the nodes of those replicas
+   */
+  @Since(3)
+  @TypeId(8306)
+  record Assign(List<NodeId> avoidedNodeIds) implements WalWitnessRequest {}
 
   /**
    * Replaces the witnesses of the sending process.
