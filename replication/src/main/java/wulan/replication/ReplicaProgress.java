@@ -380,14 +380,14 @@ final class ReplicaProgress {
     return Math.min(durableSeqNo, commitPoint) - appliedSeqNo > MAX_APPLY_LAG;
   }
 
-  /** Returns whether the copy has not replied for long enough to ping its node. */
+  /** Returns whether the copy has not replied, or not advanced its log, for long enough to ping its node. */
   boolean needsProbe() {
-    return silentTicks >= PROBE_TICKS;
+    return silentTicks >= PROBE_TICKS || stalledLogTicks >= STALLED_LOG_TICKS / 2;
   }
 
-  /** Returns whether the copy has not replied for longer than a late node explains. */
+  /** Returns whether the copy has been silent or stalled for longer than a late node explains. */
   boolean exceedsLateSilence() {
-    return silentTicks >= LATE_SILENCE_TICKS;
+    return Math.max(silentTicks, stalledLogTicks) >= LATE_SILENCE_TICKS;
   }
 
   /** Returns whether the copy has not replied for long enough to report it to the master. */

@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import wulan.state.witness.WalMark;
+import wulan.runtime.Lane;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import wulan.replication.testing.FlatDocumentProcessor;
@@ -42,6 +44,8 @@ final class DataNode {
   void startNode(boolean oldDisk) {
     runtime = machine.startProcess();
     link = new ScriptedMasterLink(master, runtime);
+    // No test of this module reads a mark, so a witness only confirms it.
+    runtime.getLane(Lane.Kind.DATA).rpc().registerHandler(WalMark.Store.class, (_, store, reply) -> reply.onSuccess(new WalMark(store.walPosition())));
     try {
       stores = new MemoryStoreProvider(machine, storeModel);
       service =

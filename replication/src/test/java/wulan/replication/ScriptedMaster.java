@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.master.shard.WalWitnessComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -88,7 +89,7 @@ final class ScriptedMaster implements MasterContext {
       IndexMetadata metadata = builder.getState().getIndex(put.indices().getFirst()).metadata();
       builder.applyChange(
           StateChange.PutFields.createChange(metadata, put.applyPatch(metadata.mapping())));
-    } else {
+    } else if (!new WalWitnessComponent().executeRequest(builder, sender, request)) {
       supervisor.executeRequest(builder, sender, request);
     }
   }
