@@ -380,7 +380,10 @@ final class ReplicaProgress {
     return Math.min(durableSeqNo, commitPoint) - appliedSeqNo > MAX_APPLY_LAG;
   }
 
-  /** Returns whether the copy has not replied, or not advanced its log, for long enough to ping its node. */
+  /**
+   * Returns whether the copy has not replied, or not advanced its log, for long enough to ping its
+   * node.
+   */
   boolean needsProbe() {
     return silentTicks >= PROBE_TICKS || stalledLogTicks >= STALLED_LOG_TICKS / 2;
   }

@@ -1,7 +1,5 @@
 package wulan.replication;
 
-import wulan.state.witness.WalMark;
-import wulan.runtime.Lane;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import wulan.replication.testing.FlatDocumentProcessor;
@@ -9,6 +7,7 @@ import wulan.replication.testing.MemoryStore;
 import wulan.replication.testing.MemoryStoreProvider;
 import wulan.replication.testing.StoreModel;
 import wulan.replication.testing.TermFilterCompiler;
+import wulan.runtime.Lane;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
@@ -16,6 +15,7 @@ import wulan.simulation.SimulatedMachine;
 import wulan.state.NodeInfo;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.witness.WalMark;
 
 /** A simulated machine that runs the replication service. */
 final class DataNode {
@@ -45,7 +45,12 @@ final class DataNode {
     runtime = machine.startProcess();
     link = new ScriptedMasterLink(master, runtime);
     // No test of this module reads a mark, so a witness only confirms it.
-    runtime.getLane(Lane.Kind.DATA).rpc().registerHandler(WalMark.Store.class, (_, store, reply) -> reply.onSuccess(new WalMark(store.walPosition())));
+    runtime
+        .getLane(Lane.Kind.DATA)
+        .rpc()
+        .registerHandler(
+            WalMark.Store.class,
+            (_, store, reply) -> reply.onSuccess(new WalMark(store.walPosition())));
     try {
       stores = new MemoryStoreProvider(machine, storeModel);
       service =

@@ -125,6 +125,7 @@ final class FileRetentionTest {
   @Test
   void tailThatAPrimaryWithoutWritesLackedIsTruncated() {
     fixture.master.commitBatch(builder -> builder.applyChange(new StateChange.SetFormatVersion(3)));
+    fixture.nodes.forEach(node -> node.runtime.raiseFormatVersion(0, 3));
     fixture.partitionNodes(first, second);
     fixture.startWrite(first, createIndexItem("a", "never acknowledged"));
     fixture.runForMillis(100);

@@ -1,11 +1,11 @@
 package wulan.replication;
 
-import wulan.master.shard.WalWitnessComponent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import wulan.master.MasterContext;
 import wulan.master.shard.ShardSupervisor;
+import wulan.master.shard.WalWitnessComponent;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
