@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -224,7 +226,11 @@ public final class StateBuilder {
   }
 
   /** Adds or replaces an index without recording a change. */
-  void putIndex(IndexMetadata metadata, List<ShardRouting> shards, long createdVersion) {
+  void putIndex(
+      IndexMetadata metadata,
+      List<ShardRouting> shards,
+      long createdVersion,
+      SortedMap<String, Long> aliasVersions) {
     IndexUuid uuid = metadata.uuid();
     Mapping mapping = mappingPool.getSharedInstance(metadata.mapping());
     IndexState existing = indices.get(uuid);
@@ -233,7 +239,9 @@ public final class StateBuilder {
     }
     mappingPool = mappingPool.addReference(mapping);
     indices =
-        indices.plus(uuid, new IndexState(metadata.withMapping(mapping), shards, createdVersion));
+        indices.plus(
+            uuid,
+            new IndexState(metadata.withMapping(mapping), shards, createdVersion, aliasVersions));
     indexNames = indexNames.plus(metadata.name(), uuid);
     for (String aliasName : metadata.aliases().keySet()) {
       aliasIndices =
@@ -250,7 +258,27 @@ public final class StateBuilder {
         existing != null
             ? existing.shards()
             : Collections.nCopies(metadata.shardCount(), ShardRouting.UNASSIGNED),
-        existing != null ? existing.createdVersion() : baseState.version() + 1);
+        existing != null ? existing.createdVersion() : baseState.version() + 1,
+        computeAliasVersions(existing, metadata));
+  }
+
+  /** A snapshot of format version 2 has none of them, and every node must have the same state. */
+  private SortedMap<String, Long> computeAliasVersions(
+      @Nullable IndexState existing, IndexMetadata metadata) {
+    SortedMap<String, Long> versions = new TreeMap<>();
+    metadata
+        .aliases()
+        .forEach(
+            (name, alias) -> {
+              Long version =
+                  existing != null && alias.equals(existing.metadata().aliases().get(name))
+                      ? existing.aliasVersions().get(name)
+                      : Long.valueOf(baseState.version() + 1);
+              if (version != null && formatVersion >= 3) {
+                versions.put(name, version);
+              }
+            });
+    return Collections.unmodifiableSortedMap(versions);
   }
 
   /** Updates the tree of indices once for each index, however many of its shards have changed. */
@@ -264,7 +292,8 @@ public final class StateBuilder {
                   new IndexState(
                       index.metadata(),
                       Collections.unmodifiableList(shards),
-                      index.createdVersion()));
+                      index.createdVersion(),
+                      index.aliasVersions()));
         });
     changedShards.clear();
   }

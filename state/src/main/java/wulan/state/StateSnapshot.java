@@ -42,7 +42,11 @@ public record StateSnapshot(
 
   /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
   public record IndexEntry(
-      IndexMetadata metadata, int mappingOrdinal, List<ShardRouting> shards, long createdVersion) {}
+      IndexMetadata metadata,
+      int mappingOrdinal,
+      List<ShardRouting> shards,
+      long createdVersion,
+      @Since(3) SortedMap<String, Long> aliasVersions) {}
 
   public static StateSnapshot createSnapshot(ClusterState state) {
     Map<Mapping, Integer> mappingOrdinals = new LinkedHashMap<>();
@@ -56,7 +60,8 @@ public record StateSnapshot(
               metadata.withMapping(Mapping.EMPTY),
               ordinal,
               index.shards(),
-              index.createdVersion()));
+              index.createdVersion(),
+              index.aliasVersions()));
     }
     return new StateSnapshot(
         state.term(),
@@ -104,7 +109,8 @@ public record StateSnapshot(
       builder.putIndex(
           index.metadata().withMapping(mappings.get(index.mappingOrdinal())),
           List.copyOf(index.shards()),
-          index.createdVersion());
+          index.createdVersion(),
+          index.aliasVersions());
     }
     jobs.forEach(job -> builder.applyChange(new StateChange.PutJob(job)));
     backups.forEach(change -> builder.applyChange(new StateChange.ChangeBackups(change)));

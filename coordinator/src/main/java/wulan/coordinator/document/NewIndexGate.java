@@ -17,9 +17,10 @@ import wulan.state.IndexState;
 import wulan.state.MasterClient;
 
 /**
- * Holds back writes to an index until its creation is acknowledged. Before that, another node may
- * serve from a state without it, and would answer a later get or search with a 404. The master is
- * asked as soon as an index appears, so that writes do not depend on it later. Data loop only.
+ * Holds back writes to an index until its creation is acknowledged, and writes through an alias
+ * until its last change is. Before that, another node may serve from an earlier state, and would
+ * answer a later get or search without the write. The master is asked as soon as the state changes,
+ * so that writes do not depend on it later. Data loop only.
  */
 final class NewIndexGate {
   private static final long MIN_WAIT_NANOS = Nanos.ofSeconds(1);
@@ -40,7 +41,7 @@ final class NewIndexGate {
           if (previous.indexNames() != current.indexNames()) {
             acknowledgedVersion.requestVersion(
                 current.indices().values().stream()
-                    .mapToLong(IndexState::createdVersion)
+                    .mapToLong(IndexState::computeLatestNameVersion)
                     .max()
                     .orElse(0));
           }
@@ -48,14 +49,14 @@ final class NewIndexGate {
   }
 
   /**
-   * Calls back once none of {@code writes} addresses an unacknowledged index; inline if none does.
+   * Calls back once none of {@code writes} addresses an unacknowledged name; inline if none does.
    */
   void awaitKnownIndices(List<DocumentWrite> writes, long deadlineNanos, Callback<Unit> callback) {
     DocumentWrite blocked =
         acknowledgedVersion.isCurrent()
             ? null
             : writes.stream()
-                .filter(write -> !acknowledgedVersion.isAcknowledged(findCreatedVersion(write)))
+                .filter(write -> !acknowledgedVersion.isAcknowledged(findNameVersion(write)))
                 .findFirst()
                 .orElse(null);
     if (blocked == null) {
@@ -73,20 +74,20 @@ final class NewIndexGate {
                   new WulanException(
                       503,
                       "cluster_block_exception",
-                      "the creation of index ["
+                      "the creation or change of the index or alias ["
                           + blocked.index()
                           + "] was not acknowledged within the timeout; nothing was written"));
             }));
     // A restarted node knows of no acknowledgement, and that of a newer index can be far off.
-    acknowledgedVersion.requestEarlierVersion(findCreatedVersion(blocked));
+    acknowledgedVersion.requestEarlierVersion(findNameVersion(blocked));
   }
 
-  /** Returns the state version that created the newest index that {@code write} names, or 0. */
-  private long findCreatedVersion(DocumentWrite write) {
+  /** Returns the state version since which the name in {@code write} covers its indices, or 0. */
+  private long findNameVersion(DocumentWrite write) {
     ClusterState state = clusterView.getState();
     IndexState index = state.getIndex(write.index());
     return (index != null ? List.of(index) : state.getAliasedIndices(write.index()))
-        .stream().mapToLong(IndexState::createdVersion).max().orElse(0);
+        .stream().mapToLong(named -> named.getNameVersion(write.index())).max().orElse(0);
   }
 
   private void checkWaiters() {

@@ -11,6 +11,8 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.WriteOptions;
@@ -24,6 +26,7 @@ import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
 import wulan.runtime.Nanos;
@@ -34,6 +37,7 @@ import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
 import wulan.simulation.Simulation;
+import wulan.state.Alias;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.IndexMetadata;
@@ -46,6 +50,7 @@ import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
+import wulan.state.StateSnapshot;
 import wulan.state.mapping.Mapping;
 
 /** Drives the coordinator against primaries whose answers the test scripts. */
@@ -194,9 +199,22 @@ class DocumentCoordinatorTest {
   }
 
   private void submitWrites(int count) {
+    submitWrites("listings", count);
+  }
+
+  private void putAliases(Alias... aliases) {
+    TreeMap<String, Alias> aliasesByName = new TreeMap<>();
+    List.of(aliases).forEach(alias -> aliasesByName.put(alias.name(), alias));
+    view.startNextVersion();
+    view.applyChange(
+        new StateChange.PutIndex(
+            view.getState().getIndex(SHARD_ID.index()).metadata().withAliases(aliasesByName)));
+  }
+
+  private void submitWrites(String index, int count) {
     DocumentWrite write =
         new DocumentWrite(
-            "listings",
+            index,
             null,
             null,
             new WriteItem.Index("{}".getBytes(UTF_8)),
@@ -387,6 +405,39 @@ class DocumentCoordinatorTest {
     master.callbacks.getFirst().onSuccess(view.getState());
     awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  static List<Alias> listChangedAliases() {
+    return List.of(
+        new Alias("added", null, null, null, null, null),
+        new Alias("cars", Json.createObject(), null, null, null, null),
+        new Alias("cars", null, "seller", "seller", null, null),
+        new Alias("cars", null, null, null, true, null));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listChangedAliases")
+  void holdsOnlyTheWritesThroughAChangedAliasUntilItIsAcknowledged(Alias changed) {
+    coordinator =
+        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    view.applyChange(new StateChange.SetFormatVersion(3));
+    Alias unchanged = new Alias("all", null, null, null, null, null);
+    putAliases(unchanged, new Alias("cars", null, null, null, null, null));
+    promoteCopy(0, 1);
+    master.holdsAcknowledgements = true;
+    putAliases(unchanged, changed);
+    // A node that starts now gets the state as a snapshot.
+    view.builder = new StateBuilder(StateSnapshot.createSnapshot(view.getState()).toState());
+
+    submitWrites(changed.name(), 1);
+    assertThat(attempts).isEmpty();
+    submitWrites("all", 1);
+    submitWrite();
+    assertThat(attempts).hasSize(2);
+
+    master.callbacks.getLast().onSuccess(view.getState());
+    simulation.runFor(Nanos.ofMillis(5));
+    assertThat(attempts).hasSize(3);
   }
 
   @Test
