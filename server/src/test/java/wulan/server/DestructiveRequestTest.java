@@ -108,6 +108,17 @@ class DestructiveRequestTest {
   }
 
   @Test
+  void mustExistAppliesToEachIndexOfARemoval() {
+    String removal = "{'actions':[{'remove':{'index':'%s','alias':'sole','must_exist':true}}]}";
+    cluster.sendExpecting(200, "PUT", "/cars-1/_alias/sole", null);
+
+    cluster.sendExpecting(404, "POST", "/_aliases", removal.formatted("cars-*"));
+
+    assertThat(listAliasedIndices("sole")).containsExactly("cars-1");
+    cluster.sendExpecting(200, "POST", "/_aliases", removal.formatted("cars-1"));
+  }
+
+  @Test
   void guardsRemoveIndexAsADeletion() {
     String removal = "{'actions':[{'remove_index':{'index':'cars-*'}}]}";
     cluster.sendExpecting(200, "POST", "/cars-1/_close", null);

@@ -109,20 +109,21 @@ final class AliasUpdate {
       }
       boolean matched = false;
       for (IndexState index : indices) {
-        for (String name : index.metadata().aliases().keySet()) {
-          if (Wildcards.matchesExpression(List.of(pattern), name)
-              && Wildcards.matchesExpression(action.aliasPatterns(), name)) {
-            matched = true;
-            removeAlias(index, name, action);
-          }
+        List<String> names =
+            index.metadata().aliases().keySet().stream()
+                .filter(name -> Wildcards.matchesExpression(List.of(pattern), name))
+                .filter(name -> Wildcards.matchesExpression(action.aliasPatterns(), name))
+                .toList();
+        if (names.isEmpty() && Boolean.TRUE.equals(action.mustExist())) {
+          throw createAliasesNotFound(List.of(pattern));
         }
+        names.forEach(name -> removeAlias(index, name, action));
+        matched |= !names.isEmpty();
       }
       if (matched) {
         hasEffect = true;
       } else if (action.mustExist() == null) {
         missingAliasPatterns.add(pattern);
-      } else if (action.mustExist()) {
-        throw createAliasesNotFound(List.of(pattern));
       }
     }
   }

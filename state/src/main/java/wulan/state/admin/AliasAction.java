@@ -16,8 +16,8 @@ public sealed interface AliasAction {
   /**
    * Removes the aliases that match {@code aliasPatterns}.
    *
-   * @param mustExist true: each pattern must match; false: none has to; null: the whole update must
-   *     have some effect
+   * @param mustExist true: each pattern must match on each index; false: none has to; null: the
+   *     whole update must have some effect
    */
   @TypeId(2)
   record Remove(
