@@ -93,7 +93,7 @@ final class NodeAssembly implements Closeable {
                 options.clusterName,
                 options.getMasterAddresses(),
                 MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
-                new SchemaValidator(schemas),
+                new SchemaValidator(schemas, QueryParser::parseQuery),
                 QueryParser::parseQuery,
                 memory.getCoordinatedWriteBytes(),
                 new BlobStores(options.repositoryPath),

@@ -222,6 +222,23 @@ class LiveReindexTest {
   }
 
   @Test
+  void refusesASwapThatWouldBreakTheFilterOfAnAlias() {
+    createIndices("ships", 1, "{}");
+    cluster.sendExpecting(
+        200, "PUT", "/ships-1/_alias/visible", "{'filter':{'term':{'hidden':false}}}");
+    cluster.sendExpecting(
+        200, "PUT", "/ships-2/_mapping", "{'properties':{'hidden':{'type':'long'}}}");
+
+    assertThat(swapAlias(400, "ships", "").toString()).contains("alias [visible]");
+    cluster.sendExpecting(200, "GET", "/visible/_count", null);
+
+    // A filter that is invalid in the source too does not prevent the swap.
+    cluster.sendExpecting(
+        200, "PUT", "/ships-1/_mapping", "{'properties':{'hidden':{'type':'long'}}}");
+    swapAlias(200, "ships", "");
+  }
+
+  @Test
   void copiesNoExpiredTombstone() throws Exception {
     createIndices("expired", 1, "{}");
     cluster.sendExpecting(200, "PUT", "/expired-1/_settings", "{'gc_deletes':'0s'}");

@@ -1,5 +1,6 @@
 package wulan.state;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 public interface IndexValidator {
   /** Throws a 400 if a shard could not be opened with {@code index}. */
   void validateIndex(IndexMetadata index);
+
+  /** Returns why a search of {@code index} would refuse an alias's {@code filter}, or null. */
+  default @Nullable String findFilterProblem(IndexMetadata index, JsonNode filter) {
+    return null;
+  }
 
   /**
    * Returns the slow part of {@link #validateIndex}, or null if it has none. That part is not

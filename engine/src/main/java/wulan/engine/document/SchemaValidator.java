@@ -1,10 +1,14 @@
 package wulan.engine.document;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
 import wulan.engine.analysis.AnalysisSettings;
 import wulan.engine.analysis.DefinitionLimits;
+import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
@@ -17,9 +21,11 @@ import wulan.state.mapping.MappingErrors;
 /** Refuses index metadata whose mapping, analysis or index sort cannot be compiled. Thread-safe. */
 public final class SchemaValidator implements IndexValidator {
   private final IndexSchemas schemas;
+  private final Function<JsonNode, Query> filterParser;
 
-  public SchemaValidator(IndexSchemas schemas) {
+  public SchemaValidator(IndexSchemas schemas, Function<JsonNode, Query> filterParser) {
     this.schemas = schemas;
+    this.filterParser = filterParser;
   }
 
   @Override
@@ -35,6 +41,17 @@ public final class SchemaValidator implements IndexValidator {
     }
     MappingLimits.checkLimits(index.mapping(), index.settings());
     schemas.getSchema(index).findFields("*").forEach(SchemaValidator::checkField);
+  }
+
+  @Override
+  public @Nullable String findFilterProblem(IndexMetadata index, JsonNode filter) {
+    try {
+      new QueryCompiler(index, schemas.getSchema(index), 0)
+          .compileQuery(filterParser.apply(filter));
+      return null;
+    } catch (WulanException refusal) {
+      return refusal.getFailure().reason();
+    }
   }
 
   @Override

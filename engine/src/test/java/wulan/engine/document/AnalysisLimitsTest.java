@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.AnalyzeRequest;
+import wulan.api.query.Query;
 import wulan.engine.store.MetaFields;
 import wulan.state.IndexMetadata;
 
@@ -27,7 +28,7 @@ class AnalysisLimitsTest {
   private static final String BACKTRACKING_PATTERN = "([a-z]+[0-9]*){1,12}[0-9]";
   private static final String LONG_WORD = "wk".repeat(40);
 
-  private final SchemaValidator validator = new SchemaValidator(SCHEMAS);
+  private final SchemaValidator validator = new SchemaValidator(SCHEMAS, _ -> Query.MATCH_ALL);
 
   @ParameterizedTest
   @ValueSource(

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wulan.api.document.AnalyzeRequest;
+import wulan.api.query.Query;
 import wulan.runtime.WulanException;
 
 class AnalysisTest {
@@ -74,7 +75,9 @@ class AnalysisTest {
       """)
   void refusesAnIndexThatCouldNotBeOpened(String mapping, String settings, String expectedMessage) {
     assertThatThrownBy(
-            () -> new SchemaValidator(schemas).validateIndex(createIndex(mapping, settings)))
+            () ->
+                new SchemaValidator(schemas, _ -> Query.MATCH_ALL)
+                    .validateIndex(createIndex(mapping, settings)))
         .isInstanceOf(WulanException.class)
         .hasMessageContaining(expectedMessage);
   }

@@ -2,6 +2,7 @@ package wulan.master.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -196,7 +197,21 @@ final class SwapTransitions {
     aliases.putAll(source.aliases());
     IndexMetadata aliased = destination.withAliases(aliases);
     validator.validateIndex(aliased);
+    source.aliases().values().forEach(moved -> checkFilter(moved, source, aliased));
     return aliased;
+  }
+
+  private void checkFilter(Alias alias, IndexMetadata source, IndexMetadata destination) {
+    JsonNode filter = alias.filter();
+    if (filter == null) {
+      return;
+    }
+    String problem = validator.findFilterProblem(destination, filter);
+    if (problem != null && validator.findFilterProblem(source, filter) == null) {
+      throw WulanException.createIllegalArgument(
+          "the filter of alias [%s] does not fit the mapping of [%s]; change or remove that alias first: %s"
+              .formatted(alias.name(), destination.name(), problem));
+    }
   }
 
   private static void changePhase(StateBuilder builder, IndexMetadata index, Phase phase) {
