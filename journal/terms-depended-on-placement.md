@@ -21,9 +21,12 @@ With a `min_doc_count` above 1 and more than 65,535 omitted terms, the sum inclu
 
 **Cause.** Only the count over all nodes tells whether a term belongs in the sum, and a node lists at most 65,535 omitted terms.
 
-**Fix.** Such a result no longer claims to be exact: its `doc_count_error_upper_bound` is not 0.
-`LargeTermsTest.reportsAnErrorBoundIfTheOtherCountCanIncludeRareTerms` shows that.
+**Fix.** If two nodes have each of their terms once, the sum for `min_doc_count: 2` tells whether their sets of terms intersect, which takes messages in proportion
+to the number of terms. A longer list would only move the limit, so `CountingRounds` repeats the search for one partition of the terms at a time. Nodes return
+each count of that partition by a 64-bit hash, in 16 bytes. A checksum of all counts shows whether a write came between two rounds; the error bound then stays above 0.
+So it does if the rounds are skipped because they would not fit in the timeout or in memory.
 
-**Still open.** The sum itself is then an upper bound. If two nodes have each of their terms once, the sum for `min_doc_count: 2` tells whether their
-sets of terms intersect, which takes messages in proportion to the number of terms. A longer list would only move the limit.
-`TermsKnownIssuesTest` has the case.
+**Cost.** Such a search runs once more for every 2 million terms, or more often with little memory. `Terms` and `TermBuckets` each have one more component
+in format version 3.
+
+**Tests.** `OtherDocCountTest`, `LargeTermsTest.reportsAnExactOtherCountBesideManyRareTerms` and `AggregationReducerTest`.

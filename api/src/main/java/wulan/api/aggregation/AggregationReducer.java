@@ -56,7 +56,7 @@ public final class AggregationReducer {
   /** Selects and orders the buckets of the response, and adds a histogram's empty buckets. */
   public static List<AggregationResult> finishResults(
       List<Aggregation> aggregations, List<AggregationResult> merged) {
-    return new ResultFinisher().finishAll(aggregations, merged);
+    return new ResultFinisher(_ -> null).finishAll(aggregations, merged);
   }
 
   static AggregationResult mergeResults(
@@ -142,7 +142,8 @@ public final class AggregationReducer {
         left.otherDocCount() + right.otherDocCount(),
         left.countError() + right.countError(),
         omittedCounts.size() > TermsRefinement.getMaxNodeSize() ? List.of() : omittedCounts,
-        mergeOmissions(aggregation, left, right));
+        mergeOmissions(aggregation, left, right),
+        HashedCounts.mergeCounts(left.hashedCounts(), right.hashedCounts()));
   }
 
   private static AggregationResult.@Nullable Omission mergeOmissions(
@@ -207,7 +208,8 @@ public final class AggregationReducer {
         terms.otherDocCount(),
         terms.countError(),
         convertKeysToDouble(List.of(), terms.omittedCounts()),
-        terms.omission());
+        terms.omission(),
+        terms.hashedCounts());
   }
 
   /** Merges the buckets of neighboring longs above 2^53 that become one double. */

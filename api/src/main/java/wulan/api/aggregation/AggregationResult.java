@@ -23,7 +23,8 @@ public sealed interface AggregationResult {
               terms.otherDocCount(),
               terms.countError(),
               terms.omittedCounts(),
-              terms.omission());
+              terms.omission(),
+              terms.hashedCounts());
       case HistogramBuckets(var format, _, var emptyChildren, var minBound, var maxBound) ->
           new HistogramBuckets(format, buckets, emptyChildren, minBound, maxBound);
       case RangeBuckets(var format, _, var from, var to) ->
@@ -43,6 +44,7 @@ public sealed interface AggregationResult {
    *     {@code otherDocCount}, in key order and without sub-aggregations. A part of the result that
    *     has more than {@link TermsRefinement#getMaxNodeSize} of them lists none
    * @param omission null if {@code countError} is 0, or if a part was in format version 1
+   * @param hashedCounts null unless the aggregation has a {@code countedPartition}
    */
   @TypeId(1)
   record TermBuckets(
@@ -51,11 +53,21 @@ public sealed interface AggregationResult {
       long otherDocCount,
       long countError,
       List<Bucket> omittedCounts,
-      @Since(value = 2, droppable = true) @Nullable Omission omission)
+      @Since(value = 2, droppable = true) @Nullable Omission omission,
+      @Since(3) @Nullable HashedCounts hashedCounts)
       implements AggregationResult {
     public TermBuckets(
         ValueFormat format, List<Bucket> buckets, long otherDocCount, long countError) {
-      this(format, buckets, otherDocCount, countError, List.of(), null);
+      this(format, buckets, otherDocCount, countError, List.of(), null, null);
+    }
+
+    /** Returns the part of {@code otherDocCount} whose terms are not in {@code omittedCounts}. */
+    long countUnlistedDocuments() {
+      long docCount = otherDocCount;
+      for (Bucket bucket : omittedCounts) {
+        docCount -= bucket.docCount();
+      }
+      return docCount;
     }
   }
 

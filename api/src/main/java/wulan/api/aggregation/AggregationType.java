@@ -5,6 +5,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.api.search.HitsRequest;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /** What an aggregation computes. */
@@ -26,6 +27,7 @@ public sealed interface AggregationType {
    * @param order ends with a key order, so that it is total
    * @param nodeSize how many buckets a node returns, besides those of {@code requiredKeys}
    * @param requiredKeys keys whose buckets every node returns; set by a refinement
+   * @param countedPartition the terms whose counts every node returns; see {@link CountingRounds}
    */
   @TypeId(1)
   record Terms(
@@ -36,11 +38,45 @@ public sealed interface AggregationType {
       @Nullable TermFilter filter,
       boolean showsCountError,
       int nodeSize,
-      Set<Object> requiredKeys)
+      Set<Object> requiredKeys,
+      @Since(3) HashedCounts.@Nullable Partition countedPartition)
       implements AggregationType {
+    public Terms(
+        ValueSource source,
+        int size,
+        long minDocCount,
+        List<BucketOrder> order,
+        @Nullable TermFilter filter,
+        boolean showsCountError,
+        int nodeSize,
+        Set<Object> requiredKeys) {
+      this(source, size, minDocCount, order, filter, showsCountError, nodeSize, requiredKeys, null);
+    }
+
+    Terms withCountedPartition(HashedCounts.Partition partition) {
+      return new Terms(
+          source,
+          size,
+          minDocCount,
+          order,
+          filter,
+          showsCountError,
+          nodeSize,
+          requiredKeys,
+          partition);
+    }
+
     public Terms withRefinement(int newNodeSize, Set<Object> newRequiredKeys) {
       return new Terms(
-          source, size, minDocCount, order, filter, showsCountError, newNodeSize, newRequiredKeys);
+          source,
+          size,
+          minDocCount,
+          order,
+          filter,
+          showsCountError,
+          newNodeSize,
+          newRequiredKeys,
+          countedPartition);
     }
   }
 

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult.FixedBuckets;
 import wulan.api.aggregation.AggregationResult.HistogramBuckets;
 import wulan.api.aggregation.AggregationResult.RangeBuckets;
@@ -17,8 +19,13 @@ final class ResultFinisher {
   /** The buckets of aggregations such as {@code filter} have this multiple of the limit. */
   private static final int SINGLE_BUCKET_FACTOR = 4;
 
+  private final Function<TermBuckets, CountingRounds.@Nullable Total> totalLookup;
   private int bucketCount;
   private int singleBucketCount;
+
+  ResultFinisher(Function<TermBuckets, CountingRounds.@Nullable Total> totalLookup) {
+    this.totalLookup = totalLookup;
+  }
 
   List<AggregationResult> finishAll(
       List<Aggregation> aggregations, List<AggregationResult> results) {
@@ -80,24 +87,28 @@ final class ResultFinisher {
   private TermBuckets finishTerms(Aggregation aggregation, TermBuckets terms) {
     AggregationType.Terms type = (AggregationType.Terms) aggregation.type();
     List<Bucket> topBuckets = selectTopBuckets(aggregation, terms);
-    long otherDocCount = terms.otherDocCount();
+    long otherDocCount = terms.countUnlistedDocuments();
     List<Bucket> counts = terms.buckets();
     if (!terms.omittedCounts().isEmpty()) {
       // Only a term's count over all nodes tells whether it reaches min_doc_count.
-      otherDocCount -= terms.omittedCounts().stream().mapToLong(Bucket::docCount).sum();
       counts = AggregationReducer.mergeByKey(List.of(), counts, terms.omittedCounts());
     }
     // Terms that no node has listed are in the sum even if they are below min_doc_count.
-    boolean hasUnlistedTerms = type.minDocCount() > 1 && otherDocCount > 0;
+    boolean hasInexactSum = type.minDocCount() > 1 && otherDocCount > 0;
     for (Bucket bucket : counts) {
       otherDocCount += bucket.docCount() >= type.minDocCount() ? bucket.docCount() : 0;
     }
+    CountingRounds.Total total = hasInexactSum ? totalLookup.apply(terms) : null;
+    if (total != null) {
+      otherDocCount = Math.min(otherDocCount, total.docCount());
+      hasInexactSum = !total.isExact();
+    }
     for (Bucket bucket : topBuckets) {
-      otherDocCount -= bucket.docCount();
+      otherDocCount = Math.max(0, otherDocCount - bucket.docCount());
     }
     boolean isExact =
         terms.countError() == 0
-            || (!hasUnlistedTerms && new TermsBounds(aggregation, terms, topBuckets).isExact());
+            || (!hasInexactSum && new TermsBounds(aggregation, terms, topBuckets).isExact());
     return new TermBuckets(
         terms.format(),
         finishBuckets(aggregation, topBuckets),

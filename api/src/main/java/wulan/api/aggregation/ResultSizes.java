@@ -26,12 +26,7 @@ public final class ResultSizes {
                         .flatMap(List::stream)
                         .mapToLong(ResultSizes::estimateKeyBytes)
                         .sum();
-                case AggregationResult.TermBuckets terms ->
-                    terms.omittedCounts().isEmpty()
-                        ? 0
-                        : terms.omittedCounts().stream()
-                            .mapToLong(bucket -> estimateKeyBytes(bucket.key()))
-                            .sum();
+                case AggregationResult.TermBuckets terms -> estimateCountBytes(terms);
                 default -> 0;
               };
       List<Bucket> buckets = result.buckets();
@@ -41,6 +36,15 @@ public final class ResultSizes {
             estimateKeyBytes(bucket.key())
                 + (bucket.children().isEmpty() ? 0 : estimateBytes(bucket.children()));
       }
+    }
+    return byteCount;
+  }
+
+  private static long estimateCountBytes(AggregationResult.TermBuckets terms) {
+    HashedCounts counts = terms.hashedCounts();
+    long byteCount = counts == null ? 0 : HashedCounts.BYTES_PER_TERM * counts.hashes().length;
+    for (Bucket bucket : terms.omittedCounts()) {
+      byteCount += estimateKeyBytes(bucket.key());
     }
     return byteCount;
   }

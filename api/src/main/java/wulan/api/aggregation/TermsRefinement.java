@@ -21,7 +21,7 @@ public final class TermsRefinement {
   private static final int MIN_NODE_LIMIT = 65_535;
 
   /** A refinement adds at most this much to the results of one aggregation from all nodes. */
-  private static final long MAX_ADDED_BYTES = 32 << 20;
+  static final long MAX_ADDED_BYTES = 32 << 20;
 
   private static final int MIN_GROWTH_FACTOR = 2;
   private static final int METRIC_GROWTH_FACTOR = 4;
@@ -174,8 +174,7 @@ public final class TermsRefinement {
     return results.stream().mapToDouble(result -> result.buckets().size()).sum();
   }
 
-  private static List<Bucket> listSelectedBuckets(
-      Aggregation aggregation, AggregationResult result) {
+  static List<Bucket> listSelectedBuckets(Aggregation aggregation, AggregationResult result) {
     return result instanceof TermBuckets terms
         ? ResultFinisher.selectTopBuckets(aggregation, terms)
         : result.buckets();

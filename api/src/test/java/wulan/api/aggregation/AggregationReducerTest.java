@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,17 +26,7 @@ class AggregationReducerTest {
           """)
   void otherTermsCountOnlyIfTheyReachMinDocCountOverAllNodes(
       long minDocCount, String left, String right, String expectedBucket, long expectedOtherCount) {
-    AggregationType type =
-        new AggregationType.Terms(
-            new ValueSource("seller", null, null, null, null, null),
-            1,
-            minDocCount,
-            List.of(BucketOrder.COUNT_DESCENDING, BucketOrder.KEY_ASCENDING),
-            null,
-            false,
-            2,
-            Set.of());
-    List<Aggregation> aggregations = List.of(new Aggregation("sellers", type, List.of(), null));
+    List<Aggregation> aggregations = createAggregations(minDocCount);
     List<AggregationResult> merged =
         AggregationReducer.mergeParts(aggregations, parseResult(left), parseResult(right));
 
@@ -47,6 +38,68 @@ class AggregationReducerTest {
         .map(bucket -> bucket.key().toString() + bucket.docCount())
         .containsExactly(expectedBucket);
     assertThat(terms.otherDocCount()).isEqualTo(expectedOtherCount);
+  }
+
+  /** Beside the bucket a9, each partition has one term of 2 documents and one of 1. */
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          # rounds, change of the checksum in each, sum_other_doc_count, error bound
+          2, 0, 4, 0
+          2, 1, 4, 2
+          1, 0, 6, 2
+          """)
+  void reportsAnErrorBoundUnlessAllCountingRoundsReadTheSameCounts(
+      int roundCount, long checksumChange, long expectedOtherCount, long expectedError) {
+    var type = (AggregationType.Terms) createAggregations(2).getFirst().type();
+    List<Aggregation> aggregations =
+        List.of(
+            new Aggregation(
+                "sellers",
+                type.withCountedPartition(new HashedCounts.Partition(0, 2)),
+                List.of(),
+                null));
+    List<HashedCounts> partitions =
+        List.of(
+            new HashedCounts(new long[] {0, 2, 4}, new long[] {9, 2, 1}, 0),
+            new HashedCounts(new long[] {1, 3}, new long[] {2, 1}, checksumChange));
+    CountingRounds rounds = new CountingRounds();
+    List<AggregationResult> merged = List.of();
+    for (int round = 0; round < roundCount; round++) {
+      merged =
+          List.of(
+              new AggregationResult.TermBuckets(
+                  new ValueFormat(ValueFormat.Kind.STRING, null, null),
+                  parseBuckets("a9", 2),
+                  6,
+                  2,
+                  List.of(),
+                  null,
+                  partitions.get(round)));
+      aggregations =
+          Objects.requireNonNullElse(rounds.planRound(aggregations, merged), aggregations);
+      assertThat(rounds.getRemainingRoundCount()).isEqualTo(1 - round);
+    }
+
+    var terms =
+        (AggregationResult.TermBuckets) rounds.finishResults(aggregations, merged).getFirst();
+    assertThat(terms.otherDocCount()).isEqualTo(expectedOtherCount);
+    assertThat(terms.countError()).isEqualTo(expectedError);
+  }
+
+  private static List<Aggregation> createAggregations(long minDocCount) {
+    AggregationType type =
+        new AggregationType.Terms(
+            new ValueSource("seller", null, null, null, null, null),
+            1,
+            minDocCount,
+            List.of(BucketOrder.COUNT_DESCENDING, BucketOrder.KEY_ASCENDING),
+            null,
+            false,
+            2,
+            Set.of());
+    return List.of(new Aggregation("sellers", type, List.of(), null));
   }
 
   private static List<AggregationResult> parseResult(String text) {
@@ -61,6 +114,7 @@ class AggregationReducerTest {
             counts.getSum(),
             countError,
             omitted,
+            null,
             null));
   }
 

@@ -17,6 +17,7 @@ import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationReducer;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.CountingRounds;
 import wulan.api.aggregation.DeferredHit;
 import wulan.api.aggregation.ZeroCountTerms;
 import wulan.api.search.Hit;
@@ -83,7 +84,11 @@ final class SearchExecution {
   private final List<ShardFailure> failures = new ArrayList<>();
   private final ResponseBudget budget = new ResponseBudget();
   private final Consumer<WulanException> endListener = this::failSearch;
+  private final CountingRounds countingRounds = new CountingRounds();
   private SearchJob job;
+
+  /** When the latest query of all shards started. */
+  private long queryStartNanos;
 
   /** The fetches and repeated searches that the next merge waits for. */
   private int pendingRequestCount;
@@ -148,6 +153,7 @@ final class SearchExecution {
 
   private void runQuery(List<SearchTargets.Shard> shards) {
     SharedJob sharedJob = wrapJob();
+    queryStartNanos = lane.scheduler().getNanos();
     pendingRequestCount = 1;
     scatterQuery(
         shards,
@@ -373,6 +379,7 @@ final class SearchExecution {
   private void reduceAggregations(SearchBody body, Hits page, List<NodeResult> results) {
     boolean mayRefine =
         lane.scheduler().getNanos() < startNanos + request.timeoutNanos() + getExtraNanos();
+    long maxCountingRoundCount = estimateMaxCountingRoundCount();
     reduceResults(
         !body.aggregations().isEmpty()
             && (areLarge(results) || fillsEmptyChildren(body.aggregations())),
@@ -390,12 +397,20 @@ final class SearchExecution {
               zeroCountTerms.completeResults(merged.aggregations());
           List<Aggregation> refined =
               AggregationReducer.planRefinement(body.aggregations(), aggregations);
+          if (refined == null) {
+            List<Aggregation> nextRound =
+                countingRounds.planRound(body.aggregations(), aggregations);
+            if (nextRound != null
+                && countingRounds.getRemainingRoundCount() <= maxCountingRoundCount) {
+              return new Reduction(merged.terminatedEarly(), nextRound, List.of(), false);
+            }
+          }
           return refined != null && mayRefine
               ? new Reduction(merged.terminatedEarly(), refined, List.of(), false)
               : new Reduction(
                   merged.terminatedEarly(),
                   null,
-                  AggregationReducer.finishResults(body.aggregations(), aggregations),
+                  countingRounds.finishResults(body.aggregations(), aggregations),
                   refined != null);
         },
         result -> {
@@ -406,6 +421,15 @@ final class SearchExecution {
             completeAggregations(page, result);
           }
         });
+  }
+
+  /** Returns how many rounds fit in the timeout, if each takes twice as long as the latest one. */
+  private long estimateMaxCountingRoundCount() {
+    long nowNanos = lane.scheduler().getNanos();
+    return services.format().getVersion() < 3
+        ? 0
+        : (startNanos + request.timeoutNanos() - nowNanos)
+            / Math.max(1, 2 * (nowNanos - queryStartNanos));
   }
 
   /** Fetches the deferred hits that {@code result} lacks, or else continues with inner hits. */
@@ -515,11 +539,32 @@ final class SearchExecution {
             outcome ->
                 runStep(
                     () -> {
+                      if (peerHint == null && tryAbandonCounting(shards, outcome)) {
+                        return;
+                      }
                       failures.addAll(outcome.failures());
                       checkFailures();
                       nextStep.accept(outcome.parts());
                     }))
         .startRound(shards, peerHint);
+  }
+
+  /** Repeats the search without counts if a counting round has exceeded a memory limit. */
+  private boolean tryAbandonCounting(
+      List<SearchTargets.Shard> shards, ScatterRound.Outcome outcome) {
+    boolean exceedsMemory = false;
+    for (ShardFailure failure : outcome.failures()) {
+      exceedsMemory |=
+          failure.reason().status() == 429 || ResponseBudget.isSizeFailure(failure.reason());
+    }
+    List<Aggregation> aggregations = exceedsMemory ? countingRounds.abandonRounds() : null;
+    if (aggregations == null) {
+      return false;
+    }
+    outcome.parts().forEach(part -> budget.releaseBytes(part.estimateBytes()));
+    job = job.withBody(job.body().withAggregations(aggregations));
+    runQuery(shards);
+    return true;
   }
 
   private void checkFailures() {

@@ -98,6 +98,11 @@ final class SimulatedSearchCluster {
   /** The key of the only bucket of a terms aggregation. */
   String bucketKey = "cars";
 
+  /** The count of the terms that a node neither returns nor lists. */
+  long unlistedDocCount;
+
+  int rejectedCountingRoundCount;
+
   private ClusterState state = ClusterState.EMPTY;
 
   /** A node whose searcher and copies are fakes. */
@@ -177,6 +182,10 @@ final class SimulatedSearchCluster {
         throw WulanException.createIllegalArgument("No mapping found for [" + sortField + "]");
       }
       if (shards.size() > maxSearchedShardCount) {
+        throw NodeMemory.createRejection(0);
+      }
+      if (job.body().aggregations().stream().anyMatch(SimulatedSearchCluster::isCountingRound)) {
+        rejectedCountingRoundCount++;
         throw NodeMemory.createRejection(0);
       }
       List<Hits> parts = new ArrayList<>();
@@ -426,11 +435,15 @@ final class SimulatedSearchCluster {
 
   /** Returns {@link #createPageRequest} with a terms aggregation that needs one refinement. */
   static SearchRequest createFacetRequest(int size) {
+    return createFacetRequest(size, 1);
+  }
+
+  static SearchRequest createFacetRequest(int size, long minDocCount) {
     AggregationType terms =
         new AggregationType.Terms(
             new ValueSource("category", null, null, null, null, null),
             1,
-            1,
+            minDocCount,
             List.of(BucketOrder.COUNT_DESCENDING),
             null,
             false,
@@ -466,8 +479,12 @@ final class SimulatedSearchCluster {
     return new AggregationResult.TermBuckets(
         ValueFormat.UNMAPPED,
         List.of(new Bucket(bucketKey, count, 0, List.of())),
-        0,
+        unlistedDocCount,
         isRefined(aggregation) ? 0 : 1);
+  }
+
+  private static boolean isCountingRound(Aggregation aggregation) {
+    return ((AggregationType.Terms) aggregation.type()).countedPartition() != null;
   }
 
   private static boolean isRefined(Aggregation aggregation) {

@@ -15,6 +15,7 @@ import wulan.api.aggregation.AggregationResult.TermBuckets;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.Bucket;
 import wulan.api.aggregation.BucketComparators;
+import wulan.api.aggregation.HashedCounts;
 import wulan.api.aggregation.MetricOrder;
 import wulan.api.aggregation.TermsRefinement;
 
@@ -100,7 +101,8 @@ final class PartitionMerger {
         omission != null && omission.maxBucketCount() > TermsRefinement.getMaxNodeSize()
             ? List.of()
             : omittedCounts,
-        omission);
+        omission,
+        HashedCounts.mergeCounts(left.hashedCounts(), right.hashedCounts()));
   }
 
   /** {@code candidates} are in key order, so their indices serve as values and as ordinals. */

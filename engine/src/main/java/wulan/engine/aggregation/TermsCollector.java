@@ -26,6 +26,9 @@ final class TermsCollector implements BucketCollector {
   /** A partition reads few documents at a time, because each can have thousands of values. */
   private static final int PARTITION_SLICE_SIZE = 16;
 
+  /** What the result for one parent bucket contains. */
+  private record Selection(TermsSelection buckets, @Nullable HashedCountsBuilder counts) {}
+
   final Aggregation aggregation;
   private final AggregationContext context;
   private final TermPartition partition;
@@ -51,7 +54,7 @@ final class TermsCollector implements BucketCollector {
   private final @Nullable KeywordCounter counter;
 
   /** By parent, if the buckets had to be selected before their children were collected. */
-  private final List<TermsSelection> selections = new ArrayList<>(0);
+  private final List<Selection> selections = new ArrayList<>(0);
 
   private @Nullable LongPredicate isRequired;
   private @Nullable Segment currentSegment;
@@ -174,14 +177,15 @@ final class TermsCollector implements BucketCollector {
     if (deferredChildren.hasRecordedDocuments()) {
       for (int each = 0; each < table.getParentCount(); each++) {
         selections.add(selectBuckets(each));
-        for (Candidate candidate : selections.getLast().listSelected()) {
+        for (Candidate candidate : selections.getLast().buckets().listSelected()) {
           deferredChildren.selectBucket(candidate.ordinal());
         }
       }
       deferredChildren.replayDocuments();
     }
-    TermsSelection selection =
+    Selection parentSelection =
         parent < selections.size() ? selections.get(parent) : selectBuckets(parent);
+    TermsSelection selection = parentSelection.buckets();
     List<Candidate> selected = selection.listSelected();
     long countError = selection.getCountError();
     List<Bucket> buckets = new ArrayList<>(selected.size());
@@ -210,7 +214,8 @@ final class TermsCollector implements BucketCollector {
             + (counter == null || parent != 0 ? 0 : counter.getSkippedDocCount()),
         countError,
         omittedCounts,
-        selection.findOmission());
+        selection.findOmission(),
+        parentSelection.counts() == null ? null : parentSelection.counts().buildCounts());
   }
 
   private List<AggregationResult> buildChildren(int ordinal) throws IOException {
@@ -234,11 +239,16 @@ final class TermsCollector implements BucketCollector {
     buckets.sort((left, right) -> BucketComparators.compareKeys(left.key(), right.key()));
   }
 
-  private TermsSelection selectBuckets(int parent) {
+  private Selection selectBuckets(int parent) {
     if (isRequired == null && !type.requiredKeys().isEmpty()) {
       isRequired = reader.createKeyPredicate(type.requiredKeys());
     }
-    TermsSelection selection = new TermsSelection(type, reader, !children.isEmpty());
+    Selection selection =
+        new Selection(
+            new TermsSelection(type, reader, !children.isEmpty()),
+            type.countedPartition() == null
+                ? null
+                : new HashedCountsBuilder(context, type.countedPartition()));
     int[] countsById = counter == null || parent != 0 ? null : counter.findCountsById();
     if (countsById != null) {
       for (int id = 0; id < countsById.length; id++) {
@@ -264,20 +274,26 @@ final class TermsCollector implements BucketCollector {
     return selection;
   }
 
-  private void offerBucket(TermsSelection selection, long value, long count, int ordinal) {
+  private void offerBucket(Selection selection, long value, long count, int ordinal) {
     context.cancellation.countSteps(1);
     if (filter != null && !filter.test(value)) {
       return;
-    } else if (isRequired != null && isRequired.test(value)) {
-      selection.requireCandidate(value, count, ordinal);
+    }
+    if (selection.counts() != null) {
+      selection.counts().addTerm(reader.toKey(value), count);
+    }
+    if (isRequired != null && isRequired.test(value)) {
+      selection.buckets().requireCandidate(value, count, ordinal);
       return;
     }
-    selection.offerCandidate(
-        value,
-        count,
-        ordinal,
-        metricOrder == null
-            ? (double) (countSign * count)
-            : metricOrder.computeRank(requireNonNull(orderStats).buildResult(ordinal)));
+    selection
+        .buckets()
+        .offerCandidate(
+            value,
+            count,
+            ordinal,
+            metricOrder == null
+                ? (double) (countSign * count)
+                : metricOrder.computeRank(requireNonNull(orderStats).buildResult(ordinal)));
   }
 }

@@ -66,9 +66,14 @@ class LargeTermsTest {
   }
 
   @Test
-  void reportsAnErrorBoundIfTheOtherCountCanIncludeRareTerms() {
+  void reportsAnExactOtherCountBesideManyRareTerms() {
     JsonNode result = runAggregation("codes", "{'terms': {'field': 'number', 'min_doc_count': 2}}");
-    assertThat(result.required("doc_count_error_upper_bound").asLong()).isPositive();
+    assertThat(result.required("sum_other_doc_count").asLong())
+        .isEqualTo(
+            IntStream.rangeClosed(11, 20)
+                .map(divisor -> Math.ceilDiv(DOCUMENT_COUNT, divisor))
+                .sum());
+    assertThat(result.required("doc_count_error_upper_bound").asLong()).isZero();
   }
 
   @ParameterizedTest
