@@ -204,6 +204,34 @@ class WriteByQueryTest {
         .contains("alias [vans] was removed from [vans-1], or has another write index");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"delete", "update"})
+  void failsIfItsAliasLeavesTheIndex(String action) {
+    String index = "abandoned-" + action;
+    createListings(index, "{}");
+    String task =
+        cluster
+            .sendExpecting(
+                200,
+                "POST",
+                "/%s-s1/_%s_by_query?wait_for_completion=false&requests_per_second=0.001&scroll_size=1"
+                    .formatted(index, action),
+                SELLER_QUERY)
+            .path("task")
+            .asText();
+    cluster.sendExpecting(200, "DELETE", "/%1$s/_alias/%1$s-s1".formatted(index), null);
+
+    cluster.sendRequest(
+        "POST",
+        "/_%s_by_query/%s/_rethrottle?requests_per_second=-1".formatted(action, task),
+        null);
+
+    assertThat(
+            cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion=true", null).toString())
+        .contains("was removed from [" + index + "]");
+    assertThat(listIds(index)).contains("2", "3", "4");
+  }
+
   @Test
   void copyWithExternalVersionsAcceptsARepetitionOfItsLastEvent() {
     String event = "/_doc/1?version_type=external_gte&version=";

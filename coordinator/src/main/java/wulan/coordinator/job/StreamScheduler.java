@@ -4,12 +4,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobPosition;
 import wulan.coordinator.job.JobMessages.BatchResult;
+import wulan.coordinator.search.SearchScope;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
@@ -20,6 +23,7 @@ import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexMetadata;
+import wulan.state.IndexOptions;
 import wulan.state.IndexResolver;
 import wulan.state.IndexState;
 import wulan.state.job.Job;
@@ -119,6 +123,9 @@ final class StreamScheduler {
           "alias [%s] was removed from [%s], or has another write index, while the job wrote to it; start the job again"
               .formatted(copy.destination(), destination.metadata().name()));
     }
+    if (job.destination() == null) {
+      checkScope(state);
+    }
     historySums.forEach(
         (uuid, sum) -> {
           IndexState index = state.getIndex(uuid);
@@ -131,6 +138,27 @@ final class StreamScheduler {
           }
         });
     checkedStateVersion = state.version();
+  }
+
+  /**
+   * Throws a 409 unless the names of a write by query still select each index that it writes to.
+   */
+  private void checkScope(ClusterState state) {
+    SearchScope scope = job.parameters().scope();
+    Set<IndexUuid> selected =
+        IndexResolver.resolveIndices(state, scope.indices(), IndexOptions.LENIENT).stream()
+            .map(index -> index.metadata().uuid())
+            .collect(Collectors.toSet());
+    for (IndexUuid uuid : historySums.keySet()) {
+      IndexState index = state.getIndex(uuid);
+      if (index != null && !selected.contains(uuid)) {
+        throw new WulanException(
+            409,
+            "illegal_state_exception",
+            "an alias in [%s] was removed from [%s] while the job wrote to it; start the job again"
+                .formatted(scope.toIndexExpression(), index.metadata().name()));
+      }
+    }
   }
 
   /** Returns whether the throttle has changed. */
