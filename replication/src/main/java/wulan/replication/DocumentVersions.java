@@ -40,12 +40,17 @@ final class DocumentVersions {
 
   /**
    * Returns why the write of {@code item} is a version conflict, or null if it is none. An item
-   * {@code fromJob} is an operator's copy, which may restore an event over later writes.
+   * {@code fromJob} is an operator's copy, which may restore an event over later writes. No marker
+   * refuses it, because a concurrent reindex of other documents can have read a later version of
+   * this one.
    */
   static @Nullable String findConflict(
       WriteItem item, @Nullable StoredDocument latest, boolean fromJob) {
     WriteItem.Condition condition = item.condition();
-    VersionMarker marker = latest == null ? null : latest.marker();
+    if (fromJob && replacesCopiedDelete(item, latest)) {
+      return null;
+    }
+    VersionMarker marker = findActiveMarker(latest);
     String conflict =
         switch (condition) {
           case WriteItem.Unconditional _, WriteItem.AdvanceCursor _ -> null;
@@ -55,7 +60,9 @@ final class DocumentVersions {
               "current version [%d] is higher than the one provided [%d]"
                   .formatted(requireNonNull(latest).version(), external.version());
           case WriteItem.ExternalVersion external
-              when marker != null && precedesMarker(external, marker, fromJob) ->
+              when !fromJob
+                  && marker != null
+                  && marker.isNewerThan(new VersionMarker(external.version(), false)) ->
               describeExternalConflict(marker.externalVersion(), external);
           case WriteItem.ExternalVersion external -> findExternalConflict(external, latest);
           case WriteItem.Copied copied -> findCopyConflict(item, copied, latest);
@@ -64,18 +71,19 @@ final class DocumentVersions {
         latest != null
             && getBaseVersion(latest) == Long.MAX_VALUE
             && findExternalVersion(condition) == null
-            && !addsOnlyMarker(condition, latest);
+            && !addsOnlyMarker(item, latest);
     return conflict == null && overflows
         ? "current version [" + Long.MAX_VALUE + "] cannot be incremented"
         : conflict;
   }
 
   /** Returns the {@code _version} after a write that has no conflict. */
-  static long computeVersion(WriteItem.Condition condition, @Nullable StoredDocument latest) {
+  static long computeVersion(WriteItem item, @Nullable StoredDocument latest) {
+    WriteItem.Condition condition = item.condition();
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
       return copied.version();
     }
-    if (addsOnlyMarker(condition, latest)) {
+    if (addsOnlyMarker(item, latest)) {
       return latest == null ? 0 : latest.version();
     }
     if (findExternalVersion(condition)
@@ -99,16 +107,17 @@ final class DocumentVersions {
   private static long getBaseVersion(StoredDocument latest) {
     return Math.max(
         latest.version(),
-        VersionMarker.computeLastRefusedVersion(latest.externalVersion(), latest.marker()));
+        VersionMarker.computeLastRefusedVersion(
+            latest.externalVersion(), findActiveMarker(latest)));
   }
 
   /** Returns the external version after a write that has no conflict. */
-  static long computeExternalVersion(
-      WriteItem.Condition condition, @Nullable StoredDocument latest) {
+  static long computeExternalVersion(WriteItem item, @Nullable StoredDocument latest) {
+    WriteItem.Condition condition = item.condition();
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
       return copied.externalVersion();
     }
-    if (addsOnlyMarker(condition, latest)) {
+    if (addsOnlyMarker(item, latest)) {
       return latest == null ? Operation.NO_EXTERNAL_VERSION : latest.externalVersion();
     }
     if (findExternalVersion(condition)
@@ -118,46 +127,90 @@ final class DocumentVersions {
     if (latest == null) {
       return Operation.NO_EXTERNAL_VERSION;
     }
-    return VersionMarker.computeLastRefusedVersion(latest.externalVersion(), latest.marker());
+    return VersionMarker.computeLastRefusedVersion(
+        latest.externalVersion(), findActiveMarker(latest));
   }
 
   /**
    * Returns {@code operation}, which has its two versions, with the components of format version 3.
    */
   static Operation completeOperation(
-      Operation operation, WriteItem.Condition condition, @Nullable StoredDocument latest) {
+      Operation operation, WriteItem item, @Nullable StoredDocument latest, boolean fromJob) {
     boolean externalWrite =
-        addsOnlyMarker(condition, latest)
+        addsOnlyMarker(item, latest)
             ? latest != null && latest.externalWrite()
-            : isExternalWrite(condition);
+            : isExternalWrite(item.condition());
     Operation completed =
         externalWrite && operation.version() > operation.externalVersion()
             ? operation.markExternalWrite()
             : operation;
-    if (!operation.isDelete() || !(condition instanceof WriteItem.Copied copied)) {
-      return completed;
+    VersionMarker marker = fromJob ? computeMarker(item, latest) : null;
+    boolean obsolete =
+        !operation.isDelete()
+            && VersionMarker.computeLastRefusedVersion(operation.externalVersion(), marker)
+                == operation.externalVersion();
+    return marker == null || obsolete ? completed : completed.withMarker(marker);
+  }
+
+  /** Returns the marker after a job's write that has no conflict, or null. */
+  private static @Nullable VersionMarker computeMarker(
+      WriteItem item, @Nullable StoredDocument latest) {
+    VersionMarker marker = latest == null ? null : latest.marker();
+    if (latest != null && latest.externalVersion() >= 0 && replacesOtherRouting(item, latest)) {
+      marker = VersionMarker.selectNewer(marker, new VersionMarker(latest.externalVersion(), true));
     }
-    VersionMarker marker =
-        latest == null || copied.mode().isExact() || hasNewerMarker(copied, latest)
-            ? copied.marker()
-            : latest.marker();
-    return marker == null ? completed : completed.withMarker(marker);
+    if (!(item.condition() instanceof WriteItem.Copied copied)) {
+      return marker;
+    } else if (copied.mode() == WriteItem.CopyMode.OVERWRITE) {
+      return null;
+    }
+    marker = VersionMarker.selectNewer(marker, copied.marker());
+    boolean onCopiedDelete = false;
+    if (copied.mode().isExact()) {
+      onCopiedDelete = isOnCopiedDelete(copied.marker());
+    } else if (addsOnlyMarker(item, latest)) {
+      onCopiedDelete = isOnCopiedDelete(findActiveMarker(latest));
+    } else if (item.action() instanceof WriteItem.Delete && copied.externalVersion() >= 0) {
+      onCopiedDelete = true;
+      marker =
+          VersionMarker.selectNewer(marker, new VersionMarker(copied.externalVersion(), false));
+    }
+    return marker == null
+        ? null
+        : new VersionMarker(marker.externalVersion(), marker.superseded(), onCopiedDelete);
   }
 
   /** Returns whether a copied tombstone has a marker, but no delete that follows {@code latest}. */
-  private static boolean addsOnlyMarker(
-      WriteItem.Condition condition, @Nullable StoredDocument latest) {
-    return condition instanceof WriteItem.Copied copied
+  static boolean addsOnlyMarker(WriteItem item, @Nullable StoredDocument latest) {
+    return item.condition() instanceof WriteItem.Copied copied
+        && item.action() instanceof WriteItem.Delete
         && copied.marker() != null
         && !copied.mode().isExact()
         && (copied.externalVersion() < 0
             || findCopiedVersionConflict(copied, false, latest) != null);
   }
 
-  private static boolean precedesMarker(
-      WriteItem.ExternalVersion provided, VersionMarker marker, boolean fromJob) {
-    boolean winsTie = !isExternalWrite(provided) || (fromJob && provided.allowEqual());
-    return marker.isNewerThan(new VersionMarker(provided.version(), winsTie));
+  private static @Nullable VersionMarker findActiveMarker(@Nullable StoredDocument latest) {
+    return latest != null && latest.deleted() ? latest.marker() : null;
+  }
+
+  /**
+   * Returns whether {@code item} is a document that meets the copied delete of another routing. The
+   * source can hold both, in different shards, and their order of arrival must not matter.
+   */
+  private static boolean replacesCopiedDelete(WriteItem item, @Nullable StoredDocument latest) {
+    return isOnCopiedDelete(findActiveMarker(latest)) && replacesOtherRouting(item, latest);
+  }
+
+  private static boolean replacesOtherRouting(WriteItem item, @Nullable StoredDocument latest) {
+    return latest != null
+        && latest.deleted()
+        && !(item.action() instanceof WriteItem.Delete)
+        && !Objects.equals(item.routing(), latest.routing());
+  }
+
+  private static boolean isOnCopiedDelete(@Nullable VersionMarker marker) {
+    return marker != null && marker.onCopiedDelete();
   }
 
   private static boolean hasNewerMarker(WriteItem.Copied copied, StoredDocument latest) {
@@ -213,11 +266,9 @@ final class DocumentVersions {
         && (copied.mode() == WriteItem.CopyMode.KEEP_LIVE || (deletes && !related))) {
       return "document already exists (current version [" + latest.version() + "])";
     }
-    if (latest.deleted() && hasNewerMarker(copied, latest)) {
+    if (deletes && latest.deleted() && hasNewerMarker(copied, latest)) {
       return null;
     }
-    // A marker refuses no document here, because a concurrent reindex of other documents can have
-    // read a later version of this one.
     return copied.externalVersion() < 0 && !deletes
         ? null
         : findCopiedVersionConflict(copied, !deletes, latest);

@@ -22,7 +22,7 @@ import wulan.runtime.codec.Since;
  *     omits any is a <em>patch</em>
  * @param externalWrite whether this write carried {@code externalVersion}, although earlier writes
  *     had raised {@code version} above it. See {@link StoredDocument#isExternalWrite}
- * @param marker null unless this is a delete that a reindex has written for an excluded document
+ * @param marker null unless a job has written this operation
  */
 public record Operation(
     long primaryTerm,
@@ -135,7 +135,7 @@ public record Operation(
         marker);
   }
 
-  /** Returns this delete with {@code newMarker}, which needs format version 3. */
+  /** Returns this operation with {@code newMarker}, which needs format version 3. */
   public Operation withMarker(VersionMarker newMarker) {
     return new Operation(
         primaryTerm,

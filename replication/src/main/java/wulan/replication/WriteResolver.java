@@ -233,8 +233,7 @@ final class WriteResolver {
     }
 
     @Override
-    public @Nullable WriteResult resolveJobItem(int itemIndex) throws IOException {
-      WriteItem item = write.request.items().get(itemIndex);
+    public @Nullable WriteResult resolveJobItem(WriteItem item, int itemIndex) throws IOException {
       WriteResult result = hasRoom() ? computeResult(item, itemIndex) : null;
       countItemBytes(item);
       return result;
@@ -367,6 +366,9 @@ final class WriteResolver {
                 && item.condition() instanceof WriteItem.Copied copied
                 && copied.mode() == WriteItem.CopyMode.EVICT ->
             resolveWrite(item, itemIndex, latest, live.routing(), null, null);
+        case WriteItem.Delete _
+            when latest != null && DocumentVersions.addsOnlyMarker(item, latest) ->
+            resolveWrite(item, itemIndex, latest, latest.routing(), null, null);
         case WriteItem.Delete _ ->
             resolveWrite(item, itemIndex, latest, item.routing(), null, null);
         case WriteItem.Update update when live != null ->
@@ -548,13 +550,13 @@ final class WriteResolver {
               nextSeqNo + entries.size(),
               item.id(),
               routing,
-              DocumentVersions.computeVersion(item.condition(), latest),
+              DocumentVersions.computeVersion(item, latest),
               source == null ? null : source.json(),
               index.mapping().version(),
-              DocumentVersions.computeExternalVersion(item.condition(), latest),
+              DocumentVersions.computeExternalVersion(item, latest),
               shard.elapsedMillis());
       if (shard.state().formatVersion() >= 3) {
-        operation = DocumentVersions.completeOperation(operation, item.condition(), latest);
+        operation = DocumentVersions.completeOperation(operation, item, latest, write.jobId != 0);
       }
       boolean existed = latest != null && !latest.deleted();
       WriteResult result =

@@ -126,7 +126,7 @@ class LiveReindexTest {
     for (String id : List.of("moved", "deleted", "kept")) {
       cluster.sendExpecting(201, "PUT", "/moves/_doc/" + id + "?routing=0", "{}");
     }
-    String task = startPausedSwap("moves");
+    String task = startPausedSwap(cluster, "moves");
 
     cluster.sendExpecting(403, "PUT", "/moves-2/_doc/1", "{}");
     cluster.sendExpecting(200, "DELETE", "/moves/_doc/deleted?routing=0", null);
@@ -145,7 +145,7 @@ class LiveReindexTest {
     createIndices("unrouted", 1, "{'settings':{'number_of_shards':2}}");
     cluster.sendExpecting(201, "PUT", "/unrouted/_doc/0?routing=" + findOtherRouting(), "{}");
     cluster.sendExpecting(201, "PUT", "/unrouted/_doc/kept?routing=0", "{}");
-    String task = startPausedSwap("unrouted");
+    String task = startPausedSwap(cluster, "unrouted");
 
     cluster.sendExpecting(200, "DELETE", "/unrouted/_doc/0", null);
     cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
@@ -165,7 +165,7 @@ class LiveReindexTest {
     String newRouting = findRouting(1);
     cluster.sendExpecting(201, "PUT", "/relisted/_doc/kept?routing=" + oldRouting, "{}");
     cluster.sendExpecting(201, "PUT", "/relisted/_doc/moved?routing=" + oldRouting, "{}");
-    String task = startPausedSwap("relisted");
+    String task = startPausedSwap(cluster, "relisted");
 
     cluster.sendExpecting(200, "DELETE", "/relisted/_doc/moved?routing=" + oldRouting, null);
     cluster.sendExpecting(201, "PUT", "/relisted/_doc/moved?routing=" + newRouting, "{}");
@@ -183,7 +183,7 @@ class LiveReindexTest {
     for (int id = 0; id < 2; id++) {
       cluster.sendExpecting(201, "PUT", event.formatted(id, 1, findRouting(id)), "{}");
     }
-    String task = startPausedSwap("evicted");
+    String task = startPausedSwap(cluster, "evicted");
     for (int id = 0; id < 2; id++) {
       cluster.sendExpecting(200, "PUT", event.formatted(id, 2, findRouting(1 - id)), "{}");
     }
@@ -256,7 +256,7 @@ class LiveReindexTest {
   void movesAWriteBlockWithTheAliasAndRefusesALateCancellation() throws Exception {
     createIndices("blocked", 1, "{}");
     new ListingFeed(10).loadListings(cluster, "blocked");
-    String task = startPausedSwap("blocked");
+    String task = startPausedSwap(cluster, "blocked");
     cluster.sendOk("PUT", "/blocked/_block/write", null);
     cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
     assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
@@ -273,7 +273,7 @@ class LiveReindexTest {
   void leavesTheAliasAfterACancellation() throws Exception {
     createIndices("cancelled", 1, "{}");
     new ListingFeed(10).loadListings(cluster, "cancelled");
-    String task = startPausedSwap("cancelled");
+    String task = startPausedSwap(cluster, "cancelled");
 
     cluster.sendOk("POST", "/_tasks/" + task + "/_cancel", null);
 
@@ -326,7 +326,7 @@ class LiveReindexTest {
   }
 
   /** Returns the ID of a task whose throttle has stopped it after two documents. */
-  private static String startPausedSwap(String alias) throws Exception {
+  static String startPausedSwap(TestCluster cluster, String alias) throws Exception {
     String body =
         "{'source':{'index':'%1$s','size':2},'dest':{'index':'%1$s-2'},'swap_alias':'%1$s'}"
             .formatted(alias);
@@ -353,7 +353,7 @@ class LiveReindexTest {
     return findRouting(1 - computeShardOfTwo("0"));
   }
 
-  private static String findRouting(int shardNumber) {
+  static String findRouting(int shardNumber) {
     return IntStream.range(1, 100)
         .mapToObj(Integer::toString)
         .filter(routing -> computeShardOfTwo(routing) == shardNumber)

@@ -94,15 +94,21 @@ class PartialReindexTest {
   }
 
   /** Two concurrent slices cause this order if the document changes between their reads. */
-  @Test
-  void acceptsTheCopyOfAVersionThatPrecedesTheMarker() {
-    sendEvent(201, "earlier", "sold", "external", 4);
-    copyMatches("active", "sliced", "");
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'version_type':'external'", ",'version_type':'external_gte'"})
+  void acceptsTheCopyOfAVersionThatPrecedesTheMarker(String options) {
+    String index = "sliced" + options.replaceAll("\\W", "");
+    sendEvent(201, index + "-earlier", "sold", "external", 4);
+    copyMatches("active", index, options);
 
     cluster.sendExpecting(
-        200, "POST", "/_reindex", "{'source':{'index':'earlier'},'dest':{'index':'sliced'}}");
+        200,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'%1$s-earlier'},'dest':{'index':'%1$s'%2$s}}"
+            .formatted(index, options));
 
-    cluster.sendExpecting(200, "GET", "/sliced/_doc/sold", null);
+    cluster.sendExpecting(200, "GET", "/" + index + "/_doc/sold", null);
   }
 
   @Test

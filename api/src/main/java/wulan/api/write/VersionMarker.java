@@ -3,23 +3,36 @@ package wulan.api.write;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a tombstone that stands for a live document that a reindex has not copied. It refuses
- * the events that would undo a write of that document, and accepts the document itself.
+ * A version that a reindex has seen in its source, but has not applied: that of an excluded
+ * document, or of a delete under another routing. On a tombstone, it refuses the clients' events
+ * that precede it. On a live document it refuses nothing, and passes to a copied delete.
  *
- * @param edited whether a write without an external version had followed {@code externalVersion}
+ * @param superseded whether {@code externalVersion} itself is refused too, because it is that of a
+ *     delete, or a write without a version had followed it
+ * @param onCopiedDelete whether the delete of the marker's tombstone came from a reindex
  */
-public record VersionMarker(long externalVersion, boolean edited) {
-  /** Returns the highest external version that a record with these components refuses, or -1. */
+public record VersionMarker(long externalVersion, boolean superseded, boolean onCopiedDelete) {
+  public VersionMarker(long externalVersion, boolean superseded) {
+    this(externalVersion, superseded, false);
+  }
+
+  /** Returns the highest external version that a tombstone with these components refuses, or -1. */
   public static long computeLastRefusedVersion(
       long externalVersion, @Nullable VersionMarker marker) {
     return marker == null
         ? externalVersion
-        : Math.max(externalVersion, marker.externalVersion - (marker.edited ? 0 : 1));
+        : Math.max(externalVersion, marker.externalVersion - (marker.superseded ? 0 : 1));
+  }
+
+  /** Returns the newer of two markers, or null if both are null. */
+  public static @Nullable VersionMarker selectNewer(
+      @Nullable VersionMarker first, @Nullable VersionMarker second) {
+    return first == null || (second != null && second.isNewerThan(first)) ? second : first;
   }
 
   public boolean isNewerThan(VersionMarker other) {
     return externalVersion == other.externalVersion
-        ? edited && !other.edited
+        ? superseded && !other.superseded
         : externalVersion > other.externalVersion;
   }
 }

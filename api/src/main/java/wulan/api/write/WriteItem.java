@@ -46,6 +46,9 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
   public record Update(
       byte[] partial, byte @Nullable [] upsert, boolean detectNoop, SourceFilter returnedSource)
       implements Action {
+    /** Writes the current source again. */
+    public static final Update REWRITE = new Update(new byte[] {'{', '}'}, null, false, false);
+
     /** Creates an update that returns all of the source, or none. */
     public Update(
         byte[] partial, byte @Nullable [] upsert, boolean detectNoop, boolean returnsSource) {
@@ -108,7 +111,6 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    *
    * @param externalWrite whether the last write carried {@code externalVersion}, although {@code
    *     version} is higher
-   * @param marker the marker of a tombstone, or null
    */
   @TypeId(4)
   public record Copied(

@@ -1,7 +1,5 @@
 package wulan.coordinator.job;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
 import wulan.replication.Operation;
@@ -12,9 +10,6 @@ import wulan.replication.protocol.ScanRequest;
  * job does to a document.
  */
 final class JobItems {
-  private static final WriteItem.Action REINDEX =
-      new WriteItem.Update("{}".getBytes(UTF_8), null, false, false);
-
   private JobItems() {}
 
   /**
@@ -25,7 +20,7 @@ final class JobItems {
     return new WriteItem(
         match.id(),
         match.routing(),
-        action instanceof JobAction.Delete ? new WriteItem.Delete() : REINDEX,
+        action instanceof JobAction.Delete ? new WriteItem.Delete() : WriteItem.Update.REWRITE,
         new WriteItem.IfSeqNo(match.seqNo(), match.primaryTerm()));
   }
 

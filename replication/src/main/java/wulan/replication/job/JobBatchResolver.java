@@ -46,7 +46,7 @@ public final class JobBatchResolver {
     @Nullable StoredDocument findRecord(String id) throws IOException;
 
     /** Returns null if the item has to wait for the next part. */
-    @Nullable WriteResult resolveJobItem(int itemIndex) throws IOException;
+    @Nullable WriteResult resolveJobItem(WriteItem item, int itemIndex) throws IOException;
   }
 
   /**
@@ -162,8 +162,12 @@ public final class JobBatchResolver {
         results.add(deferral != null ? deferral : SKIPPED);
         continue;
       }
-      WriteResult result = checkOrigin(job, item);
-      result = result != null ? result : resolver.resolveJobItem(itemIndex);
+      WriteItem markerUpdate = findMarkerUpdate(job, item);
+      WriteResult result = markerUpdate == null ? checkOrigin(job, item) : null;
+      result =
+          result != null
+              ? result
+              : resolver.resolveJobItem(requireNonNullElse(markerUpdate, item), itemIndex);
       if (result == null) {
         break;
       } else if (result instanceof WriteResult.Failed(Failure failure) && failure.isRetryable()) {
@@ -183,17 +187,13 @@ public final class JobBatchResolver {
    * Returns the result of an operation of a live reindex that must not be written, or null.
    */
   private @Nullable WriteResult checkOrigin(Job job, WriteItem item) throws IOException {
-    Job.Swap swap = job.header().swap();
-    IndexState source = swap == null ? null : state.getIndex(swap.source());
+    IndexState source = findSwapSource(job);
     if (source == null || !(item.condition() instanceof WriteItem.Copied copied)) {
       return null;
     }
     StoredDocument latest = resolver.findRecord(item.id());
     boolean live = latest != null && !latest.deleted();
-    if (latest == null
-        || Objects.equals(latest.routing(), item.routing())
-        || computeShard(source, item.id(), latest.routing())
-            == computeShard(source, item.id(), item.routing())) {
+    if (latest == null || hasSameOrigin(source, item, latest)) {
       return copied.mode() == WriteItem.CopyMode.EVICT && !live ? SKIPPED : null;
     } else if (item.action() instanceof WriteItem.Delete) {
       boolean needed =
@@ -214,6 +214,54 @@ public final class JobBatchResolver {
                 .getFailure());
   }
 
+  /**
+   * A copied delete leaves the document of another origin, whose own, older delete can follow.
+   * Returns the update that stores the newer version on that document meanwhile, or null.
+   */
+  private @Nullable WriteItem findMarkerUpdate(Job job, WriteItem item) throws IOException {
+    if (state.formatVersion() < 3
+        || !(item.action() instanceof WriteItem.Delete)
+        || !(item.condition() instanceof WriteItem.Copied copied)
+        || (copied.mode() != WriteItem.CopyMode.MIRROR
+            && copied.mode() != WriteItem.CopyMode.KEEP_NEWER)) {
+      return null;
+    }
+    long version =
+        VersionMarker.computeLastRefusedVersion(copied.externalVersion(), copied.marker());
+    StoredDocument latest = version < 0 ? null : resolver.findRecord(item.id());
+    if (latest == null
+        || latest.deleted()
+        || hasSameOrigin(findSwapSource(job), item, latest)
+        || version
+            <= VersionMarker.computeLastRefusedVersion(latest.externalVersion(), latest.marker())) {
+      return null;
+    }
+    return new WriteItem(
+        item.id(),
+        latest.routing(),
+        WriteItem.Update.REWRITE,
+        new WriteItem.Copied(
+            latest.version(),
+            latest.externalVersion(),
+            WriteItem.CopyMode.MIRROR,
+            latest.externalWrite(),
+            new VersionMarker(version, true)));
+  }
+
+  private @Nullable IndexState findSwapSource(Job job) {
+    Job.Swap swap = job.header().swap();
+    return swap == null ? null : state.getIndex(swap.source());
+  }
+
+  /** Returns whether both have one routing, or come from one shard of a live reindex's source. */
+  private static boolean hasSameOrigin(
+      @Nullable IndexState source, WriteItem item, StoredDocument latest) {
+    return Objects.equals(latest.routing(), item.routing())
+        || (source != null
+            && computeShard(source, item.id(), latest.routing())
+                == computeShard(source, item.id(), item.routing()));
+  }
+
   private static int computeShard(IndexState index, String id, @Nullable String routing) {
     return DocumentRouting.computeShardNumber(index.metadata(), requireNonNullElse(routing, id));
   }
@@ -225,7 +273,7 @@ public final class JobBatchResolver {
       case WriteResult.Success success ->
           switch (success.kind()) {
             case CREATED -> Outcome.CREATED;
-            case UPDATED -> Outcome.UPDATED;
+            case UPDATED -> tombstone ? Outcome.TOMBSTONE : Outcome.UPDATED;
             case DELETED -> Outcome.DELETED;
             case NOT_FOUND -> Outcome.TOMBSTONE;
             case NOOP -> tombstone ? Outcome.IGNORED : Outcome.NOOP;

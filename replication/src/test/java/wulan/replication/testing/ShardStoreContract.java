@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.write.VersionMarker;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.OperationReader;
@@ -295,6 +296,10 @@ public abstract class ShardStoreContract {
             seqNo % 3 == 0 ? Operation.NO_EXTERNAL_VERSION : seqNo,
             ++elapsedMillis);
     operation = seqNo % 3 == 1 ? operation.markExternalWrite() : operation;
+    operation =
+        seqNo % 5 < 2
+            ? operation.withMarker(new VersionMarker(seqNo + 3, seqNo % 2 == 0, seqNo % 5 == 0))
+            : operation;
     source.applyOperations(INDEX, List.of(operation));
     latestOperations.put(id, operation);
     return operation;

@@ -85,9 +85,12 @@ final class RecordFormat {
       for (StoredValue value : record.getValues()) {
         writeValue(fields, value, operation.seqNo());
       }
-    } else if (operation.marker() instanceof VersionMarker(long externalVersion, boolean edited)) {
-      fields.writeVLong(externalVersion);
-      fields.writeByte((byte) (edited ? 1 : 0));
+    }
+    VersionMarker marker = operation.marker();
+    if (marker != null) {
+      fields.writeVLong(marker.externalVersion());
+      fields.writeByte((byte) (marker.superseded() ? 1 : 0));
+      fields.writeByte((byte) (marker.onCopiedDelete() ? 1 : 0));
     }
     output.writeInt(fields.getPosition());
     output.writeInt(ReadableFile.computeChecksum(header, 0, fields.getPosition()));
@@ -119,9 +122,14 @@ final class RecordFormat {
     int routingLength = fields.readVInt() - 1;
     String routing = routingLength < 0 ? null : readString(fields, bytes, routingLength);
     int headLength = fields.readVInt();
+    int headChecksum = headLength == 0 ? 0 : fields.readInt();
+    List<StoredValue> values = new ArrayList<>();
+    for (int count = headLength == 0 ? 0 : fields.readVInt(); count > 0; count--) {
+      values.add(readValue(fields, seqNo));
+    }
     VersionMarker marker =
-        headLength == 0 && fields.getPosition() < PREFIX_LENGTH + readHeaderLength(bytes)
-            ? new VersionMarker(fields.readVLong(), fields.readByte() != 0)
+        fields.getPosition() < PREFIX_LENGTH + readHeaderLength(bytes)
+            ? new VersionMarker(fields.readVLong(), fields.readByte() != 0, fields.readByte() != 0)
             : null;
     Operation header =
         new Operation(
@@ -140,11 +148,6 @@ final class RecordFormat {
             marker);
     if (headLength == 0) {
       return StoredRecord.createTombstone(header);
-    }
-    int headChecksum = fields.readInt();
-    List<StoredValue> values = new ArrayList<>();
-    for (int count = fields.readVInt(); count > 0; count--) {
-      values.add(readValue(fields, seqNo));
     }
     Head head = null;
     if (includeHead) {

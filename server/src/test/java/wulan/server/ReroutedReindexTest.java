@@ -1,0 +1,132 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies of a document whose routings belong to two source shards and one destination shard. */
+class ReroutedReindexTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  /** The other tombstones delay the stream of the older one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheNewestDeleteIfItArrivesFirst(boolean live) throws Exception {
+    String alias = "sold-" + live;
+    createIndices(alias);
+    sendEvent(201, "PUT", alias, 0, 1);
+    String task = null;
+    if (live) {
+      cluster.sendOk(
+          "PUT", "/" + alias + "/_doc/2?routing=" + LiveReindexTest.findRouting(0), "{}");
+      task = LiveReindexTest.startPausedSwap(cluster, alias);
+    } else {
+      sendReindex(200, alias, "", "");
+    }
+    for (int id = 10; id < 30; id++) {
+      cluster.sendExpecting(
+          404,
+          "DELETE",
+          "/%s/_doc/%d?version_type=external&version=1&routing=%s"
+              .formatted(alias, id, LiveReindexTest.findRouting(0)),
+          null);
+    }
+    sendEvent(200, "DELETE", alias, 0, 2);
+    sendEvent(201, "PUT", alias, 1, 3);
+    sendEvent(200, "DELETE", alias, 1, 4);
+
+    JsonNode response;
+    if (live) {
+      cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+      response =
+          cluster
+              .sendOk("GET", "/_tasks/" + task + "?wait_for_completion&timeout=90s", null)
+              .path("response");
+      assertThat(response.path("alias_swapped").asBoolean()).isTrue();
+    } else {
+      response = sendReindex(200, alias, ",'size':1", "");
+    }
+
+    assertThat(response.path("updated").asInt()).isZero();
+    assertThat(response.path("deleted").asInt()).isOne();
+    sendEvent(409, "PUT", alias + "-2", 1, 3);
+    sendEvent(201, "PUT", alias + "-2", 1, 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {"3;\"\"", "2;,'version_type':'external'", "4;,'op_type':'create'"})
+  void copiesADocumentAfterTheDeleteOfItsFormerRouting(int deleteVersion, String options) {
+    String alias = "moved-" + deleteVersion;
+    createIndices(alias);
+    sendEvent(201, "PUT", alias, 1, 2);
+    sendEvent(404, "DELETE", alias, 0, deleteVersion);
+    sendReindex(200, alias, ",'query':{'match_none':{}}", options);
+    cluster.sendOk("POST", "/" + alias + "-2/_forcemerge?max_num_segments=1", null);
+
+    assertThat(sendReindex(200, alias, "", options).path("created").asInt()).isOne();
+
+    cluster.sendExpecting(200, "GET", "/" + alias + "-2/_doc/1", null);
+    sendEvent(200, "PUT", alias + "-2", 1, 3);
+  }
+
+  @Test
+  void deleteOfAClientRefusesTheCopyOfAFormerRouting() {
+    createIndices("fed");
+    sendEvent(201, "PUT", "fed", 0, 1);
+    sendEvent(404, "DELETE", "fed-2", 1, 4);
+    sendReindex(200, "fed", ",'query':{'match_none':{}}", "");
+
+    sendReindex(409, "fed", "", "");
+  }
+
+  private static void createIndices(String alias) {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/" + alias + "-1",
+        "{'settings':{'number_of_shards':2},'aliases':{'%s':{}}}".formatted(alias));
+    cluster.sendExpecting(200, "PUT", "/" + alias + "-2", "{'settings':{'number_of_shards':1}}");
+  }
+
+  private static void sendEvent(
+      int expectedStatus, String method, String index, int sourceShardNumber, int version) {
+    cluster.sendExpecting(
+        expectedStatus,
+        method,
+        "/%s/_doc/1?version_type=external&version=%d&routing=%s"
+            .formatted(index, version, LiveReindexTest.findRouting(sourceShardNumber)),
+        method.equals("PUT") ? "{}" : null);
+  }
+
+  private static JsonNode sendReindex(
+      int expectedStatus, String alias, String sourceOptions, String destinationOptions) {
+    return cluster.sendExpecting(
+        expectedStatus,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'%1$s'%2$s},'dest':{'index':'%1$s-2'%3$s}}"
+            .formatted(alias, sourceOptions, destinationOptions));
+  }
+}
