@@ -39,6 +39,8 @@ final class WalTrimmer {
     int commitQuota = excessCount * excessCount;
     boolean leasesApply = !floodStage && wal.getSegmentCount() <= MAX_LEASED_FACTOR * retainedCount;
     long position = wal.getOldestSegmentEnd();
+    // A rewrite cannot free what earlier ones fill, or a long one would make the next due at once.
+    int reclaimableCount = excessCount - context.nodeLog.countRewriteSegments();
     boolean pinned = false;
     for (LocalCopy copy : copies) {
       Primary primary = copy.getPrimary();
@@ -52,8 +54,8 @@ final class WalTrimmer {
       if (store != null && committable && commitQuota-- > 0) {
         store.requestFlush();
       }
-      if (!floodStage) {
-        rewriteLog(copy, store != null && committable, excessCount > retainedCount);
+      if (!floodStage && reclaimableCount > 0) {
+        rewriteLog(copy, store != null && committable, reclaimableCount > retainedCount);
       }
     }
     if (!pinned) {
@@ -72,9 +74,8 @@ final class WalTrimmer {
     ShardLog log = copy.log;
     if (commitExpected || copy.getPhase() == CopyStats.Phase.OPENING) {
       if (overdue) {
-        // A rewrite holds the entries in memory and lengthens the WAL, so a large log waits for
-        // its commit.
-        log.rewriteUnflushed(context.options.segmentBytes() / 16, context.backgroundExecutor);
+        // A rewrite lengthens the WAL, so a large log waits for its commit.
+        log.rewriteUnflushed(context.nodeLog.getRewriteBatchBytes(), context.backgroundExecutor);
       }
     } else if (copy.getStore() != null || overdue) {
       log.rewriteUnflushed(Long.MAX_VALUE, context.backgroundExecutor);

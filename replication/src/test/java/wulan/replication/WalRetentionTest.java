@@ -3,10 +3,12 @@ package wulan.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
+import wulan.replication.log.ShardLog;
 import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
@@ -70,6 +72,34 @@ class WalRetentionTest {
     }
   }
 
+  @Test
+  void logOfAFailedStoreIsRewrittenInBatchesAndOnlyAfterOtherWrites() throws IOException {
+    ShardFixture single = new ShardFixture(1, 1);
+    DataNode node = single.nodes.getFirst();
+    node.runtime.getFormat().raiseVersion(1, 3);
+    ShardId otherShard = new ShardId(new IndexUuid(8), 0);
+    single.createIndex(otherShard, List.of(node));
+    single.putDocument("a", "1");
+    node.getStore().startFailingCommits();
+    for (int count = 0; count < 100; count++) {
+      single.putDocument("a", "x".repeat(40_000));
+    }
+    Disk directory = node.machine.getDisk().getRoot().openDirectory("wal");
+    String oldestSegment = Collections.min(directory.listFiles());
+    node.stores.failOpening(ShardFixture.SHARD);
+    node.getStore()
+        .setFault(new ShardStore.Fault("Too many open files", ShardStore.Fault.Kind.TRANSIENT));
+
+    new RecoveryFixture(single).rollOverWal(otherShard);
+    single.runForMillis(10_000);
+
+    assertThat(measureLargestSegment(node)).isLessThan(2L * ShardLog.BATCH_BYTES);
+    List<String> segments = List.copyOf(directory.listFiles());
+    assertThat(segments).doesNotContain(oldestSegment);
+    single.runForMillis(10_000);
+    assertThat(directory.listFiles()).containsExactlyElementsOf(segments);
+  }
+
   /** The replica lacks a mapping, which delays its flush. */
   private void writeWhileReplicaCannotFlush() {
     replica.link.receivesStates = false;
@@ -78,7 +108,7 @@ class WalRetentionTest {
     fixture.rollOverWal();
   }
 
-  static long measureLargestSegment(DataNode node) throws IOException {
+  private static long measureLargestSegment(DataNode node) throws IOException {
     Disk directory = node.machine.getDisk().getRoot().openDirectory("wal");
     long maxBytes = 0;
     for (String name : directory.listFiles()) {

@@ -190,6 +190,11 @@ public final class WriteAheadLog {
     return (int) (Positions.getSegment(nextGroupPosition) - firstRetainedSegment + 1);
   }
 
+  /** Returns the number of unreleased segments that end before {@code position}. */
+  public int countSegmentsBefore(long position) {
+    return (int) Math.max(0, Positions.getSegment(position) - firstRetainedSegment);
+  }
+
   /** Returns the bytes that are appended but not yet durable. */
   public long getPendingBytes() {
     return (openGroup == null ? 0L : openGroup.getLength())

@@ -16,6 +16,12 @@ final class LogIndex {
   /** Whether the log may lack entries that were durable. */
   boolean damaged;
 
+  // The positions of the first and the last record of the last rewrite.
+  long rewriteStartPosition;
+  long rewriteEndPosition;
+
+  private long lastRewrittenSeqNo = -1;
+
   LogIndex(int requestTableSize) {
     requests = new RequestTable(requestTableSize);
   }
@@ -38,6 +44,24 @@ final class LogIndex {
     requests.evictExpired(nowNanos);
   }
 
+  /** Moves entries that the log already has to {@code newPositions}. */
+  void moveEntries(LongWindow newPositions) {
+    for (long seqNo = newPositions.getStart(); seqNo < newPositions.getEnd(); seqNo++) {
+      positions.setValue(seqNo, newPositions.getValue(seqNo));
+    }
+    recordRewrite(newPositions);
+  }
+
+  void recordRewrite(LongWindow newPositions) {
+    lastRewrittenSeqNo = newPositions.getEnd() - 1;
+    rewriteStartPosition = newPositions.getValue(newPositions.getStart());
+    rewriteEndPosition = newPositions.getLastValue();
+  }
+
+  boolean hasUnflushedRewrite() {
+    return flushedSeqNo < Math.min(lastRewrittenSeqNo, getLastSeqNo());
+  }
+
   void truncateAfter(long lastSeqNo) {
     positions.removeFrom(lastSeqNo + 1);
     requests.truncateAfter(getLastSeqNo());
@@ -51,6 +75,7 @@ final class LogIndex {
     requests.restartAt(seqNo, nowNanos);
     terms = TermHistory.EMPTY;
     commitPoint = -1;
+    lastRewrittenSeqNo = -1;
   }
 
   /** Joins the entries to the commit of the store; a gap between the two is damage. */

@@ -3,6 +3,7 @@ package wulan.replication.log;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -23,6 +24,9 @@ final class LogReplay implements WriteAheadLog.Visitor {
   private final long nowNanos;
   private final int requestTableSize;
   private final List<CorruptRangeFile.Range> corruptRanges = new ArrayList<>();
+
+  /** The entries of each rewrite whose last batch has not been replayed. */
+  private final Map<ShardId, LogIndex> partialRewrites = new TreeMap<>();
 
   private @Nullable IOException readFailure;
 
@@ -54,6 +58,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
   public void onRecord(long position, byte[] record) throws IOException {
     switch (NodeLog.decodeRecord(record)) {
       case WalRecord.Entries entries -> replayEntries(entries, position);
+      case WalRecord.RewriteBatch batch -> replayRewriteBatch(batch, position);
       case WalRecord.Truncation(ShardId shardId, long lastSeqNo) ->
           getIndex(shardId).truncateAfter(lastSeqNo);
       case WalRecord.Repair(ShardId shardId, long lastSeqNo) -> {
@@ -122,6 +127,30 @@ final class LogReplay implements WriteAheadLog.Visitor {
     index.damaged = false;
     index.addEntries(record.entries(), position, nowNanos);
     index.commitPoint = Math.max(index.commitPoint, record.commitPoint());
+  }
+
+  /** If earlier batches are released or corrupt, the store must cover their entries. */
+  private void replayRewriteBatch(WalRecord.RewriteBatch batch, long position) {
+    LogIndex index = getIndex(batch.shardId());
+    LogIndex rewritten = partialRewrites.remove(batch.shardId());
+    if (rewritten == null || rewritten.positions.getLastValue() != batch.previousPosition()) {
+      rewritten = new LogIndex(requestTableSize);
+      rewritten.restartAt(batch.entries().getFirst().operation().seqNo(), nowNanos);
+    }
+    rewritten.addEntries(batch.entries(), position, nowNanos);
+    if (!batch.last()) {
+      partialRewrites.put(batch.shardId(), rewritten);
+    } else if (!index.damaged
+        && rewritten.positions.getStart() >= index.positions.getStart()
+        && rewritten.getLastSeqNo() <= index.getLastSeqNo()) {
+      index.moveEntries(rewritten.positions);
+      index.commitPoint = Math.max(index.commitPoint, batch.commitPoint());
+    } else {
+      rewritten.recordRewrite(rewritten.positions);
+      rewritten.flushedSeqNo = index.flushedSeqNo;
+      rewritten.commitPoint = batch.commitPoint();
+      indexes.put(batch.shardId(), rewritten);
+    }
   }
 
   private void replaySummary(WalRecord.Summary summary) {

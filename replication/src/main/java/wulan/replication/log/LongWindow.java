@@ -23,6 +23,11 @@ final class LongWindow {
     return values[toSlot(index)];
   }
 
+  /** Returns -1 if the window is empty. */
+  long getLastValue() {
+    return start == end ? -1 : getValue(end - 1);
+  }
+
   void setValue(long index, long value) {
     values[toSlot(index)] = value;
   }

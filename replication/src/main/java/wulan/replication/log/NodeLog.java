@@ -1,6 +1,7 @@
 package wulan.replication.log;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,7 @@ public final class NodeLog {
   private final Set<ShardId> replayedShards;
   private final List<Long> bootIdsAfterCorruption;
   private final long currentBootId;
+  private final int segmentBytes;
   private long cachedBytes;
   private boolean releasing;
 
@@ -40,6 +42,7 @@ public final class NodeLog {
       throws IOException {
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     format = runtime.getFormat();
+    this.segmentBytes = segmentBytes;
     replay = new LogReplay(scheduler.getNanos(), requestTableSize);
     wal = new WriteAheadLog(runtime, segmentBytes, replay);
     replay.checkReadFailure(stores);
@@ -86,6 +89,24 @@ public final class NodeLog {
     return cachedBytes;
   }
 
+  /** Returns the size at which the record of a rewrite is cut. */
+  public int getRewriteBatchBytes() {
+    return segmentBytes / 16;
+  }
+
+  /** Returns the number of segments that were filled during rewrites of unflushed entries. */
+  public int countRewriteSegments() {
+    BitSet segments = new BitSet();
+    for (LogIndex index : replay.getIndexes().values()) {
+      if (index.hasUnflushedRewrite()) {
+        segments.set(
+            wal.countSegmentsBefore(index.rewriteStartPosition),
+            wal.countSegmentsBefore(index.rewriteEndPosition));
+      }
+    }
+    return segments.cardinality();
+  }
+
   /** Releases the oldest segment, which no copy may need for its own restart. */
   public void releaseOldestSegment(Runnable onReleased) {
     if (releasing) {
@@ -118,6 +139,10 @@ public final class NodeLog {
       writer = new BinaryWriter();
     }
     return position;
+  }
+
+  boolean canRewriteInBatches() {
+    return format.getVersion() >= WalRecord.RewriteBatch.FORMAT_VERSION;
   }
 
   void addCachedBytes(long bytes) {

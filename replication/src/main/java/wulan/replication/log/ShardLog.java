@@ -37,6 +37,12 @@ public final class ShardLog {
 
   private boolean rewriting;
 
+  /** The positions in the batches of an unfinished rewrite, from which the next attempt resumes. */
+  private LongWindow rewrittenPositions = new LongWindow();
+
+  /** The generation of {@link #rewrittenPositions}. */
+  private long rewrittenGeneration;
+
   /** The generation in which a rewrite has found a corrupt record, or -1. */
   private long corruptGeneration = -1;
 
@@ -134,7 +140,7 @@ public final class ShardLog {
         getLastSeqNo(),
         index.damaged);
     for (int start = 0; start < entries.size(); ) {
-      List<LogEntry> batch = takeBatch(entries.subList(start, entries.size()));
+      List<LogEntry> batch = takeBatch(entries.subList(start, entries.size()), BATCH_BYTES);
       long position =
           nodeLog.appendRecord(
               new WalRecord.Entries(shardId, getCommitPoint(), batch), syncDelayNanos);
@@ -216,7 +222,9 @@ public final class ShardLog {
   /** Returns one batch of cached entries that starts at {@code firstSeqNo}. */
   public List<LogEntry> readCached(long firstSeqNo, long lastSeqNo) {
     return List.copyOf(
-        takeBatch(cachedEntries.subList(toCacheIndex(firstSeqNo), toCacheIndex(lastSeqNo + 1))));
+        takeBatch(
+            cachedEntries.subList(toCacheIndex(firstSeqNo), toCacheIndex(lastSeqNo + 1)),
+            BATCH_BYTES));
   }
 
   /** Returns a blocking task that reads one batch, from memory or from the WAL. */
@@ -265,55 +273,83 @@ public final class ShardLog {
     }
     rewriting = true;
     long firstSeqNo = Math.max(getFirstSeqNo(), index.flushedSeqNo + 1);
-    long expectedGeneration = generation;
+    if (maxBytes < Long.MAX_VALUE
+        || isRewriteObsolete()
+        || rewrittenPositions.getEnd() <= firstSeqNo) {
+      rewrittenPositions.restartAt(firstSeqNo);
+      rewrittenGeneration = generation;
+    }
+    readRewriteBatch(new ArrayList<>(), maxBytes, executor);
+  }
+
+  private boolean isRewriteObsolete() {
+    return generation != rewrittenGeneration
+        || index.damaged
+        || rewrittenPositions.getStart() < getFirstSeqNo();
+  }
+
+  /** Adds a batch to {@code entries}, which follow {@link #rewrittenPositions}. */
+  private void readRewriteBatch(List<LogEntry> entries, long maxBytes, BlockingExecutor executor) {
     executor.submitTask(
-        prepareRead(firstSeqNo, getLastSeqNo()),
+        prepareRead(rewrittenPositions.getEnd() + entries.size(), getLastSeqNo()),
         Callback.createCallback(
-            entries ->
-                rewriteFrom(new ArrayList<>(entries), expectedGeneration, maxBytes, executor),
-            failure -> failRewrite(failure, expectedGeneration)));
+            batch -> {
+              entries.addAll(batch);
+              continueRewrite(entries, maxBytes, executor);
+            },
+            this::failRewrite));
   }
 
-  /** Collects the rest of the log, then writes one record, so that positions stay ascending. */
-  private void rewriteFrom(
-      List<LogEntry> entries, long expectedGeneration, long maxBytes, BlockingExecutor executor) {
-    long firstSeqNo = entries.getFirst().operation().seqNo();
-    if (generation != expectedGeneration || firstSeqNo < getFirstSeqNo()) {
+  /**
+   * The entries move together once the last record is durable, so that positions stay ascending.
+   * Before format version 3, that record must hold all of them.
+   */
+  private void continueRewrite(List<LogEntry> entries, long maxBytes, BlockingExecutor executor) {
+    long nextSeqNo = rewrittenPositions.getEnd() + entries.size();
+    long byteCount = sumBytes(entries);
+    List<LogEntry> batch = takeBatch(entries, nodeLog.getRewriteBatchBytes());
+    if (isRewriteObsolete()) {
       rewriting = false;
-      return;
-    }
-    if (sumBytes(entries) > maxBytes) {
-      oversizedAfterSeqNo = firstSeqNo - 1;
+    } else if (byteCount > maxBytes) {
+      oversizedAfterSeqNo = rewrittenPositions.getStart() - 1;
       rewriting = false;
-      return;
+    } else if (nodeLog.canRewriteInBatches()
+        && byteCount > nodeLog.getRewriteBatchBytes()
+        && (batch.size() < entries.size() || !isCached(nextSeqNo))) {
+      appendRewritten(batch, false);
+      awaitDurable(() -> continueRewrite(new ArrayList<>(), maxBytes, executor));
+    } else if (isCached(nextSeqNo)) {
+      entries.addAll(cachedEntries.subList(toCacheIndex(nextSeqNo), cachedEntries.size()));
+      appendRewritten(entries, true);
+      awaitDurable(this::finishRewrite);
+    } else {
+      readRewriteBatch(entries, maxBytes, executor);
     }
-    long nextSeqNo = firstSeqNo + entries.size();
-    if (!isCached(nextSeqNo)) {
-      executor.submitTask(
-          prepareRead(nextSeqNo, getLastSeqNo()),
-          Callback.createCallback(
-              batch -> {
-                entries.addAll(batch);
-                rewriteFrom(entries, expectedGeneration, maxBytes, executor);
-              },
-              failure -> failRewrite(failure, expectedGeneration)));
-      return;
-    }
-    entries.addAll(cachedEntries.subList(toCacheIndex(nextSeqNo), cachedEntries.size()));
-    long position = nodeLog.appendRecord(new WalRecord.Entries(shardId, getCommitPoint(), entries));
-    awaitDurable(
-        () -> {
-          rewriting = false;
-          if (generation == expectedGeneration && firstSeqNo >= getFirstSeqNo()) {
-            index.addEntries(entries, position, nodeLog.getNanos());
-          }
-        });
   }
 
-  private void failRewrite(WulanException failure, long expectedGeneration) {
+  private void appendRewritten(List<LogEntry> entries, boolean last) {
+    long previousPosition = rewrittenPositions.getLastValue();
+    long position =
+        nodeLog.appendRecord(
+            last && previousPosition < 0
+                ? new WalRecord.Entries(shardId, getCommitPoint(), entries)
+                : new WalRecord.RewriteBatch(
+                    shardId, getCommitPoint(), previousPosition, last, entries));
+    entries.forEach(_ -> rewrittenPositions.addValue(position));
+  }
+
+  private void finishRewrite() {
+    rewriting = false;
+    if (!isRewriteObsolete()) {
+      index.moveEntries(rewrittenPositions);
+    }
+    rewrittenPositions = new LongWindow();
+  }
+
+  private void failRewrite(WulanException failure) {
     rewriting = false;
     if (failure.hasType(CORRUPT_LOG)) {
-      corruptGeneration = expectedGeneration;
+      corruptGeneration = rewrittenGeneration;
     }
   }
 
@@ -338,17 +374,13 @@ public final class ShardLog {
     while (entries.size() < positions.length && bytes < BATCH_BYTES) {
       int previousSize = entries.size();
       long position = positions[previousSize];
-      if (NodeLog.decodeRecord(nodeLog.getWal().readRecord(position))
-              instanceof WalRecord.Entries record
-          && record.shardId().equals(shardId)) {
-        for (LogEntry entry : record.entries()) {
-          // A record can end with entries that were truncated later, and have another position.
-          if (entries.size() < positions.length
-              && positions[entries.size()] == position
-              && entry.operation().seqNo() == firstSeqNo + entries.size()) {
-            entries.add(entry);
-            bytes += entry.estimateBytes();
-          }
+      for (LogEntry entry : readRecordEntries(position)) {
+        // A record can end with entries that were truncated later, and have another position.
+        if (entries.size() < positions.length
+            && positions[entries.size()] == position
+            && entry.operation().seqNo() == firstSeqNo + entries.size()) {
+          entries.add(entry);
+          bytes += entry.estimateBytes();
         }
       }
       if (entries.size() == previousSize) {
@@ -358,6 +390,14 @@ public final class ShardLog {
       }
     }
     return entries;
+  }
+
+  private List<LogEntry> readRecordEntries(long position) throws IOException {
+    return switch (NodeLog.decodeRecord(nodeLog.getWal().readRecord(position))) {
+      case WalRecord.Entries record when record.shardId().equals(shardId) -> record.entries();
+      case WalRecord.RewriteBatch batch when batch.shardId().equals(shardId) -> batch.entries();
+      default -> List.of();
+    };
   }
 
   private int toCacheIndex(long seqNo) {
@@ -381,9 +421,9 @@ public final class ShardLog {
     nodeLog.addCachedBytes(bytes);
   }
 
-  private static List<LogEntry> takeBatch(List<LogEntry> entries) {
+  private static List<LogEntry> takeBatch(List<LogEntry> entries, int batchBytes) {
     int count = 0;
-    for (long bytes = 0; count < entries.size() && bytes < BATCH_BYTES; count++) {
+    for (long bytes = 0; count < entries.size() && bytes < batchBytes; count++) {
       bytes += entries.get(count).estimateBytes();
     }
     return entries.subList(0, count);

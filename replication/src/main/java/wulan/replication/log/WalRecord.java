@@ -2,6 +2,7 @@ package wulan.replication.log;
 
 import java.util.List;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /** The content of one record of the node's WAL. */
@@ -9,6 +10,24 @@ sealed interface WalRecord {
   /** Contiguous entries. Entries that the log already has are only moved to this position. */
   @TypeId(7280)
   record Entries(ShardId shardId, long commitPoint, List<LogEntry> entries) implements WalRecord {}
+
+  /**
+   * One batch of a rewrite. The batches take effect together with the {@code last} one, as one
+   * {@link Entries} record would, and other records can lie between them.
+   *
+   * @param previousPosition the position of the preceding batch, or -1 for the first
+   */
+  @TypeId(20731)
+  @Since(RewriteBatch.FORMAT_VERSION)
+  record RewriteBatch(
+      ShardId shardId,
+      long commitPoint,
+      long previousPosition,
+      boolean last,
+      List<LogEntry> entries)
+      implements WalRecord {
+    static final int FORMAT_VERSION = 3;
+  }
 
   /** Discards the entries after {@code lastSeqNo}. */
   @TypeId(34025)
