@@ -3,7 +3,7 @@ package wulan.replication;
 import java.io.IOException;
 
 /** One stored document fails its checksum. The store can still serve its other documents. */
-public final class CorruptRecordException extends IOException {
+public sealed class CorruptRecordException extends IOException permits LostDocumentException {
   public CorruptRecordException(String message) {
     super(message);
   }

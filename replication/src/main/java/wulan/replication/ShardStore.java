@@ -107,9 +107,8 @@ public interface ShardStore extends Closeable {
   @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException;
 
   /**
-   * Like {@link #getDocument} without the source, for a write that replaces the document. If a sole
-   * copy has a corrupt record of {@code id}, the result has no routing, and its version as its
-   * external one.
+   * Like {@link #getDocument} without the source, for a write that replaces the document. If the
+   * record of {@code id} is lost, or is corrupt on a sole copy, the result comes from the index.
    */
   default @Nullable StoredDocument findReplacedVersion(String id) throws IOException {
     return getDocument(id, false);
@@ -211,10 +210,16 @@ public interface ShardStore extends Closeable {
    */
   Commit commitCatchUp(long seqNo, byte[] metadata) throws IOException;
 
-  /** First rewrites the files that are known to fail their checksums. */
+  /**
+   * First rewrites the files that are known to fail their checksums. A sole copy records their
+   * corrupt documents as lost; see {@link LostDocumentException}. Any other copy then throws.
+   */
   PinnedCommit pinLastCommit() throws IOException;
 
-  /** Like {@link #pinLastCommit}, in the form that a snapshot stores. */
+  /**
+   * Like {@link #pinLastCommit}, in the form that a snapshot stores. Throws if a live document is
+   * corrupt or lost.
+   */
   StoreExport exportLastCommit() throws IOException;
 
   /** Reads a file of the last commit. Corruption is repaired, or becomes a {@link Fault}. */

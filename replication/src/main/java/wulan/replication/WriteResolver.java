@@ -289,9 +289,10 @@ final class WriteResolver {
      * Throws {@code exception} if it has to fail the batch. A job repeats a read that has failed.
      */
     private WriteResult failUnreadableItem(IOException exception) throws IOException {
-      if (shard.lastCopy()
-          && (exception instanceof CorruptRecordException
-              || (exception instanceof ReadFailedException && write.jobId == 0))) {
+      if (exception instanceof LostDocumentException
+          || (shard.lastCopy()
+              && (exception instanceof CorruptRecordException
+                  || (exception instanceof ReadFailedException && write.jobId == 0)))) {
         return new WriteResult.Failed(StoreFailures.convertThrowable(exception).getFailure());
       }
       throw exception;

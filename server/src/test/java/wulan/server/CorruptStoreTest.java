@@ -187,6 +187,31 @@ class CorruptStoreTest {
   }
 
   @Test
+  void lastCopyWithACorruptRecordGetsAReplica() throws Exception {
+    int primary = createIndex(0);
+    rollOverWal();
+    corruptFile(primary, SOURCE_42, -3, 8);
+
+    cluster.sendOk("PUT", "/ads/_settings", "{\"number_of_replicas\": 1}");
+    cluster.waitForGreen();
+
+    String bulk =
+        "{'update':{'_id':'42'}}\n{'doc':{}}\n{'index':{'_id':'7'}}\n".replace('\'', '"')
+            + createSource(7)
+            + "\n";
+    JsonNode items = cluster.sendOk("POST", "/ads/_bulk", bulk).path("items");
+    assertThat(items.at("/0/update/error/type").asText()).isEqualTo("corrupt_index_exception");
+    assertThat(items.at("/1/index/_shards/successful").asInt()).isEqualTo(2);
+    assertThat(cluster.sendRequest("GET", "/ads/_doc/42", null).status()).isEqualTo(500);
+    JsonNode overwrite = cluster.sendOk("PUT", "/ads/_doc/42", createSource(42));
+    assertThat(overwrite.path("_version").asInt()).isEqualTo(2);
+    assertThat(overwrite.path("_primary_term").asInt())
+        .as("the term of a primary that has never failed")
+        .isOne();
+    assertBothCopiesAnswer();
+  }
+
+  @Test
   void lastCopyOverwritesADocumentWhoseRecordHeaderIsCorrupt() throws Exception {
     int primary = createIndex(0);
     // The header precedes the head, and ends with the head's checksum and a count.

@@ -8,15 +8,18 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.Manifest.SegmentEntry;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileEntry;
 import wulan.engine.store.value.ValueFileSet;
 import wulan.engine.store.value.ValueReference;
+import wulan.replication.LostDocumentException;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.PinnedCommit;
 import wulan.replication.StoreFile;
@@ -43,6 +46,17 @@ final class CommitExport implements StoreExport {
         readVerified(commitName, () -> CommitFiles.readManifest(files.getDirectory(), commitName));
   }
 
+  /**
+   * Throws if a live document is lost. A snapshot without it would count as successful, and expire
+   * the earlier ones that have it.
+   */
+  void checkNoLostDocument() throws IOException {
+    ValueFileSet opened = openValues();
+    for (SegmentEntry entry : manifest.segments()) {
+      readVerified(entry.name(), () -> visitSegment(entry, view -> checkSegment(view, opened)));
+    }
+  }
+
   @Override
   public ShardStore.Commit getCommit() {
     return new ShardStore.Commit(manifest.seqNo(), manifest.metadata());
@@ -66,7 +80,9 @@ final class CommitExport implements StoreExport {
     NavigableSet<Value> listed = new TreeSet<>(Comparator.comparingLong(Value::id));
     for (SegmentEntry entry :
         manifest.valueFiles().isEmpty() ? List.<SegmentEntry>of() : manifest.segments()) {
-      readVerified(entry.name(), () -> addValues(entry, listed, minId, maxCount));
+      readVerified(
+          entry.name(),
+          () -> visitSegment(entry, view -> addValues(view, listed, minId, maxCount)));
     }
     return List.copyOf(listed);
   }
@@ -91,31 +107,53 @@ final class CommitExport implements StoreExport {
     }
   }
 
-  private Unit addValues(SegmentEntry entry, NavigableSet<Value> listed, long minId, int maxCount)
+  private Unit visitSegment(SegmentEntry entry, IOConsumer<SegmentView> visitor)
       throws IOException {
     DiskSegment segment = new DiskSegment(files, entry.name(), false);
     try {
       entry.applyDeletions(segment);
-      segment
-          .createView()
-          .visitLiveValues(
-              (value, _) -> {
-                ValueReference reference = value.reference();
-                if (reference.id() >= minId) {
-                  listed.add(
-                      new Value(
-                          reference.id(),
-                          reference.getCompressedLength(),
-                          value.omitted().digest()));
-                }
-                if (listed.size() > maxCount) {
-                  listed.pollLast();
-                }
-              });
+      visitor.accept(segment.createView());
       return Unit.INSTANCE;
     } finally {
       segment.releaseReference();
     }
+  }
+
+  private static void checkSegment(SegmentView view, ValueFileSet values) throws IOException {
+    DiskSegment segment = (DiskSegment) view.segment();
+    for (long record : segment.getLostRecords()) {
+      if (view.isLiveWrite((int) record)) {
+        throw new LostDocumentException(
+            "the record of document " + segment.findIndexedIds(List.of(record)) + " is corrupt");
+      }
+    }
+    if (values.getFiles().stream().anyMatch(file -> !file.getLostIds().isEmpty())) {
+      view.visitLiveValues(
+          (value, id) -> {
+            if (values
+                .getFile(value.reference(), id)
+                .getLostIds()
+                .contains(value.reference().id())) {
+              throw new LostDocumentException("a value of document [" + id + "] is corrupt");
+            }
+          });
+    }
+  }
+
+  private static void addValues(
+      SegmentView view, NavigableSet<Value> listed, long minId, int maxCount) throws IOException {
+    view.visitLiveValues(
+        (value, _) -> {
+          ValueReference reference = value.reference();
+          if (reference.id() >= minId) {
+            listed.add(
+                new Value(
+                    reference.id(), reference.getCompressedLength(), value.omitted().digest()));
+          }
+          if (listed.size() > maxCount) {
+            listed.pollLast();
+          }
+        });
   }
 
   private ValueFileSet openValues() throws IOException {
@@ -123,7 +161,7 @@ final class CommitExport implements StoreExport {
       List<ValueFile> opened = new ArrayList<>();
       try {
         for (ValueFileEntry entry : manifest.valueFiles()) {
-          opened.add(new ValueFile(files, entry));
+          opened.add(readVerified(entry.name(), () -> new ValueFile(files, entry)));
         }
         values = new ValueFileSet(opened);
       } finally {
@@ -137,7 +175,7 @@ final class CommitExport implements StoreExport {
   private <T> T readVerified(String name, IOSupplier<T> read) throws IOException {
     try {
       return read.get();
-    } catch (StoreRefusedException refusal) {
+    } catch (StoreRefusedException | LostDocumentException refusal) {
       throw refusal;
     } catch (IOException exception) {
       verifier.verifyFile(name, _ -> {});

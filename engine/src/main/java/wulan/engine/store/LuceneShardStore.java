@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
@@ -24,6 +25,7 @@ import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
 import wulan.engine.store.segment.StoredRecord;
 import wulan.replication.CorruptRecordException;
+import wulan.replication.LostDocumentException;
 import wulan.replication.Operation;
 import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
@@ -177,7 +179,10 @@ final class LuceneShardStore implements ShardStore {
       return getDocument(id, false);
     } catch (CorruptRecordException exception) {
       try (SegmentList segments = state.acquireSegments()) {
-        SegmentList.Location location = state.isSoleCopy() ? segments.findRecord(id) : null;
+        SegmentList.Location location =
+            state.isSoleCopy() || exception instanceof LostDocumentException
+                ? segments.findRecord(id)
+                : null;
         Operation header =
             location != null && location.segment() instanceof DiskSegment file
                 ? file.readIndexedHeader(location.record(), id)
@@ -282,18 +287,25 @@ final class LuceneShardStore implements ShardStore {
 
   @Override
   public PinnedCommit pinLastCommit() throws IOException {
+    return pinRepairedCommit(state.isSoleCopy());
+  }
+
+  private PinnedCommit pinRepairedCommit(boolean recordsLosses) throws IOException {
     health.ensureOpen();
-    verifier.rewriteDamagedFiles();
+    verifier.rewriteDamagedFiles(recordsLosses);
     return commits.pinLastCommit();
   }
 
   @Override
   public StoreExport exportLastCommit() throws IOException {
-    PinnedCommit pin = pinLastCommit();
+    PinnedCommit pin = pinRepairedCommit(false);
+    CommitExport export = null;
     try {
-      return new CommitExport(files, pin, verifier);
+      export = new CommitExport(files, pin, verifier);
+      export.checkNoLostDocument();
+      return export;
     } catch (IOException | RuntimeException exception) {
-      pin.close();
+      IOUtils.closeWhileHandlingException(export == null ? pin : export);
       throw exception;
     }
   }

@@ -31,6 +31,12 @@ public final class MetaFields {
   public static final String VERSION = "_version";
 
   /**
+   * Numeric doc values on top-level documents: {@link #VERSION} minus the external version, negated
+   * if {@link Operation#externalWrite} is set. It replaces a corrupt record header.
+   */
+  public static final String VERSION_DISTANCE = ".version_distance";
+
+  /**
    * The {@link Defect}s of a top-level document, as terms. No mapped field can have this name, so
    * no request can refer to it.
    */
@@ -74,7 +80,7 @@ public final class MetaFields {
   /** Returns whether {@code field} can index a value that lies at or below {@code path}. */
   public static boolean overlapsPath(String field, String path) {
     return path.equals(ALL_PATHS)
-        ? !List.of(ID, ROUTING, SEQ_NO, PRIMARY_TERM, VERSION).contains(field)
+        ? !List.of(ID, ROUTING, SEQ_NO, PRIMARY_TERM, VERSION, VERSION_DISTANCE).contains(field)
         : (field + ".").startsWith(path + ".") || path.startsWith(field + ".");
   }
 
@@ -89,6 +95,10 @@ public final class MetaFields {
     root.add(new StringField(ID, new BytesRef(operation.id()), Field.Store.NO));
     root.add(new NumericDocValuesField(PRIMARY_TERM, operation.primaryTerm()));
     root.add(new NumericDocValuesField(VERSION, operation.version()));
+    long distance = operation.version() - operation.externalVersion();
+    root.add(
+        new NumericDocValuesField(
+            VERSION_DISTANCE, operation.externalWrite() ? -distance : distance));
     String routing = operation.routing();
     if (routing != null) {
       root.add(new StringField(ROUTING, new BytesRef(routing), Field.Store.NO));

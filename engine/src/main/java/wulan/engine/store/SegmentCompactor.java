@@ -20,6 +20,7 @@ import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.Segment;
+import wulan.engine.store.segment.SegmentCopier;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.SegmentWriter;
@@ -67,6 +68,10 @@ final class SegmentCompactor {
       segments.forEach(entry -> files.releaseFile(entry.name()));
       checkpoint.close();
     }
+  }
+
+  private interface RangeRewriter {
+    void rewriteRange(Checkpoint checkpoint, Range range) throws IOException;
   }
 
   private record MergeResult(@Nullable DiskSegment segment, long droppedSeqNo)
@@ -155,6 +160,18 @@ final class SegmentCompactor {
 
   /** Runs the merge that {@code selector} picks; returns false if it picks none. */
   boolean mergeSegments(RangeSelector selector) throws IOException {
+    return rewriteSegments(
+        selector,
+        (checkpoint, range) -> {
+          List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
+          checkFreeSpace(inputs);
+          planner.checkHeap(inputs);
+          mergeRange(checkpoint, range).close();
+        });
+  }
+
+  private boolean rewriteSegments(RangeSelector selector, RangeRewriter rewriter)
+      throws IOException {
     mergeLock.lock();
     flushLock.lock();
     try (Checkpoint checkpoint = state.createCheckpoint()) {
@@ -164,10 +181,7 @@ final class SegmentCompactor {
       }
       mergingSegments = checkpoint.segments().getSegments().subList(range.from(), range.to());
       flushLock.unlock();
-      List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
-      checkFreeSpace(inputs);
-      planner.checkHeap(inputs);
-      mergeRange(checkpoint, range).close();
+      rewriter.rewriteRange(checkpoint, range);
       return true;
     } finally {
       mergingSegments = List.of();
@@ -176,6 +190,33 @@ final class SegmentCompactor {
       }
       mergeLock.unlock();
     }
+  }
+
+  /** Replaces one damaged segment; see {@link SegmentCopier}. Returns false if there is none. */
+  boolean copyDamagedSegment() throws IOException {
+    return rewriteSegments(
+        SegmentCompactor::selectDamagedSegment,
+        (checkpoint, range) -> {
+          SegmentView input = checkpoint.views().get(range.from());
+          files.checkFreeSpace(input.content().sizeBytes() / 4 * 5, "a copy of a segment");
+          try (MergeResult copy =
+              new MergeResult(
+                  SegmentCopier.copySegment((DiskSegment) input.segment(), files), -1)) {
+            state.installCopy(input, requireNonNull(copy.segment()));
+          } catch (IOException | RuntimeException exception) {
+            throw state.getHealth().classifyRewriteFailure(exception);
+          }
+        });
+  }
+
+  private static @Nullable Range selectDamagedSegment(List<SegmentView> views) {
+    for (int index = 0; index < views.size(); index++) {
+      DiskSegment segment = (DiskSegment) views.get(index).segment();
+      if (segment.getDamage() != null && !segment.isLayout2()) {
+        return new Range(index, index + 1);
+      }
+    }
+    return null;
   }
 
   /** Runs the merge that {@code goal} makes due; returns false if there is none. */

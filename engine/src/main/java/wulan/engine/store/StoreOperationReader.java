@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.StoredRecord;
+import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.replication.ShardStore;
 import wulan.replication.StoreRefusedException;
@@ -85,6 +86,13 @@ final class StoreOperationReader implements ShardStore.OperationReader {
         }
       }
       return operations;
+    } catch (CorruptRecordException exception) {
+      if (maxCatchUpValueBytes == SCAN || maxCatchUpValueBytes == VERSION_SCAN) {
+        throw exception;
+      }
+      // The refusal starts a file copy, which can transfer a lost document.
+      throw new StoreRefusedException(
+          "a catch-up cannot send a document: " + exception.getMessage());
     }
   }
 
@@ -141,15 +149,27 @@ final class StoreOperationReader implements ShardStore.OperationReader {
     while (low < high) {
       int middle = (low + high) >>> 1;
       int live = middle;
-      while (live < high && !view.isRecordLive(live)) {
+      long seqNo = -1;
+      while (live < high && (seqNo = findLiveSeqNo(view, live)) < 0) {
         live++;
       }
-      if (live == high || view.segment().readRecord(live, false).getHeader().seqNo() > afterSeqNo) {
+      if (live == high || seqNo > afterSeqNo) {
         high = middle;
       } else {
         low = live + 1;
       }
     }
     return low;
+  }
+
+  /** Returns -1 for a deleted or corrupt record. A corrupt one fails only a range that has it. */
+  private static long findLiveSeqNo(SegmentView view, int record) throws IOException {
+    try {
+      return view.isRecordLive(record)
+          ? view.segment().readRecord(record, false).getHeader().seqNo()
+          : -1;
+    } catch (CorruptRecordException _) {
+      return -1;
+    }
   }
 }

@@ -271,6 +271,16 @@ final class StoreState {
     recordReplacement(SegmentView.sumFileBytes(inputs));
   }
 
+  /** Replaces the segment of {@code input} with {@code copy}, which has the same documents. */
+  synchronized void installCopy(SegmentView input, DiskSegment copy) throws IOException {
+    health.ensureOpen();
+    List<Segment> replaced = new ArrayList<>(segments.getSegments());
+    copy.copyDeletions(input.segment());
+    replaced.set(replaced.indexOf(input.segment()), copy);
+    replaceFiles(replaced, List.of(), List.of());
+    recordReplacement(input.content().sizeBytes());
+  }
+
   /** Replaces the sealed value files {@code inputs} with one that has their live values. */
   synchronized void installCompaction(List<ValueFile> inputs, @Nullable ValueFile compacted)
       throws IOException {

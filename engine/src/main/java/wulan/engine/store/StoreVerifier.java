@@ -71,10 +71,12 @@ record StoreVerifier(
   }
 
   /**
-   * Makes the files readable and match their checksums again. Throws if a live document is corrupt
-   * or unreadable.
+   * Makes the files readable and match their checksums again. Throws if a live document is
+   * unreadable, or if it is corrupt and not recorded as lost.
+   *
+   * @param recordsLosses whether no other copy can have the corrupt documents
    */
-  void rewriteDamagedFiles() throws IOException {
+  void rewriteDamagedFiles(boolean recordsLosses) throws IOException {
     directory.getUnreadableRanges().retryReads(directory);
     if (directory.getUnreadableRanges().findDescription() != null) {
       while (compactor.mergeSegments(
@@ -85,9 +87,10 @@ record StoreVerifier(
       recommit.run();
     }
     for (String damage; (damage = state.peekSegments().findDamage()) != null; recommit.run()) {
-      if (!compactor.mergeSegments(
+      if (!(recordsLosses && compactor.copyDamagedSegment())
+          && !compactor.mergeSegments(
               views -> selectSegment(views, segment -> segment.getDamage() != null))
-          && !collector.rewriteDamagedFiles()
+          && !collector.rewriteDamagedFiles(recordsLosses)
           && state.peekSegments().findDamage() != null) {
         throw new CorruptRecordException(damage);
       }

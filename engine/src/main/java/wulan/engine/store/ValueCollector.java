@@ -105,9 +105,12 @@ final class ValueCollector {
     }
   }
 
-  /** Rewrites damaged files whose live values are intact. Returns whether it has replaced any. */
-  boolean rewriteDamagedFiles() throws IOException {
-    return compactFiles(1, usage -> usage.file.getDamage() != null);
+  /**
+   * Rewrites damaged files; those with a corrupt live value only if it {@code recordsLosses}.
+   * Returns whether it has replaced any.
+   */
+  boolean rewriteDamagedFiles(boolean recordsLosses) throws IOException {
+    return compactFiles(1, usage -> usage.file.getDamage() != null, recordsLosses);
   }
 
   /** Rewrites the files that have an unreadable range, which fails if a live value is in it. */
@@ -131,9 +134,15 @@ final class ValueCollector {
   /** Compacts the files that {@code isRequired}, and more until {@code targetShare} is reached. */
   private boolean compactFiles(double targetShare, Predicate<FileUsage> isRequired)
       throws IOException {
+    return compactFiles(targetShare, isRequired, false);
+  }
+
+  private boolean compactFiles(
+      double targetShare, Predicate<FileUsage> isRequired, boolean recordsLosses)
+      throws IOException {
     lock.lock();
     try (Checkpoint checkpoint = state.createCheckpoint()) {
-      List<FileUsage> candidates = measureFiles(checkpoint);
+      List<FileUsage> candidates = measureFiles(checkpoint, recordsLosses);
       long garbageBytes = candidates.stream().mapToLong(FileUsage::getGarbageBytes).sum();
       long sizeBytes = checkpoint.segments().computeSizeBytes();
       List<FileUsage> selected = new ArrayList<>();
@@ -149,7 +158,7 @@ final class ValueCollector {
         }
       }
       if (!selected.isEmpty()) {
-        rewriteFiles(selected, limits.computeValueFileBytes(sizeBytes));
+        rewriteFiles(selected, limits.computeValueFileBytes(sizeBytes), recordsLosses);
       }
       state.correctGarbageBytes(checkpoint, garbageBytes);
       return !selected.isEmpty();
@@ -161,7 +170,8 @@ final class ValueCollector {
   }
 
   /** Returns the files that can be rewritten, in descending order of their share of garbage. */
-  private List<FileUsage> measureFiles(Checkpoint checkpoint) throws IOException {
+  private List<FileUsage> measureFiles(Checkpoint checkpoint, boolean recordsLosses)
+      throws IOException {
     Map<ValueFile, FileUsage> usages = new HashMap<>();
     for (ValueFile file : checkpoint.segments().getValues().getFiles()) {
       usages.put(file, new FileUsage(file));
@@ -175,18 +185,19 @@ final class ValueCollector {
           usage.hasCorruptValue |= file.isKnownCorrupt(reference);
         });
     return usages.values().stream()
-        .filter(usage -> !usage.hasCorruptValue)
+        .filter(usage -> recordsLosses || !usage.hasCorruptValue)
         .sorted(Comparator.comparingDouble(FileUsage::getGarbageShare).reversed())
         .toList();
   }
 
-  private void rewriteFiles(List<FileUsage> selected, long maxFileBytes) throws IOException {
+  private void rewriteFiles(List<FileUsage> selected, long maxFileBytes, boolean recordsLosses)
+      throws IOException {
     List<ValueCompaction> compactions = new ArrayList<>();
     Map<ValueFile, ValueCompaction> compactionsByInput = new HashMap<>();
     long liveBytes = 0;
     for (FileUsage usage : selected) {
       if (compactions.isEmpty() || liveBytes + usage.liveBytes > maxFileBytes) {
-        compactions.add(new ValueCompaction());
+        compactions.add(new ValueCompaction(recordsLosses));
         liveBytes = 0;
       }
       liveBytes += usage.liveBytes;

@@ -1,12 +1,12 @@
 package wulan.engine.store.segment;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
@@ -21,6 +21,7 @@ import wulan.engine.store.MetaFields;
 import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.CachedFrames;
+import wulan.engine.store.file.LostFrames;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.RedundantRead;
 import wulan.engine.store.file.ReferenceCount;
@@ -28,6 +29,7 @@ import wulan.engine.store.file.SectionEntry;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.tail.DecodedLuceneIndex;
 import wulan.replication.CorruptRecordException;
+import wulan.replication.LostDocumentException;
 import wulan.replication.Operation;
 import wulan.replication.ReadFailedException;
 import wulan.runtime.CorruptDataException;
@@ -48,6 +50,7 @@ public final class DiskSegment extends Segment {
   private final @Nullable FixedBitSet rootDocs;
   private final ReferenceCount references;
   private final RecordCache recordCache;
+  private final Set<Long> lostRecords;
 
   /** Null if the segment has only tombstones, or needs reindexing. */
   private final @Nullable SegmentIndex index;
@@ -102,6 +105,7 @@ public final class DiskSegment extends Segment {
       if (verifiesBlocks) {
         blocks.verifySection(SegmentTables.SECTION);
       }
+      lostRecords = LostFrames.readIds(blocks);
       tables = new SegmentTables(layout, blocks.getSection(SegmentTables.SECTION), layout2);
       cachedRecords =
           new CachedFrames(
@@ -119,6 +123,16 @@ public final class DiskSegment extends Segment {
     recordCache = new RecordCache(layout.docCount());
     references = files.retainOpenFile(name, resources);
     reportsFailures = true;
+  }
+
+  /** Opens a file that this store has just written, whose index must therefore be intact. */
+  static DiskSegment openWrittenFile(StoreFiles files, String name) throws IOException {
+    DiskSegment segment = new DiskSegment(files, name, false);
+    if (segment.needsReindexing()) {
+      segment.releaseReference();
+      throw new IOException("the new segment " + name + " does not match its checksums");
+    }
+    return segment;
   }
 
   /** Without its header, a file of the current layout is recognized by its table of contents. */
@@ -183,6 +197,24 @@ public final class DiskSegment extends Segment {
     return corruptRecord;
   }
 
+  /** Returns the records that are {@link LostFrames}, deleted ones included. */
+  public Set<Long> getLostRecords() {
+    return lostRecords;
+  }
+
+  BlockFile getBlocks() {
+    return blocks;
+  }
+
+  SegmentLayout getLayout() {
+    return layout;
+  }
+
+  /** Reads from the disk, because a cached copy can have been read wrongly. */
+  byte[] readUnverifiedRecord(int record) throws IOException {
+    return file.readBytes(tables.getRecordOffset(record), getRecordLength(record));
+  }
+
   int getDictionaryPopulationCount() {
     return layout.dictionaryPopulationCount();
   }
@@ -224,26 +256,19 @@ public final class DiskSegment extends Segment {
     }
   }
 
-  /**
-   * Returns the versions that the index has for the write {@code record} of {@code id}, or null for
-   * a tombstone. The last external version is unknown, so the result has its upper bound.
-   */
+  /** See {@link IndexedHeaders#readHeader}. Returns null for a tombstone. */
   public @Nullable Operation readIndexedHeader(int record, String id) throws IOException {
     int doc = getDoc(record);
-    if (doc == NONE || index == null) {
-      return null;
+    return doc == NONE || index == null ? null : IndexedHeaders.readHeader(index, doc, id);
+  }
+
+  /** Returns the IDs that the index has for the writes among {@code records}. */
+  public List<String> findIndexedIds(List<Long> records) throws IOException {
+    Set<Integer> docs = new HashSet<>();
+    for (long record : records) {
+      docs.add(getDoc((int) record));
     }
-    long version = requireNonNull(index.findColumn(MetaFields.VERSION)).readValue(doc);
-    return new Operation(
-        requireNonNull(index.findColumn(MetaFields.PRIMARY_TERM)).readValue(doc),
-        requireNonNull(index.findColumn(MetaFields.SEQ_NO)).readValue(doc),
-        id,
-        null,
-        version,
-        StoredRecord.NO_SOURCE,
-        0,
-        version,
-        0);
+    return index == null ? List.of() : IndexedHeaders.findTerms(index, MetaFields.ID, docs);
   }
 
   @Override
@@ -357,6 +382,9 @@ public final class DiskSegment extends Segment {
           : RecordFormat.readRecord(source, offset, length, includeHead, headDictionary);
     } catch (CorruptDataException exception) {
       String description = exception.getMessage() + " in " + file;
+      if (lostRecords.contains((long) record)) {
+        throw new LostDocumentException(description);
+      }
       corruptRecord = record;
       damage = description;
       throw new CorruptRecordException(description);

@@ -112,6 +112,13 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
     }
   }
 
+  /** Adopts the deletions of {@code source}, which has the same documents. */
+  public final void copyDeletions(Segment source) {
+    deletedDocs = source.deletedDocs.clone();
+    deletedDocCount = source.deletedDocCount;
+    deletedWriteCount = source.deletedWriteCount;
+  }
+
   /** Returns whether {@code doc} is deleted. */
   final boolean isDeleted(int doc) {
     return doc < deletedDocs.length() && deletedDocs.get(doc);

@@ -9,6 +9,7 @@ import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
+import wulan.replication.LostDocumentException;
 
 /**
  * A segment at one point in time. Immutable.
@@ -71,7 +72,13 @@ public record SegmentView(
     Segment.RecordReader scanner = segment.openScanner();
     for (int record = 0; record < content.recordCount() && !isLayout2(); record++) {
       if (isLiveWrite(record)) {
-        StoredRecord stored = scanner.readRecord(record, false);
+        StoredRecord stored;
+        try {
+          stored = scanner.readRecord(record, false);
+        } catch (LostDocumentException _) {
+          // The references are lost with the header, so the values are garbage.
+          continue;
+        }
         for (StoredValue value : stored.getValues()) {
           visitor.visitValue(value, stored.getHeader().id());
         }
@@ -89,7 +96,15 @@ public record SegmentView(
 
   /** Returns false if a merge would have to copy a record that is known to be corrupt. */
   public boolean isMergeable() throws IOException {
-    int record = segment instanceof DiskSegment file ? file.getCorruptRecord() : Segment.NONE;
+    if (!(segment instanceof DiskSegment file)) {
+      return true;
+    }
+    for (long lostRecord : file.getLostRecords()) {
+      if (isRecordLive((int) lostRecord)) {
+        return false;
+      }
+    }
+    int record = file.getCorruptRecord();
     return record == Segment.NONE || !isRecordLive(record);
   }
 

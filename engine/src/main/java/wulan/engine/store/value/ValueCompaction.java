@@ -7,7 +7,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.StoreFiles;
+import wulan.replication.CorruptRecordException;
+import wulan.replication.LostDocumentException;
 
 /**
  * Copies the live values of some files into one new file, without decompressing them. Used once.
@@ -15,8 +19,16 @@ import wulan.engine.store.file.StoreFiles;
 public final class ValueCompaction {
   private record LiveValue(ValueFile file, ValueReference reference, String documentId) {}
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(ValueCompaction.class);
+
+  private final boolean recordsLosses;
   private final List<ValueFile> inputs = new ArrayList<>();
   private final Map<Long, LiveValue> valuesById = new TreeMap<>();
+
+  /** {@code recordsLosses} is whether a corrupt value is recorded as lost, instead of thrown. */
+  public ValueCompaction(boolean recordsLosses) {
+    this.recordsLosses = recordsLosses;
+  }
 
   /** Adds a file to which no value is appended any more. */
   public void addInput(ValueFile file) {
@@ -47,11 +59,24 @@ public final class ValueCompaction {
     try (ValueFileWriter writer = new ValueFileWriter(files)) {
       for (LiveValue value : valuesById.values()) {
         abortCheck.run();
-        writer.addFrame(
-            value.reference(),
-            value.file().readFrames(List.of(value.reference()), value.documentId()));
+        copyValue(value, writer);
       }
       return writer.finishFile();
+    }
+  }
+
+  private void copyValue(LiveValue value, ValueFileWriter writer) throws IOException {
+    ValueReference reference = value.reference();
+    try {
+      writer.addFrame(reference, value.file().readFrames(List.of(reference), value.documentId()));
+    } catch (CorruptRecordException exception) {
+      if (!recordsLosses && !(exception instanceof LostDocumentException)) {
+        throw exception;
+      }
+      writer.addLostFrame(
+          reference, value.file().readUnverifiedFrame(reference, value.documentId()));
+      LOGGER.error(
+          "a value of document [{}] is lost; overwrite or delete the document", value.documentId());
     }
   }
 }

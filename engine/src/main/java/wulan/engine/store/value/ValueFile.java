@@ -16,12 +16,14 @@ import wulan.engine.store.file.AppendableFile;
 import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.FileFormat;
+import wulan.engine.store.file.LostFrames;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.ReferenceCount;
 import wulan.engine.store.file.Section;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
 import wulan.replication.CorruptRecordException;
+import wulan.replication.LostDocumentException;
 import wulan.runtime.CorruptDataException;
 
 /**
@@ -46,6 +48,7 @@ public final class ValueFile {
   private final @Nullable Section table;
   private final ReferenceCount references;
   private final Set<Long> corruptIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> lostIds;
   private volatile ValueFileEntry entry;
   private volatile long sizeBytes;
   private volatile @Nullable String damage;
@@ -72,8 +75,10 @@ public final class ValueFile {
                 readable, BlockFile.readContents(readable).sections(), files.getCache(), _ -> {});
         resource = blocks;
         table = blocks.getSection(TABLE_SECTION);
+        lostIds = LostFrames.readIds(blocks);
       } else {
         table = null;
+        lostIds = Set.of();
       }
     } catch (IOException | RuntimeException exception) {
       IOUtils.closeWhileHandlingException(resource);
@@ -86,6 +91,7 @@ public final class ValueFile {
   ValueFile(StoreFiles files, ValueFileEntry entry, AppendableFile appended) {
     this.entry = entry;
     file = appended;
+    lostIds = Set.of();
     table = null;
     references = files.retainOpenFile(entry.name(), List.of(appended));
   }
@@ -144,6 +150,11 @@ public final class ValueFile {
     sizeBytes = newSizeBytes;
   }
 
+  /** See {@link LostFrames}. */
+  public Set<Long> getLostIds() {
+    return lostIds;
+  }
+
   public boolean isKnownCorrupt(ValueReference reference) {
     return corruptIds.contains(reference.id());
   }
@@ -167,6 +178,19 @@ public final class ValueFile {
         start += reference.frameLength();
       }
       return frames;
+    } catch (CorruptDataException exception) {
+      if (lostIds.contains(reference.id())) {
+        throw new LostDocumentException(
+            "a value of document [%s] is corrupt".formatted(documentId));
+      }
+      throw new CorruptRecordException(markCorrupt(reference, documentId, exception.getMessage()));
+    }
+  }
+
+  /** Returns a frame without verifying it. Throws if its offset is unknown or beyond the file. */
+  byte[] readUnverifiedFrame(ValueReference reference, String documentId) throws IOException {
+    try {
+      return file.readBytes(findOffset(reference), reference.frameLength());
     } catch (CorruptDataException exception) {
       throw new CorruptRecordException(markCorrupt(reference, documentId, exception.getMessage()));
     }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.lucene.store.IndexOutput;
 import wulan.engine.store.file.BlockFileWriter;
+import wulan.engine.store.file.LostFrames;
 import wulan.engine.store.file.StoreFiles;
 
 /**
@@ -23,6 +24,7 @@ public final class ValueFileWriter implements Closeable {
   private final BlockFileWriter writer;
   private final SortedMap<Long, Long> offsetsById = new TreeMap<>();
   private final SortedSet<Integer> origins = new TreeSet<>();
+  private final SortedSet<Long> lostIds = new TreeSet<>();
 
   public ValueFileWriter(StoreFiles files) throws IOException {
     this.files = files;
@@ -44,6 +46,12 @@ public final class ValueFileWriter implements Closeable {
     writer.getFrameOutput().writeBytes(frame, frame.length);
   }
 
+  /** Adds a frame that fails its checksum; see {@link LostFrames}. */
+  void addLostFrame(ValueReference reference, byte[] frame) throws IOException {
+    lostIds.add(reference.id());
+    addFrame(reference, frame);
+  }
+
   public long getLength() {
     return writer.getFrameOutput().getFilePointer();
   }
@@ -56,6 +64,7 @@ public final class ValueFileWriter implements Closeable {
         table.writeLong(entry.getValue());
       }
     }
+    LostFrames.writeIds(writer, lostIds);
     return writer.finishFile(
         new byte[0],
         length ->

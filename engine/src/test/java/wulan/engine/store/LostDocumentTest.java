@@ -1,0 +1,193 @@
+package wulan.engine.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.engine.store.ListingHistory.INDEX;
+import static wulan.engine.store.TestIndices.SHARD_ID;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import wulan.replication.CorruptRecordException;
+import wulan.replication.LostDocumentException;
+import wulan.replication.Operation;
+import wulan.replication.ShardStore;
+import wulan.replication.StoreRefusedException;
+import wulan.replication.StoredDocument;
+
+/** One live document of a shard's only in-sync copy is corrupt. */
+class LostDocumentTest {
+  /** The first record of its segment, with the first value of its value file. It has a routing. */
+  private static final String ID = "id7";
+
+  /** The corrupt byte is {@code offset} after the first {@code marker} in a file. */
+  enum Part {
+    HEADER("segment", "\3id7\13seller", 1),
+    HEAD("segment", "\"title\" : ", 1),
+    VALUE("values", "WulanValues", 40);
+
+    final String filePrefix;
+    final String marker;
+    final int offset;
+
+    Part(String filePrefix, String marker, int offset) {
+      this.filePrefix = filePrefix;
+      this.marker = marker;
+      this.offset = offset;
+    }
+  }
+
+  private final ListingHistory history = new ListingHistory(1, 5);
+  private LuceneStoreProvider provider;
+  private LuceneStoreProvider target;
+  private FaultyDirectory directory;
+  private ShardStore store;
+
+  @BeforeEach
+  void createStore(@TempDir Path root) throws IOException {
+    provider =
+        TestIndices.createProvider(
+            root.resolve("source"), path -> directory = new FaultyDirectory(path));
+    target = TestIndices.createProvider(root.resolve("target"), FaultyDirectory::new);
+    store = provider.openStore(SHARD_ID, INDEX);
+  }
+
+  @AfterEach
+  void closeProviders() throws IOException {
+    IOUtils.close(provider, target);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFileCopyTransfersTheOtherDocumentsAndAnOverwriteRepairsBothCopies(Part part)
+      throws IOException {
+    loadAndCorruptDocument(part);
+    store.applyOperations(INDEX, List.of(history.addOperation("id1")));
+    store.commitStore(new byte[0]);
+
+    ShardStore replica = copyFiles();
+
+    List<Operation> overwrite =
+        List.of(history.addOperation(ID, "description", "photo", "details"));
+    for (ShardStore copy : List.of(store, replica)) {
+      assertThatThrownBy(() -> copy.getDocument(ID, true))
+          .isInstanceOf(LostDocumentException.class);
+      assertThatThrownBy(copy::exportLastCommit).hasMessageContaining("document [id7]");
+      assertThat(copy.getDocument("id2", true).source())
+          .isEqualTo(history.getWholeOperation(2).source());
+      assertThat(copy.findReplacedVersion(ID).seqNo()).isZero();
+      assertThat(copy.findFault()).isNull();
+
+      copy.applyOperations(INDEX, overwrite);
+      copy.commitStore(new byte[0]);
+      copy.exportLastCommit().close();
+      copy.forceMerge(1);
+      copy.refreshReader();
+      history.verifyDocuments(copy, history.getLastSeqNo());
+      try (ShardSnapshot snapshot = (copy == store ? provider : target).acquireSnapshot(SHARD_ID)) {
+        history.verifySnapshot(snapshot);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nothingIsRecordedAsLostForASnapshotOrWhileAnotherCopyIsInSync(Part part) throws IOException {
+    loadAndCorruptDocument(part);
+
+    assertThatThrownBy(store::pinLastCommit).isExactlyInstanceOf(CorruptRecordException.class);
+    store.setSoleCopy(true);
+    assertThatThrownBy(store::exportLastCommit).isExactlyInstanceOf(CorruptRecordException.class);
+
+    assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT_RECORDS);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void garbageIsStillCollected(Part part) throws IOException {
+    loadAndCorruptDocument(part);
+    copyFiles();
+    List<String> valueNames =
+        directory.listFiles().stream().filter(name -> name.startsWith("values")).toList();
+
+    for (String id : List.of("id1", "id2", "id3", "id4")) {
+      store.applyOperations(INDEX, List.of(history.addOperation(id)));
+    }
+    store.refreshReader();
+    store.commitStore(new byte[0]);
+
+    TestIndices.waitUntil(() -> directory.listFiles().stream().noneMatch(valueNames::contains));
+    assertThatThrownBy(() -> store.getDocument(ID, true)).isInstanceOf(LostDocumentException.class);
+    assertThat(store.findFault()).isNull();
+  }
+
+  @Test
+  void aCatchUpIsRefusedOnlyIfItNeedsTheDocument() throws IOException {
+    loadAndCorruptDocument(Part.HEADER);
+
+    try (ShardStore.OperationReader reader = store.openOperations(-1)) {
+      assertThatThrownBy(() -> reader.readOperations(1 << 20))
+          .isInstanceOf(StoreRefusedException.class);
+    }
+    try (ShardStore.OperationReader reader = store.openOperations(1)) {
+      assertThat(reader.readOperations(1 << 20)).hasSize(3);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, -1, false", "100, 100, false", "103, 100, false", "104, 101, true"})
+  void theIndexHasTheVersionsAndTheRoutingOfACorruptHeader(
+      long version, long externalVersion, boolean externalWrite) throws IOException {
+    Operation write =
+        new Operation(
+            2, 0, ID, "seller-id7", version, "{}".getBytes(ISO_8859_1), 0, externalVersion, 0);
+    write = externalWrite ? write.markExternalWrite() : write;
+    store.applyOperations(INDEX, List.of(write));
+    corruptDocument(Part.HEADER);
+    store.setSoleCopy(true);
+
+    assertThat(store.findReplacedVersion(ID)).isEqualTo(StoredDocument.fromOperation(write, false));
+  }
+
+  private ShardStore copyFiles() throws IOException {
+    store.setSoleCopy(true);
+    try (ShardStore.PinnedCommit pin = store.pinLastCommit()) {
+      TestIndices.installCommit(pin, target);
+    }
+    store.setSoleCopy(false);
+    return target.openStore(SHARD_ID, INDEX);
+  }
+
+  private void loadAndCorruptDocument(Part part) throws IOException {
+    for (String id : List.of(ID, "id1", "id2", "id3", "id4")) {
+      store.applyOperations(INDEX, List.of(history.addOperation(id, "price")));
+    }
+    corruptDocument(part);
+  }
+
+  private void corruptDocument(Part part) throws IOException {
+    store.commitStore(new byte[0]);
+    store.close();
+    for (String name : directory.listFiles()) {
+      if (name.startsWith(part.filePrefix)) {
+        Path file = directory.getPath().resolve(name);
+        byte[] content = Files.readAllBytes(file);
+        content[new String(content, ISO_8859_1).indexOf(part.marker) + part.offset] ^= 1;
+        Files.write(file, content);
+      }
+    }
+    store = provider.openStore(SHARD_ID, INDEX);
+    assertThatThrownBy(() -> store.getDocument(ID, true))
+        .isExactlyInstanceOf(CorruptRecordException.class);
+  }
+}

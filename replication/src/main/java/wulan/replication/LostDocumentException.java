@@ -1,0 +1,11 @@
+package wulan.replication;
+
+/**
+ * One stored document was corrupt on the shard's only in-sync copy, which has recorded it as lost.
+ * No other copy can supply it, so it is no {@link ShardStore.Fault}.
+ */
+public final class LostDocumentException extends CorruptRecordException {
+  public LostDocumentException(String description) {
+    super(description + "; no in-sync copy had it intact, so overwrite or delete the document");
+  }
+}
