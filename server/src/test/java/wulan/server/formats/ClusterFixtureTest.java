@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wulan.runtime.Json;
+import wulan.runtime.codec.FormatVersions;
 import wulan.server.launcher.NodeClient;
 import wulan.server.launcher.NodeProcess;
 
@@ -38,6 +39,9 @@ class ClusterFixtureTest {
       cluster.startNodes();
       checkResponses(cluster, expected);
 
+      cluster.sendOk("POST", "/_cluster/upgrade/_finalize", null);
+      assertThat(cluster.sendOk("GET", "/_cluster/upgrade", null).path("format_version").asInt())
+          .isEqualTo(FormatVersions.getLatest());
       cluster.sendOk("POST", "/_forcemerge?max_num_segments=1", null);
       cluster.sendOk("POST", "/_flush", null);
       cluster.killNodes();
