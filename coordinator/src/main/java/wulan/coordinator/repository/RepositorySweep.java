@@ -4,6 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LinkedHashMap;
+import java.nio.file.NoSuchFileException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.CorruptDataException;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,6 +23,8 @@ import wulan.state.backup.ShardOutcome;
  * blocks, and different indices can be swept concurrently.
  */
 public final class RepositorySweep {
+  private static final Logger LOG = LoggerFactory.getLogger(RepositorySweep.class);
+
   private final Repository repository;
   private final RepositoryRoot root;
   private final Map<Long, SnapshotEntry> liveEntries = new TreeMap<>();
@@ -49,7 +56,8 @@ public final class RepositorySweep {
 
   public void sweepIndex(SnapshotEntry.Index index) throws IOException {
     // Any other live snapshot refers only to blobs that it or a live ancestor wrote or refers to.
-    List<List<ShardOutcome>> orphans = new ArrayList<>();
+    Map<SnapshotEntry, List<ShardOutcome>> orphans = new LinkedHashMap<>();
+    long indexKeptSequence = 0;
     for (SnapshotEntry entry : liveEntries.values()) {
       SnapshotEntry.Index member = entry.findIndex(index.uuid());
       String contentName = entry.findContentName();
@@ -57,28 +65,44 @@ public final class RepositorySweep {
           && contentName != null
           && member.parentSequence() != 0
           && !liveEntries.containsKey(member.parentSequence())) {
-        orphans.add(repository.readIndex(contentName, index.uuid()).shards());
+        try {
+          orphans.put(entry, repository.readIndex(contentName, index.uuid()).shards());
+        } catch (CorruptDataException | NoSuchFileException exception) {
+          logDamage(entry, exception);
+          indexKeptSequence = entry.sequence();
+        }
       }
     }
     for (int number = 0; number < index.shardCount(); number++) {
       String directory = RepositoryFormat.formatShardDirectory(new ShardId(index.uuid(), number));
       Set<String> referencedNames = new HashSet<>();
-      for (List<ShardOutcome> shards : orphans) {
-        if (!shards.get(number).isFailed()) {
+      long keptSequence = indexKeptSequence;
+      for (Map.Entry<SnapshotEntry, List<ShardOutcome>> orphan : orphans.entrySet()) {
+        ShardOutcome shard = orphan.getValue().get(number);
+        if (!shard.isFailed()) {
+          try {
           repository
-              .readRecord(
-                  directory + "/" + shards.get(number).manifestName(), RepositoryFormat.MANIFEST)
+              .readRecord(directory + "/" + shard.manifestName(), RepositoryFormat.MANIFEST)
               .listBlobs()
               .forEach(blob -> referencedNames.add(blob.name()));
+          } catch (CorruptDataException | NoSuchFileException exception) {
+            logDamage(orphan.getKey(), exception);
+            keptSequence = Math.max(keptSequence, orphan.getKey().sequence());
+          }
         }
       }
-      sweepDirectory(directory, referencedNames);
+      sweepDirectory(directory, referencedNames, keptSequence);
     }
+  }
+
+  private void logDamage(SnapshotEntry entry, IOException exception) {
+    LOG.warn("snapshot [{}:{}] is damaged, and keeps the earlier blobs that it may refer to until it is deleted: {}",
+        repository.definition().name(), entry.name(), exception.toString());
   }
 
   /** Forgets the deleted snapshots. Call it after each of their indices has been swept. */
   public void finishSweep() throws IOException {
-    sweepDirectory(RepositoryFormat.SNAPSHOT_DIRECTORY, Set.of());
+    sweepDirectory(RepositoryFormat.SNAPSHOT_DIRECTORY, Set.of(), 0);
     repository.updateRoot(
         current ->
             current.entries().stream()
@@ -94,7 +118,8 @@ public final class RepositorySweep {
     return deletedBlobCount.get();
   }
 
-  private void sweepDirectory(String directory, Set<String> referencedNames) throws IOException {
+  /** Keeps all blobs up to {@code keptSequence}, the last snapshot with unknown references. */
+  private void sweepDirectory(String directory, Set<String> referencedNames, long keptSequence) throws IOException {
     List<String> names = new ArrayList<>();
     repository
         .store()
@@ -102,7 +127,7 @@ public final class RepositorySweep {
         .forEach(
             (name, length) -> {
               long sequence = RepositoryFormat.parseSequence(name);
-              if (sequence > 0
+              if (sequence > keptSequence
                   && sequence <= root.generation()
                   && !liveEntries.containsKey(sequence)
                   && !referencedNames.contains(name)) {
