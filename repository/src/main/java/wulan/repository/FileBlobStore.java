@@ -125,7 +125,9 @@ final class FileBlobStore implements BlobStore {
         }
       }
     }
-    throw new CorruptDataException(directory + " does not name one current value");
+    throw new CorruptDataException(
+        "%s does not name one current value, but has %s; if the repository was copied over another state of itself, keep only the file current-TAG of the state that was copied"
+            .formatted(directory, listNames(directory)));
   }
 
   @Override

@@ -62,6 +62,19 @@ class RepositoryIdentityTest {
   }
 
   @Test
+  void namesTheCauseIfACopyIsMergedWithAnotherStateOfItsRoot() throws IOException {
+    Path earlierPointer = backups.listBlobs("backups/root", "current-").getFirst();
+    backups.takeSnapshot("backups/tuesday", "cars");
+    Files.createFile(earlierPointer);
+
+    assertThat(backups.send(500, "GET", "/_snapshot/backups/_all", null).toString())
+        .contains("copied over", earlierPointer.getFileName().toString());
+
+    Files.delete(earlierPointer);
+    assertThat(backups.listSnapshots("backups")).containsExactly("monday", "tuesday");
+  }
+
+  @Test
   void deletesNoSnapshotThatIsRestoredThroughAnotherName() {
     backups.registerRepository("reader", "'location':'backups','readonly':true");
     backups.enableAllocation(false);
