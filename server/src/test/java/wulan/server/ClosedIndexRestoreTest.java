@@ -71,8 +71,7 @@ class ClosedIndexRestoreTest {
     backups.send(408, "GET", "/_cluster/health/cars-1?wait_for_status=yellow&timeout=10ms", null);
     assertThat(backups.takeSnapshot("backups/during", "*").path("indices")).hasSize(1);
     backups.restartMaster();
-    backups.enableAllocation(true);
-    backups.send(200, "GET", "/_cluster/health/cars-1?wait_for_status=green&timeout=90s", null);
+    finishHeldRestore();
 
     assertThat(backups.listIds("cars*")).containsExactly("first");
     assertThat(backups.listIds("cars")).containsExactly("first");
@@ -99,9 +98,11 @@ class ClosedIndexRestoreTest {
     assertThat(table).isEqualTo("cars-1 0 snapshot init\ncars-1 1 snapshot init\n");
   }
 
-  @Test
-  void keepsTheClosedIndexIfItsRestoreIsAborted() {
-    startHeldRestore();
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "{'index_settings':{'index.blocks.read_only':true}}"})
+  void keepsTheClosedIndexIfItsRestoreIsAborted(String body) {
+    backups.enableAllocation(false);
+    backups.send(200, "POST", RESTORE_PATH, body);
     List<String> stagedNames =
         backups.listIndices().stream().filter(name -> name.startsWith(".restore-")).toList();
     assertThat(stagedNames).hasSize(1);
@@ -152,6 +153,59 @@ class ClosedIndexRestoreTest {
     assertThat(backups.writeDocument("cars", "third")).isEqualTo("cars-1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAnAliasMoveThatEndsDuringTheRestore(boolean removesBeforeStart) {
+    backups.createIndex("standby", "");
+    if (removesBeforeStart) {
+      backups.send(200, "DELETE", "/cars-1/_alias/cars", null);
+    }
+    startHeldRestore();
+    backups.send(removesBeforeStart ? 404 : 200, "DELETE", "/cars-1/_alias/cars", null);
+    backups.send(200, "PUT", "/standby/_alias/cars", null);
+
+    finishHeldRestore();
+
+    assertThat(backups.send(200, "GET", "/_alias/cars", null).fieldNames())
+        .toIterable()
+        .containsExactly("standby");
+  }
+
+  @Test
+  void keepsAnAliasFilterThatIsSetDuringTheRestore() {
+    startHeldRestore();
+    backups.send(200, "PUT", "/cars-1/_alias/cars", "{'filter':{'term':{'price':2}}}");
+
+    finishHeldRestore();
+
+    assertThat(backups.listIds("cars-1")).containsExactly("first");
+    assertThat(backups.listIds("cars")).isEmpty();
+  }
+
+  @Test
+  void sharesAnAliasOnRequest() {
+    backups.createIndex("standby", "'cars':{}");
+
+    assertThat(backups.restoreSnapshot("backups/monday", "{'include_aliases':true}")).isZero();
+
+    assertThat(backups.listIds("cars")).containsExactly("first", "first");
+  }
+
+  @Test
+  void keepsAClosedIndexThatBecomesReadOnlyDuringTheRestore() throws Exception {
+    startHeldRestore();
+    backups.send(200, "PUT", "/cars-1/_settings", "{'index.blocks.read_only':true}");
+
+    backups.enableAllocation(true);
+    TestCluster.waitUntil(
+        () -> backups.cluster.sendRequest("POST", "/cars-1/_open", null).status() != 503);
+    backups.send(200, "PUT", "/cars-1/_settings", "{'index.blocks.read_only':false}");
+    backups.send(200, "POST", "/cars-1/_open", null);
+
+    assertThat(backups.listIds("cars")).containsExactly("first", "second");
+    assertThat(backups.listIndices()).containsExactly("cars-1");
+  }
+
   @Test
   void replacesNothingForAMistypedSelection() {
     for (String indices : List.of("','", "''", "['']")) {
@@ -169,6 +223,11 @@ class ClosedIndexRestoreTest {
   private void startHeldRestore() {
     backups.enableAllocation(false);
     backups.send(200, "POST", RESTORE_PATH, null);
+  }
+
+  private void finishHeldRestore() {
+    backups.enableAllocation(true);
+    backups.send(200, "GET", "/_cluster/health/cars-1?wait_for_status=green&timeout=90s", null);
   }
 
   private void corruptManifest() throws IOException {

@@ -16,9 +16,25 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What the response of a restore reports. */
+/** What a restore changes, and what its response reports. */
 class RestoreResultTest {
   private static final String RESTORE_PATH = "/_snapshot/backups/monday/_restore";
+
+  @Test
+  void keepsADrainWhenItRestoresTheGlobalState(@TempDir Path directory) throws Exception {
+    try (SnapshotCluster backups = new SnapshotCluster(directory, 1)) {
+      backups.putSetting("cluster.max_shards_per_node", "77");
+      backups.takeSnapshot("backups/monday", "*");
+      backups.putSetting("cluster.max_shards_per_node", "null");
+      backups.putSetting("cluster.routing.allocation.exclude._name", "'drained'");
+
+      backups.restoreSnapshot("backups/monday", "{'include_global_state':true}");
+
+      JsonNode settings = backups.send(200, "GET", "/_cluster/settings", null);
+      assertThat(settings.findPath("max_shards_per_node").asInt()).isEqualTo(77);
+      assertThat(settings.findPath("_name").toString()).contains("drained");
+    }
+  }
 
   @Test
   void namesARestoredShardWhoseOnlyNodeHasFailed(@TempDir Path directory) throws Exception {

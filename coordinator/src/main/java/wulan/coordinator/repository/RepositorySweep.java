@@ -1,18 +1,18 @@
 package wulan.coordinator.repository;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.LinkedHashMap;
-import java.nio.file.NoSuchFileException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import wulan.runtime.CorruptDataException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.CorruptDataException;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.state.backup.ShardOutcome;
@@ -81,10 +81,10 @@ public final class RepositorySweep {
         ShardOutcome shard = orphan.getValue().get(number);
         if (!shard.isFailed()) {
           try {
-          repository
-              .readRecord(directory + "/" + shard.manifestName(), RepositoryFormat.MANIFEST)
-              .listBlobs()
-              .forEach(blob -> referencedNames.add(blob.name()));
+            repository
+                .readRecord(directory + "/" + shard.manifestName(), RepositoryFormat.MANIFEST)
+                .listBlobs()
+                .forEach(blob -> referencedNames.add(blob.name()));
           } catch (CorruptDataException | NoSuchFileException exception) {
             logDamage(orphan.getKey(), exception);
             keptSequence = Math.max(keptSequence, orphan.getKey().sequence());
@@ -96,8 +96,11 @@ public final class RepositorySweep {
   }
 
   private void logDamage(SnapshotEntry entry, IOException exception) {
-    LOG.warn("snapshot [{}:{}] is damaged, and keeps the earlier blobs that it may refer to until it is deleted: {}",
-        repository.definition().name(), entry.name(), exception.toString());
+    LOG.warn(
+        "snapshot [{}:{}] is damaged, and keeps the earlier blobs that it may refer to until it is deleted: {}",
+        repository.definition().name(),
+        entry.name(),
+        exception.toString());
   }
 
   /** Forgets the deleted snapshots. Call it after each of their indices has been swept. */
@@ -119,7 +122,8 @@ public final class RepositorySweep {
   }
 
   /** Keeps all blobs up to {@code keptSequence}, the last snapshot with unknown references. */
-  private void sweepDirectory(String directory, Set<String> referencedNames, long keptSequence) throws IOException {
+  private void sweepDirectory(String directory, Set<String> referencedNames, long keptSequence)
+      throws IOException {
     List<String> names = new ArrayList<>();
     repository
         .store()

@@ -132,7 +132,8 @@ final class IndexReplacement {
   /** One change installs all of {@code whole}, because an alias can move between them. */
   private static List<StateChange> installIndices(
       ClusterState state, BackupRun.Restore run, List<StagedIndex> whole) {
-    List<IndexMetadata> installed = whole.stream().map(IndexReplacement::unstageIndex).toList();
+    List<IndexMetadata> installed =
+        whole.stream().map(staged -> unstageIndex(state, staged)).toList();
     Set<String> restoredAliasNames = listAliasNames(installed);
     for (IndexUuid uuid : run.indices().keySet()) {
       IndexState index = state.getIndex(uuid);
@@ -143,15 +144,53 @@ final class IndexReplacement {
     StateBuilder trial = new StateBuilder(state);
     for (IndexMetadata index : installed) {
       IndexMetadata closed = requireNonNull(state.getIndex(index.name())).metadata();
+      IndexBlock.READ_ONLY.checkNotSet(closed);
+      BackupRun.Replacement replacement =
+          requireNonNull(requireNonNull(run.indices().get(index.uuid())).replacement());
       trial.applyChange(new StateChange.RemoveIndex(closed.uuid()));
       trial.applyChange(
-          new StateChange.PutIndex(inheritAliases(index, closed, restoredAliasNames)));
+          new StateChange.PutIndex(
+              applyAliasChanges(
+                  inheritAliases(index, closed, restoredAliasNames),
+                  replacement.closedAliases(),
+                  closed.aliases())));
     }
     installed.forEach(index -> IndexCreation.validateNames(trial.getState(), index));
     return trial.getChanges();
   }
 
-  private static IndexMetadata unstageIndex(StagedIndex staged) {
+  /** Returns {@code index} with the changes that turned {@code before} into {@code after}. */
+  private static IndexMetadata applyAliasChanges(
+      IndexMetadata index, SortedMap<String, Alias> before, SortedMap<String, Alias> after) {
+    SortedMap<String, Alias> aliases = new TreeMap<>(index.aliases());
+    aliases.keySet().removeIf(name -> before.containsKey(name) && !after.containsKey(name));
+    for (Alias alias : after.values()) {
+      if (!alias.equals(before.get(alias.name()))) {
+        aliases.put(alias.name(), alias);
+      }
+    }
+    return index.withAliases(aliases);
+  }
+
+  /** Returns those of {@code names} that an index has which {@code run} does not restore. */
+  static List<String> listSharedAliasNames(
+      ClusterState state, BackupRun.Restore run, Set<String> names) {
+    Set<String> restoredNames = new HashSet<>();
+    run.indices().values().forEach(index -> restoredNames.add(index.name()));
+    return names.stream()
+        .filter(
+            name ->
+                state.getAliasedIndices(name).stream()
+                    .anyMatch(holder -> !restoredNames.contains(holder.metadata().name())))
+        .toList();
+  }
+
+  /** The result lacks the aliases that another index has got since the restore started. */
+  private static IndexMetadata unstageIndex(ClusterState state, StagedIndex staged) {
+    SortedMap<String, Alias> aliases = new TreeMap<>(staged.replacement().aliases());
+    listSharedAliasNames(state, staged.run(), aliases.keySet()).stream()
+        .filter(name -> !staged.replacement().sharedAliasNames().contains(name))
+        .forEach(aliases.keySet()::remove);
     IndexMetadata metadata = staged.index().metadata();
     SortedMap<String, JsonNode> values = new TreeMap<>(metadata.settings().values());
     values.keySet().removeAll(Set.of(IndexBlock.CLOSED.getKey(), IndexSettings.HIDDEN.key()));
@@ -163,6 +202,6 @@ final class IndexReplacement {
             hiddenValue == null
                 ? settings
                 : settings.withSetting(IndexSettings.HIDDEN.key(), hiddenValue))
-        .withAliases(staged.replacement().aliases());
+        .withAliases(aliases);
   }
 }

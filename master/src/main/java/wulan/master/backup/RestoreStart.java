@@ -31,6 +31,15 @@ import wulan.state.backup.StagedIndex;
 
 /** Turns the start of a restore into state changes, after checking its final result. */
 final class RestoreStart {
+  /** The cluster keeps its name, which its nodes need to join, and its drained nodes stay empty. */
+  private static final List<String> KEPT_SETTING_KEYS =
+      List.of(
+          ClusterSettings.CLUSTER_NAME.key(),
+          ClusterSettings.EXCLUDED_NAMES.key(),
+          ClusterSettings.EXCLUDED_IDS.key(),
+          ClusterSettings.EXCLUDED_IPS.key(),
+          ClusterSettings.EXCLUDED_ZONES.key());
+
   private RestoreStart() {}
 
   static List<StateChange> computeChanges(
@@ -138,7 +147,10 @@ final class RestoreStart {
           new BackupRun.Replacement(
               closed.uuid(),
               stored.aliases(),
-              restored.settings().getString(IndexSettings.HIDDEN.key()));
+              restored.settings().getString(IndexSettings.HIDDEN.key()),
+              closed.aliases(),
+              IndexReplacement.listSharedAliasNames(
+                  result, start.run(), stored.aliases().keySet()));
       members.put(
           stored.uuid(),
           new BackupRun.RestoredIndex(
@@ -160,14 +172,13 @@ final class RestoreStart {
     }
   }
 
-  /** The cluster keeps its name, which its nodes need to join. */
   private static void restoreGlobalState(StateBuilder builder, StartRestore start) {
     ClusterState state = builder.getState();
     if (start.clusterSettings() != null) {
       SortedMap<String, JsonNode> values = new TreeMap<>(start.clusterSettings().values());
-      values.compute(
-          ClusterSettings.CLUSTER_NAME.key(),
-          (key, _) -> state.persistentSettings().values().get(key));
+      for (String keptKey : KEPT_SETTING_KEYS) {
+        values.compute(keptKey, (key, _) -> state.persistentSettings().values().get(key));
+      }
       builder.applyChange(
           new StateChange.PutSettings(new Settings(values), state.transientSettings()));
     }

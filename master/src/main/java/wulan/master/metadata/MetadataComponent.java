@@ -29,6 +29,7 @@ import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.backup.StagedIndex;
 import wulan.state.mapping.Mapping;
 
 /**
@@ -142,7 +143,10 @@ public final class MetadataComponent implements MasterComponent {
     for (IndexUuid uuid : new TreeSet<>(request.indices())) {
       IndexState index = state.getIndex(uuid);
       if (index != null) {
-        IndexBlock.READ_ONLY.checkNotSet(index.metadata());
+        // The block of a staged index is that of its snapshot, and must not prevent an abort.
+        if (!index.metadata().name().equals(StagedIndex.formatName(uuid))) {
+          IndexBlock.READ_ONLY.checkNotSet(index.metadata());
+        }
         changes.add(new StateChange.RemoveIndex(uuid));
       }
     }

@@ -171,9 +171,15 @@ public sealed interface BackupRun {
    *
    * @param aliases those that it gets from the snapshot
    * @param hiddenValue its own value of {@code index.hidden}, or null
+   * @param closedAliases those that {@code closedIndex} had when the restore started
+   * @param sharedAliasNames those of {@code aliases} that an index outside the restore had then
    */
   record Replacement(
-      IndexUuid closedIndex, SortedMap<String, Alias> aliases, @Nullable String hiddenValue) {}
+      IndexUuid closedIndex,
+      SortedMap<String, Alias> aliases,
+      @Nullable String hiddenValue,
+      SortedMap<String, Alias> closedAliases,
+      List<String> sharedAliasNames) {}
 
   /**
    * A new index, and what the snapshot holds of each shard of the index {@code source}.
