@@ -12,11 +12,4 @@ a search without hits, were not sent to fixed copies at all.
 
 **Tests.** `SearchConsistencyTest.repeatsTheSearchOfANodeOnTheSameCopies` and `sendsEveryPageOfARescoredMatchAllToTheSameCopies`.
 
-## Left open
-
-Scores still change without a write when a commit, a flush for memory or a merge drops deleted documents. Statistics of the live
-documents would end that, but BM25 needs the exact length of each deleted document, and a segment keeps only a rounded one.
-Recovering it takes a pass over all postings of the field, for every segment with a deletion. Scoring with rounded lengths
-would change the scores of indices without deletions too. Keeping the old snapshot until the next write would pin its tail on
-the heap, which is what those flushes must free. A stored exact length needs a new segment layout; none of these was built.
-`QueryLoadKnownIssuesTest.keepsScoresAcrossAFlushWithoutAWrite` shows the remainder.
+The scores themselves are the subject of [Scores changed without a write](live-statistics.md).

@@ -38,3 +38,5 @@ copies anew, and deferring the compaction now kept them from converging.
 A search that is sorted by score gives up its preference for the local node, and falls back to the choice by load once a
 candidate is congested. We did not find the cause of the 10; a merge that the last write had started, or congestion on the busy
 machine, would explain it. Statistics of the live documents only would remove both causes, and both workarounds.
+
+Those statistics [were built later](live-statistics.md), and replaced the deferred compaction.

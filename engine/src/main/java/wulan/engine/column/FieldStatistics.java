@@ -29,7 +29,8 @@ public final class FieldStatistics {
   public FieldStatistics(String field, long docCount, long termCount) {
     this.field = field;
     this.docCount = docCount;
-    float averageLength = (float) (termCount / (double) docCount);
+    // Score bounds must be numbers even if only deleted documents have the field.
+    float averageLength = docCount == 0 ? 1 : (float) (termCount / (double) docCount);
     for (int norm = 0; norm < inverseNorms.length; norm++) {
       inverseNorms[norm] = 1f / (K1 * ((1 - B) + B * LENGTH_BY_NORM[norm] / averageLength));
     }

@@ -8,6 +8,7 @@ import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.Postings;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
@@ -55,6 +56,11 @@ public final class SearchSegment {
 
   public int getMaxDoc() {
     return maxDoc;
+  }
+
+  /** Returns the number of live documents in {@code postings}, nested ones included. */
+  public int countLiveDocs(Postings postings) {
+    return ((SegmentReader) leaf.reader()).countLiveDocs(postings);
   }
 
   /** Removes the deleted and the nested documents from {@code docs}. */

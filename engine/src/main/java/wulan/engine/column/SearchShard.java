@@ -43,7 +43,7 @@ public final class SearchShard {
     return segments;
   }
 
-  /** Returns the statistics that Lucene scores with, which include deleted documents. */
+  /** Returns the statistics of the live documents, which Lucene's queries score with too. */
   public FieldStatistics getFieldStatistics(String field) throws IOException {
     FieldStatistics[] known = fieldStatistics;
     for (FieldStatistics statistics : known) {

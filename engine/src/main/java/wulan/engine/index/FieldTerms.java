@@ -88,6 +88,11 @@ public abstract class FieldTerms extends Terms {
     return iterator();
   }
 
+  /** Returns each document's part of {@link #getSumTotalTermFreq}, or null if not recorded. */
+  protected @Nullable Column findLengths() {
+    return null;
+  }
+
   @Override
   public final long size() {
     return statistics.termCount();

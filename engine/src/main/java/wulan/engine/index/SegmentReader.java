@@ -36,11 +36,11 @@ public final class SegmentReader extends LeafReader {
       new LeafMetaData(Version.LATEST.major, Version.LATEST, null, false);
 
   private final SegmentIndex index;
-  private final @Nullable FixedBitSet liveDocs;
+  private final @Nullable LiveDocuments liveDocs;
   private final int liveCount;
 
   /** {@code liveDocs} is null if all documents are live. */
-  public SegmentReader(SegmentIndex index, @Nullable FixedBitSet liveDocs, int liveCount) {
+  public SegmentReader(SegmentIndex index, @Nullable LiveDocuments liveDocs, int liveCount) {
     this.index = index;
     this.liveDocs = liveDocs;
     this.liveCount = liveCount;
@@ -51,9 +51,23 @@ public final class SegmentReader extends LeafReader {
     return ((SegmentReader) leaf.reader()).index;
   }
 
+  /** Returns the segment of {@code leaf} with all its documents and terms. It needs no closing. */
+  public static LeafReader openWithDeletedDocs(LeafReaderContext leaf) {
+    return leaf.reader() instanceof SegmentReader reader && reader.liveDocs != null
+        ? new SegmentReader(reader.index, null, reader.maxDoc())
+        : leaf.reader();
+  }
+
+  /** Unlike a Lucene segment, reports only the terms and statistics of the live documents. */
   @Override
   public @Nullable Terms terms(String field) throws IOException {
-    return index.findTerms(field);
+    Terms terms = index.findTerms(field);
+    return terms == null || liveDocs == null ? terms : new LiveTerms(index, field, terms, liveDocs);
+  }
+
+  /** Returns the number of live documents in {@code postings}, which are of this segment. */
+  public int countLiveDocs(Postings postings) {
+    return liveDocs == null ? postings.getDocFreq() : liveDocs.countDocs(postings);
   }
 
   @Override
@@ -96,7 +110,7 @@ public final class SegmentReader extends LeafReader {
 
   @Override
   public @Nullable FixedBitSet getLiveDocs() {
-    return liveDocs;
+    return liveDocs == null ? null : liveDocs.docs();
   }
 
   @Override

@@ -294,7 +294,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
     int endIndex = context.group.getFirstSegmentIndex(context.shardIndex + 1);
     for (int i = context.group.getFirstSegmentIndex(context.shardIndex); i < endIndex; i++) {
       Postings postings = part.getPostings(i);
-      docFreq += postings == null ? 0 : postings.getDocFreq();
+      docFreq += postings == null ? 0 : context.group.getSegments()[i].countLiveDocs(postings);
     }
     return docFreq;
   }

@@ -38,7 +38,7 @@ final class CrossFieldTermQuery extends Query {
   public Query rewrite(IndexSearcher searcher) throws IOException {
     IndexReader reader = searcher.getIndexReader();
     List<TermEntry> entries = new ArrayList<>();
-    long maxFrequency = reader.maxDoc();
+    long maxFrequency = reader.numDocs();
     for (BoostedTerm boosted : terms) {
       TermStates states = TermStates.build(searcher, boosted.term(), true);
       if (states.docFreq() > 0) {

@@ -58,7 +58,9 @@ final class DocumentHashes {
   private static int[] computeIdHashes(LeafReader reader) throws IOException {
     int[] hashes = new int[reader.maxDoc()];
     FixedBitSet topLevelDocs = new FixedBitSet(hashes.length);
-    TermsEnum ids = Terms.getTerms(reader, MetaFields.ID).iterator();
+    // Older snapshots share the result, so it includes the IDs that are deleted in this one.
+    Terms terms = SegmentReader.getIndex(reader.getContext()).findTerms(MetaFields.ID);
+    TermsEnum ids = terms == null ? TermsEnum.EMPTY : terms.iterator();
     PostingsEnum docs = null;
     for (BytesRef id = ids.next(); id != null; id = ids.next()) {
       Cancellation.getCurrent().countSteps(1);

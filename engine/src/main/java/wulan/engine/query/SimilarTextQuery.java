@@ -126,8 +126,7 @@ final class SimilarTextQuery extends Query {
           entry.getValue() < selection.minTermFrequency() ? 0 : reader.docFreq(entry.getKey());
       if (docFreq >= Math.max(1, selection.minDocFrequency())
           && docFreq <= selection.maxDocFrequency()) {
-        // A frequency counts deleted documents, so it can exceed the number of live ones.
-        float idf = similarity.idf(docFreq, Math.max(docFreq, reader.numDocs()));
+        float idf = similarity.idf(docFreq, reader.numDocs());
         terms.add(new ScoredTerm(entry.getKey(), entry.getValue() * idf));
       }
     }

@@ -13,13 +13,13 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedSetSelector;
-import org.apache.lucene.search.SortedSetSortField;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SortKey;
 import wulan.engine.document.SchemaField;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.TermSortField;
 import wulan.engine.index.Workspace;
 import wulan.engine.store.ShardSnapshot;
 import wulan.state.mapping.FieldType;
@@ -55,11 +55,7 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
     SortedSetSelector.Type selector = getSelector();
     boolean missingLast = key.missing().equals(SortKey.MISSING_LAST);
     if (!hasSubstitute()) {
-      return new SortedSetSortField(
-          path,
-          key.descending(),
-          selector,
-          missingLast != key.descending() ? SortField.STRING_LAST : SortField.STRING_FIRST);
+      return new TermSortField(path, key.descending(), selector, missingLast != key.descending());
     }
     BytesRef missingTerm = toTerm(key.missing());
     return new SortField(

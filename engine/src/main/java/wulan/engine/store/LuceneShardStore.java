@@ -128,7 +128,6 @@ final class LuceneShardStore implements ShardStore {
             collector,
             usage,
             filterStatistics,
-            state::hasDeletedDocs,
             this::recommitIdleStore);
   }
 

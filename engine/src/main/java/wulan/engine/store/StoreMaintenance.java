@@ -18,7 +18,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.IOBooleanSupplier;
 import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
@@ -49,9 +48,6 @@ final class StoreMaintenance implements Closeable {
   private static final int FLUSH_RETRY_TICK_COUNT = 4;
   private static final int READ_RETRY_TICK_COUNT = 4;
   private static final int SEARCH_IDLE_TICK_COUNT = 20;
-
-  /** After this long without a write or a search, no client is likely to be paging. */
-  private static final int UNUSED_TICK_COUNT = 120;
 
   private final StoreLimits limits;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -112,18 +108,9 @@ final class StoreMaintenance implements Closeable {
       ValueCollector collector,
       TailUsage usage,
       FilterStatistics filterStatistics,
-      BooleanSupplier hasDeletedDocs,
       IORunnable mergeListener) {
     Shard shard =
-        new Shard(
-            directory,
-            health,
-            compactor,
-            collector,
-            usage,
-            filterStatistics,
-            hasDeletedDocs,
-            mergeListener);
+        new Shard(directory, health, compactor, collector, usage, filterStatistics, mergeListener);
     shards.add(shard);
     return shard;
   }
@@ -199,7 +186,6 @@ final class StoreMaintenance implements Closeable {
     private final ValueCollector collector;
     private final TailUsage usage;
     private final FilterStatistics filterStatistics;
-    private final BooleanSupplier hasDeletedDocs;
     private final IORunnable mergeListener;
     private final TrafficMix traffic = new TrafficMix();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
@@ -214,9 +200,6 @@ final class StoreMaintenance implements Closeable {
     private volatile long lastWriteTick = tick;
     private volatile boolean idleCheckPending = true;
 
-    /** Whether a compaction waits for the next write; see {@link #scheduleCompaction}. */
-    private volatile boolean compactionDeferred;
-
     private Shard(
         StoreDirectory directory,
         StoreHealth health,
@@ -224,10 +207,8 @@ final class StoreMaintenance implements Closeable {
         ValueCollector collector,
         TailUsage usage,
         FilterStatistics filterStatistics,
-        BooleanSupplier hasDeletedDocs,
         IORunnable mergeListener) {
       this.directory = directory;
-      this.hasDeletedDocs = hasDeletedDocs;
       this.health = health;
       this.collector = collector;
       this.filterStatistics = filterStatistics;
@@ -278,9 +259,6 @@ final class StoreMaintenance implements Closeable {
         scheduleFlush();
       } else if (usedBytes.get() > limits.tailBudgetBytes()) {
         scheduleLargestFlush();
-      } else if (compactionDeferred) {
-        compactionDeferred = false;
-        scheduleMerge();
       }
     }
 
@@ -344,7 +322,7 @@ final class StoreMaintenance implements Closeable {
       scheduleReadRetry();
       if (traffic.endPeriod() && isSearched() && !isIdle()) {
         scheduleCompaction(getMaxTailDocCount());
-      } else if ((idleCheckPending && isIdle()) || (compactionDeferred && isUnused())) {
+      } else if (idleCheckPending && isIdle()) {
         idleCheckPending = false;
         scheduleCompaction(limits.idleDocCount());
       } else if (mergeRequested
@@ -354,21 +332,9 @@ final class StoreMaintenance implements Closeable {
       }
     }
 
-    private boolean isUnused() {
-      return tick - Math.max(lastWriteTick, lastSearchTick) >= UNUSED_TICK_COUNT;
-    }
-
-    /**
-     * Starts the work that a search or the end of the writes has made due. Dropping deleted
-     * documents changes the term statistics and with them the order of hits, so that a client that
-     * pages by score would see hits twice. Such work therefore waits for a write, which changes the
-     * statistics anyway, or until the shard is unused.
-     */
+    /** Starts the work that a search or the end of the writes has made due. */
     private void scheduleCompaction(int minTailDocCount) {
-      compactionDeferred = !isUnused() && hasDeletedDocs.getAsBoolean();
-      if (compactionDeferred) {
-        return;
-      } else if (usage.getActiveDocCount() >= minTailDocCount) {
+      if (usage.getActiveDocCount() >= minTailDocCount) {
         scheduleFlush();
       } else {
         scheduleMerge();

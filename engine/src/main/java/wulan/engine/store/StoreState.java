@@ -327,11 +327,6 @@ final class StoreState {
     previous.close();
   }
 
-  /** Returns whether the term statistics of searches count any deleted document. */
-  boolean hasDeletedDocs() {
-    return snapshot.getViews().stream().anyMatch(view -> view.deletedDocCount() > 0);
-  }
-
   private StoreSnapshot createSnapshot() {
     return new StoreSnapshot(segments.retainSegments(), segments.createViews(), appliedSeqNo);
   }

@@ -111,11 +111,8 @@ class GroupExecutorTest {
     checkSearches(expectedSeqNos);
   }
 
-  /**
-   * Dropping a deleted document changes scores, which a client that pages by score would notice.
-   */
   @Test
-  void reordersASegmentWithDeletionsOnlyAfterAWrite() throws IOException {
+  void reordersASegmentWithDeletionsWithoutAWrite() throws IOException {
     shard.addDocuments(1_100, n -> "{\"kind\":\"k%d\"}".formatted(n % 4));
     shard.getStore().forceMerge(1);
     shard.deleteDocument("7");
@@ -123,8 +120,6 @@ class GroupExecutorTest {
     for (int i = 0; i < 20_000; i++) {
       findMatches(i < 5_000 ? "{'match_all':{}}" : "{'term':{'kind':'k1'}}");
     }
-    assertThat(getSortFields()).isEmpty();
-    shard.deleteDocument("8");
     TestIndices.waitUntil(() -> getSortFields().equals(List.of("kind")));
   }
 

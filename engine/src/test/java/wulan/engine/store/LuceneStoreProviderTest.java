@@ -57,35 +57,24 @@ class LuceneStoreProviderTest {
   }
 
   @Test
-  void keepsTermStatisticsUntilTheNextWrite() throws Exception {
+  void keepsTermStatisticsAcrossTheMergeAfterTheLastWrite() throws Exception {
     for (int round = 0; round < 3; round++) {
       for (int number = 0; number < 300; number++) {
         writeDocument("a" + number % (300 - 100 * round), "{\"title\":\"sepeda\"}");
       }
       if (round < 2) {
         store.commitStore(new byte[0]);
-        // The merge that this commit starts must not overlap the reads below.
-        TestIndices.waitUntil(
-            () -> {
-              store.refreshReader();
-              return readFrequency() == 300;
-            });
       }
     }
-    store.refreshReader();
-    int frequency = readFrequency();
-    assertThat(frequency).isGreaterThan(300);
-    // Longer than the time after which a shard without deletions is compacted.
-    Thread.sleep(4_000);
-    store.refreshReader();
-    assertThat(readFrequency()).isEqualTo(frequency);
-
-    writeDocument("b", "{}");
-    store.commitStore(new byte[0]);
+    // The last round has replaced 300 documents, of which the background work drops at least 200.
     TestIndices.waitUntil(
         () -> {
           store.refreshReader();
-          return readFrequency() < frequency;
+          try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID)) {
+            assertThat(readFrequency()).isEqualTo(300);
+            assertThat(snapshot.getReader().getSumTotalTermFreq("title")).isEqualTo(300);
+            return snapshot.getMaxDoc() <= 400;
+          }
         });
   }
 

@@ -2,24 +2,16 @@ package wulan.server.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.runtime.Json;
 import wulan.server.TestCluster;
 
 class QueryLoadKnownIssuesTest {
-  private static final String DEFINITION =
-      """
-      {"settings": {"number_of_shards": 1, "number_of_replicas": 0},
-       "mappings": {"properties": {"code": {"type": "keyword"}, "title": {"type": "text"}}}}""";
-
   private static TestCluster cluster;
 
   @BeforeAll
@@ -30,23 +22,6 @@ class QueryLoadKnownIssuesTest {
   @AfterAll
   static void stopCluster() throws IOException {
     cluster.close();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A flush drops deleted documents from the term statistics, which changes scores.",
-      withExceptions = AssertionError.class)
-  void keepsScoresAcrossAFlushWithoutAWrite() {
-    new SearchServer(cluster.getUri(0))
-        .loadIndex(
-            "titles",
-            DEFINITION,
-            List.of(createListing("1", "sepeda"), createListing("2", "sepeda")));
-    cluster.sendOk("PUT", "/titles/_doc/2", createListing("2", "mobil").toString());
-    double score = getTopScore("titles");
-    cluster.sendOk("POST", "/titles/_flush", null);
-    cluster.sendOk("POST", "/titles/_refresh", null);
-    assertThat(getTopScore("titles")).isEqualTo(score);
   }
 
   @Test
@@ -74,16 +49,5 @@ class QueryLoadKnownIssuesTest {
             .length();
     cluster.sendExpecting(200, "PUT", "/_cluster/settings", sizeLimit.formatted("null"));
     assertThat(responseLength).isLessThan(3 << 19);
-  }
-
-  private static ObjectNode createListing(String id, String title) {
-    return Json.createObject().put("id", id).put("title", title);
-  }
-
-  private static double getTopScore(String index) {
-    return cluster
-        .sendOk("GET", "/" + index + "/_search?q=title:sepeda", null)
-        .at("/hits/max_score")
-        .asDouble();
   }
 }

@@ -73,7 +73,7 @@ public final class DiskSegment extends Segment {
    */
   public DiskSegment(StoreFiles files, String name, boolean verifiesBlocks) throws IOException {
     file = new ReadableFile(files.getDirectory(), name);
-    List<Closeable> resources = new ArrayList<>(List.of(file));
+    List<Closeable> resources = new ArrayList<>(List.of(fieldLengths, file));
     // An index is rebuilt from the records only if a read of the file has already failed before.
     boolean unreadable = file.hasUnreadableRange();
     try {
@@ -176,6 +176,17 @@ public final class DiskSegment extends Segment {
     if (!layout2) {
       blocks.preloadSections();
       cachedRecords.preloadFrames();
+    }
+  }
+
+  /** Restores the field lengths that searches have needed from this merge's {@code inputs}. */
+  void preloadFieldLengths(List<SegmentView> inputs) throws IOException {
+    if (index != null) {
+      for (SegmentView input : inputs) {
+        for (String field : input.segment().fieldLengths.listRestoredFields()) {
+          fieldLengths.preloadField(index, field);
+        }
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.FieldLengths;
 
 /**
  * A contiguous range of a shard's history: <em>records</em>, which are writes and tombstones in
@@ -20,6 +21,9 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
 
   /** The result of a lookup that finds no record, or no document. */
   public static final int NONE = -1;
+
+  /** A file closes it with its last reference. That of a tail reserves no memory. */
+  final FieldLengths fieldLengths = new FieldLengths();
 
   private FixedBitSet deletedDocs = new FixedBitSet(0);
   private int deletedDocCount;

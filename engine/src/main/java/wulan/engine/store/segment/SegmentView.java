@@ -7,6 +7,7 @@ import java.util.List;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.LiveDocuments;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
 import wulan.replication.LostDocumentException;
@@ -153,6 +154,9 @@ public record SegmentView(
 
   /** Returns a reader for searches, which needs no closing; see {@link GuardedIndex}. */
   public LeafReader openReader() throws IOException {
-    return new SegmentReader(IncompleteDocuments.guardIndex(this), liveDocs, getLiveDocCount());
+    return new SegmentReader(
+        IncompleteDocuments.guardIndex(this),
+        liveDocs == null ? null : new LiveDocuments(liveDocs, segment.fieldLengths),
+        getLiveDocCount());
   }
 }

@@ -127,11 +127,16 @@ public final class SegmentWriter {
     return droppedSeqNo;
   }
 
-  private static DiskSegment openWrittenSegment(StoreFiles files, String name) throws IOException {
+  private DiskSegment openWrittenSegment(StoreFiles files, String name) throws IOException {
     DiskSegment segment = new DiskSegment(files, name, false);
-    if (segment.needsReindexing()) {
+    try {
+      if (segment.needsReindexing()) {
+        throw new IOException("the new segment " + name + " does not match its checksums");
+      }
+      segment.preloadFieldLengths(task.inputs());
+    } catch (IOException | RuntimeException exception) {
       segment.releaseReference();
-      throw new IOException("the new segment " + name + " does not match its checksums");
+      throw exception;
     }
     return segment;
   }

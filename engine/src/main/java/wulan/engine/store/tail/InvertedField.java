@@ -23,6 +23,7 @@ final class InvertedField {
   private final TermDictionary dictionary = new TermDictionary();
   private final PostingLists lists;
   private final @Nullable ValueColumn norms;
+  private final ValueColumn lengths = new ValueColumn();
 
   private int docCount;
   private int docLimit;
@@ -124,6 +125,8 @@ final class InvertedField {
       norms.addValue(norm);
       norms.finishDocument(doc);
     }
+    lengths.addValue(options == IndexOptions.DOCS ? uniqueTermCount : length);
+    lengths.finishDocument(doc);
     docLimit = doc + 1;
     docCount += length == 0 ? 0 : 1;
     postingCount += uniqueTermCount;
@@ -165,12 +168,14 @@ final class InvertedField {
         options,
         docLimit,
         norms == null ? Impacts.DEFAULT_NORM : minNorm,
+        lengths.createView(null),
         statistics);
   }
 
   long getMemoryBytes() {
     return dictionary.getMemoryBytes()
         + lists.getMemoryBytes()
+        + lengths.getMemoryBytes()
         + (norms == null ? 0 : norms.getMemoryBytes());
   }
 }

@@ -9,6 +9,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.ArrayPostings;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.Column;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Impacts;
 import wulan.engine.index.PositionBatch;
@@ -28,12 +29,15 @@ final class TailTerms extends FieldTerms {
   /** No document with a term has a lower norm. */
   private final int minNorm;
 
+  private final @Nullable Column lengths;
+
   TailTerms(
       TermDictionary.View dictionary,
       PostingLists lists,
       IndexOptions options,
       int docLimit,
       int minNorm,
+      @Nullable Column lengths,
       Statistics statistics) {
     super(options, statistics);
     this.dictionary = dictionary;
@@ -41,6 +45,12 @@ final class TailTerms extends FieldTerms {
 
     this.docLimit = docLimit;
     this.minNorm = minNorm;
+    this.lengths = lengths;
+  }
+
+  @Override
+  protected @Nullable Column findLengths() {
+    return lengths;
   }
 
   /** Its constructor reads nothing of the terms, which may not be cached yet. */

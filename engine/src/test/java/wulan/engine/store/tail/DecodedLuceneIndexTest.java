@@ -10,24 +10,30 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.DoublePoint;
+import org.apache.lucene.document.Field;
 import org.apache.lucene.document.InetAddressPoint;
 import org.apache.lucene.document.IntPoint;
 import org.apache.lucene.document.LatLonPoint;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.SortedSetDocValuesField;
+import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.NumericUtils;
 import org.junit.jupiter.api.Test;
 import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
 import wulan.engine.index.Column;
+import wulan.engine.index.FieldLengths;
+import wulan.engine.index.LiveDocuments;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
 import wulan.state.mapping.GeoPoint;
@@ -62,6 +68,27 @@ class DecodedLuceneIndexTest {
               SchemaField.encodeAddress("10.0.0.1"), SchemaField.encodeAddress("10.0.0.2"));
       assertThat(DocValues.getSortedSet(new SegmentReader(index, null, 2), "host").nextDoc())
           .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void excludesDeletedDocumentsFromStatistics() throws IOException {
+    ByteBuffersDirectory directory = new ByteBuffersDirectory();
+    try (IndexWriter writer = new IndexWriter(directory, new IndexWriterConfig())) {
+      for (String text : List.of("sepeda ".repeat(333), "sepeda mobil ".repeat(77))) {
+        writer.addDocument(List.of(new TextField("title", text, Field.Store.NO)));
+      }
+    }
+    try (DirectoryReader reader = DirectoryReader.open(directory);
+        FieldLengths lengths = new FieldLengths()) {
+      SegmentIndex index = new DecodedLuceneIndex(reader.leaves().getFirst().reader());
+      SegmentReader live =
+          new SegmentReader(
+              index, new LiveDocuments(new FixedBitSet(new long[] {1}, 2), lengths), 1);
+      assertThat(live.docFreq(new Term("title", "sepeda"))).isEqualTo(1);
+      assertThat(live.docFreq(new Term("title", "mobil"))).isZero();
+      assertThat(live.getDocCount("title")).isEqualTo(1);
+      assertThat(live.getSumTotalTermFreq("title")).isEqualTo(333);
     }
   }
 

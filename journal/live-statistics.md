@@ -1,0 +1,24 @@
+# Scores changed without a write
+
+**Found by** a review of paging, and independent tests of answers and of facets. Successive pages by score repeated and skipped hits
+although nothing was written: after a commit, a flush for memory, a merge that ended after the last write, or a change of the copy.
+
+**Cause.** Term statistics counted deleted documents, which each copy drops at its own times. Terms that only deleted documents had
+also displaced others from fuzzy and prefix expansions.
+
+**Fix.** `SegmentReader` reports the terms and statistics of its live documents, to the search kernel and to Lucene's queries. A document
+frequency is an intersection with the live documents. The average length needs exact lengths: the tail records them, and a file's are its
+norms if their sum is the token count, and are otherwise restored from its postings once. No format changes, and a shard without
+deletions scores as before. Compaction no longer waits for a write.
+
+Lucene's keyword comparator pairs doc-value ordinals with indexed terms, and fails if one is hidden. `TermSortField` therefore gives it the
+segment with its deleted documents.
+
+The choice of copies by a hash of the query stays. During a rolling upgrade, nodes of 0.2.0 still count deleted documents, and
+format 2 contains that rule. It can go when 0.2.0 is no longer a source of upgrades.
+
+**Tests.** `LiveStatisticsTest` compares an edited index with a new index of its live documents. `ReferenceIndex` now compares snapshots with a
+Lucene index of only their live documents. `keepsTermStatisticsAcrossTheMergeAfterTheLastWrite` covers the background merge, and
+`DecodedLuceneIndexTest.excludesDeletedDocumentsFromStatistics` the segments of 0.1.0.
+
+**Cost.** A tail keeps 16 more bytes for each indexed field of a document, and a file up to about 2 for each scored field.
