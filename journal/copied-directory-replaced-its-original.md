@@ -11,8 +11,8 @@ The simulator showed three effects for a shard with one in-sync copy.
 
 **What remains.** The copy still joins. If it lacks no write that another machine has heard of, all disks are the same as after a move, so
 only a ban on every move after a crash would refuse it. If it lacks an acknowledged write, the other in-sync copy or the witnesses show that before
-its shard serves, within the limits in `sole-copy-on-a-rolled-back-disk.md`. The wait has a timeout because offline marks are never
-acknowledged when most data nodes move at once; the fence needs no clock.
+its shard serves, within the limits in `sole-copy-on-a-rolled-back-disk.md`. The timeout of the wait was
+replaced later; see `copy-joined-beside-a-leased-original.md`.
 
 **Cost.** A node that moves after a crash joins up to 10 s later. A crashed sole copy waits for one more fsync on its witnesses. Format version 3
 adds the fence to `WalMark.Read` and to `witness/wal-marks`.

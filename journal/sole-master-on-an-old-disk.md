@@ -15,7 +15,7 @@ It finds one that has moved by its heartbeats, and skips one whose disk is empty
 | no commit without a witness | In a cluster of two machines, the failure of the data node would stop the writes on the master. |
 
 **What no design detects.** If no node that the old disk names has stored anything since the backup, all that the master can ask is
-the same as after a crash at the time of the backup. That is so on one machine, and when no witness was reachable. The only remedy is the last row above.
+the same as after a crash at the time of the backup. That is so on one machine, and when no witness was reachable. Such changes are no longer acknowledged; see `acknowledged-without-a-mark.md`.
 
 **Cost.**
 

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class FrameFile<T> {
 
   private final Disk disk;
   private final String name;
+  private final IntSupplier formatVersion;
   private final Codec<T> codec;
   private final int reservedBytes;
   private @Nullable DiskFile file;
@@ -58,6 +60,12 @@ public final class FrameFile<T> {
    * full disk.
    */
   public FrameFile(Disk disk, String name, Class<T> type, int reservedBytes) {
+    this(disk, name, type, reservedBytes, () -> FormatVersions.BASE);
+  }
+
+  /** {@code formatVersion} supplies the version in which each record is written. */
+  FrameFile(Disk disk, String name, Class<T> type, int reservedBytes, IntSupplier formatVersion) {
+    this.formatVersion = formatVersion;
     this.reservedBytes = reservedBytes;
     this.disk = disk;
     this.name = name;
@@ -161,7 +169,7 @@ public final class FrameFile<T> {
 
   /** Writes and fsyncs a frame at {@code position}, and returns its end. */
   private long writeFrame(DiskFile destination, long position, T record) throws IOException {
-    byte[] payload = codec.encodeVersioned(record, FormatVersions.BASE);
+    byte[] payload = codec.encodeVersioned(record, formatVersion.getAsInt());
     ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + payload.length);
     frame.putInt(payload.length).putInt(computeChecksum(ByteBuffer.wrap(payload)));
     frame.putInt(computeChecksum(frame.slice(0, 8))).put(payload).flip();

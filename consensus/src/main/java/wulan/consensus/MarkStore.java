@@ -4,14 +4,18 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
+import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
@@ -19,6 +23,7 @@ import wulan.runtime.Request;
 import wulan.runtime.Rpc;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -61,7 +66,10 @@ public final class MarkStore {
   /** {@code complete} is false if earlier marks were lost with a corrupt file. */
   record StoredMarks(SortedMap<NodeId, StoredMark> marks, boolean complete) {}
 
-  record StoredMark(long sequence, long bootId) {}
+  record StoredMark(
+      long sequence,
+      long bootId,
+      @Since(value = 3, droppable = true) @Nullable NodeAddress address) {}
 
   private final NodeRuntime runtime;
   private final FrameFile<StoredMarks> file;
@@ -75,11 +83,30 @@ public final class MarkStore {
   private boolean writing;
   private int recordCount;
 
-  /** Reads the stored marks and starts to serve the voters. */
-  public static void registerHandlers(NodeRuntime runtime) throws IOException {
+  /**
+   * Reads the stored marks and starts to serve the voters.
+   *
+   * @param copyTest takes a sender, and the address of its node ID's last mark. It is true for a
+   *     possible copy of a voter, whose marks would make the original's disk look old
+   */
+  public static void registerHandlers(
+      NodeRuntime runtime, BiPredicate<NodeIdentity, NodeAddress> copyTest) throws IOException {
     MarkStore store = new MarkStore(runtime);
     Rpc rpc = runtime.getLane(Lane.Kind.CONTROL).rpc();
-    rpc.registerHandler(StoreMark.class, store::storeMark);
+    rpc.registerHandler(
+        StoreMark.class,
+        (sender, request, reply) -> {
+          StoredMark last = store.marks.get(sender.id());
+          if (copyTest.test(
+              sender,
+              Objects.requireNonNullElse(last == null ? null : last.address(), sender.address()))) {
+            throw new WulanException(
+                503,
+                "node_not_connected_exception",
+                "--masters lacks the new address " + sender.address() + " of " + sender.id());
+          }
+          store.storeMark(sender, request, reply);
+        });
     rpc.registerHandler(RestoreMarks.class, store::restoreMarks);
     rpc.registerHandler(
         ReadMark.class, (sender, _, reply) -> reply.onSuccess(store.getEarlierMark(sender)));
@@ -91,7 +118,11 @@ public final class MarkStore {
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, lane.scheduler());
     file =
         new FrameFile<>(
-            runtime.getDisk().openDirectory("witness"), "marks", StoredMarks.class, RESERVED_BYTES);
+            runtime.getDisk().openDirectory("witness"),
+            "marks",
+            StoredMarks.class,
+            RESERVED_BYTES,
+            runtime.getFormat()::getVersion);
     StoredMarks stored = readMarks(file);
     marks = new TreeMap<>(stored.marks());
     complete = stored.complete();
@@ -127,7 +158,8 @@ public final class MarkStore {
 
   private void storeMark(NodeIdentity sender, StoreMark request, Callback<Mark> reply) {
     StoredMark highest =
-        raiseMark(sender.id(), new StoredMark(request.sequence(), sender.bootId()));
+        raiseMark(
+            sender.id(), new StoredMark(request.sequence(), sender.bootId(), sender.address()));
     Mark mark = new Mark(runtime.getIdentity().id(), highest.sequence());
     pendingReplies.put(sender.id(), () -> reply.onSuccess(mark));
     writeMarks();
@@ -136,7 +168,7 @@ public final class MarkStore {
   private void restoreMarks(NodeIdentity sender, RestoreMarks request, Callback<Unit> reply) {
     request
         .sequences()
-        .forEach((voterId, sequence) -> raiseMark(voterId, new StoredMark(sequence, 0)));
+        .forEach((voterId, sequence) -> raiseMark(voterId, new StoredMark(sequence, 0, null)));
     pendingReplies.put(sender.id(), () -> reply.onSuccess(Unit.INSTANCE));
     writeMarks();
   }

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,7 @@ final class MarkWriter {
   private final Lane lane;
   private final MarkTargets targets;
   private final MarkStore.StoreMark request;
-  private final Runnable onStored;
+  private final Consumer<MarkWriter> onStored;
   private final Set<Member> remainingVoters;
   private final Set<Member> confirmedWitnesses = new HashSet<>();
 
@@ -47,7 +48,11 @@ final class MarkWriter {
   private final Set<Member> unreachableWitnesses = new HashSet<>();
 
   private MarkWriter(
-      Lane lane, MarkTargets targets, long sequence, boolean witnessesOffline, Runnable onStored) {
+      Lane lane,
+      MarkTargets targets,
+      long sequence,
+      boolean witnessesOffline,
+      Consumer<MarkWriter> onStored) {
     probeTimeoutNanos = witnessesOffline ? RETRY_NANOS : PROBE_TIMEOUT_NANOS;
     this.lane = lane;
     this.targets = targets;
@@ -61,14 +66,23 @@ final class MarkWriter {
    * witnessesOffline} shortens the timeout after which a witness counts as unreachable.
    */
   static MarkWriter storeMark(
-      Lane lane, MarkTargets targets, long sequence, boolean witnessesOffline, Runnable onStored) {
+      Lane lane,
+      MarkTargets targets,
+      long sequence,
+      boolean witnessesOffline,
+      Consumer<MarkWriter> onStored) {
     MarkWriter writer = new MarkWriter(lane, targets, sequence, witnessesOffline, onStored);
     if (targets.witnesses().isEmpty()) {
-      onStored.run();
+      onStored.accept(writer);
     } else {
       writer.sendToWitnesses();
     }
     return writer;
+  }
+
+  /** Returns whether the write has ended without a mark, because no witness was reachable. */
+  boolean isSkipped() {
+    return confirmedWitnesses.isEmpty() && !unreachableWitnesses.isEmpty();
   }
 
   private void sendToWitnesses() {
@@ -172,6 +186,6 @@ final class MarkWriter {
     retryTimer.cancelTask();
     calls.values().forEach(Cancellable::cancelTask);
     probes.values().forEach(Cancellable::cancelTask);
-    onStored.run();
+    onStored.accept(this);
   }
 }

@@ -174,6 +174,14 @@ public final class RaftNode {
     }
   }
 
+  /**
+   * Returns false, and tries again to store a mark, if this sole voter has committed the entry at
+   * {@code index} without one.
+   */
+  public boolean ensureMark(long index) {
+    return storage.ensureMark(index);
+  }
+
   /** Takes the address of a running process, which can be a witness that has moved. */
   public void locateWitness(NodeIdentity process) {
     admission.locateWitness(Member.createMember(process));

@@ -45,6 +45,10 @@ final class RaftStorage {
 
   private long durableIndex;
   private long writtenIndex;
+
+  /** Below {@link #durableIndex} only while a sole voter reaches none of its witnesses. */
+  private long markedIndex;
+
   private boolean dirty;
   private boolean rewriteNeeded = true;
   private boolean writing;
@@ -106,6 +110,18 @@ final class RaftStorage {
 
   long getDurableIndex() {
     return durableIndex;
+  }
+
+  /**
+   * Returns whether a mark covers the committed entry at {@code index}, and otherwise tries to
+   * store one.
+   */
+  boolean ensureMark(long index) {
+    boolean marked = markedIndex >= Math.min(index, durableIndex);
+    if (!marked && !writing) {
+      markDirty();
+    }
+    return marked;
   }
 
   long getSequence() {
@@ -263,9 +279,10 @@ final class RaftStorage {
         log.copyEntries(firstIndex, log.getLastIndex(), Long.MAX_VALUE));
   }
 
-  private void completeWrite() {
+  private void completeWrite(MarkWriter writer) {
     writing = false;
     durableIndex = Math.max(durableIndex, writtenIndex);
+    markedIndex = writer.isSkipped() ? markedIndex : durableIndex;
     if (previousTargets != null) {
       previousTargets = null;
       dirty = true;

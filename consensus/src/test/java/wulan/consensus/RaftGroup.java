@@ -56,7 +56,7 @@ final class RaftGroup {
       appliedIndex = 0;
       leaderTerm = 0;
       try {
-        MarkStore.registerHandlers(runtime);
+        MarkStore.registerHandlers(runtime, (_, _) -> false);
         raft = new RaftNode(runtime, listedVoters.stream().map(Voter::getAddress).toList(), this);
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
@@ -164,7 +164,7 @@ final class RaftGroup {
     witnessMembers.put(
         machine.getAddress(), new Member(runtime.getIdentity().id(), machine.getAddress()));
     try {
-      MarkStore.registerHandlers(runtime);
+      MarkStore.registerHandlers(runtime, (_, _) -> false);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

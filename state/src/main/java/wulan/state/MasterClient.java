@@ -14,7 +14,11 @@ public interface MasterClient {
   enum Completion {
     /** Committed, and applied on this node. */
     APPLIED_LOCALLY,
-    /** Also applied on every node that still holds a state lease: for clients' metadata changes. */
+    /** Also applied on every node that still holds a state lease. */
+    VISIBLE,
+    /**
+     * Also covered by a witness mark, if the master has a witness: for clients' metadata changes.
+     */
     ACKNOWLEDGED
   }
 

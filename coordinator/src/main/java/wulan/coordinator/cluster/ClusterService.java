@@ -50,10 +50,12 @@ public final class ClusterService {
     controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
     dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     view = new LeasedClusterView(dataLoop, runtime.getIdentity());
+    MasterAddresses masterAddresses;
     try {
       membership = new MembershipFile(runtime);
-      MarkStore.registerHandlers(runtime);
       applier = new StateApplier(runtime, membership, view);
+      masterAddresses = new MasterAddresses(masters, applier::getState);
+      MarkStore.registerHandlers(runtime, masterAddresses::refusesProcess);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -62,7 +64,7 @@ public final class ClusterService {
     masterClient = new RetryingMasterClient(runtime, caller, view);
     heartbeatClient =
         new HeartbeatClient(
-            runtime, localNode, clusterName, masters, membership, applier, caller, poller);
+            runtime, localNode, clusterName, masterAddresses, membership, applier, caller, poller);
     applier.setProgressListener(
         () ->
             controlLoop.executeTask(

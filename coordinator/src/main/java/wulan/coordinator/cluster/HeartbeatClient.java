@@ -2,7 +2,6 @@ package wulan.coordinator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +41,7 @@ final class HeartbeatClient {
   private final Lane lane;
   private final NodeInfo localNode;
   private final String clusterName;
-  private final List<NodeAddress> masters;
+  private final MasterAddresses masters;
   private final MembershipFile membership;
   private final StateApplier applier;
   private final MasterCaller caller;
@@ -62,7 +61,7 @@ final class HeartbeatClient {
       NodeRuntime runtime,
       NodeInfo localNode,
       String clusterName,
-      List<NodeAddress> masters,
+      MasterAddresses masters,
       MembershipFile membership,
       StateApplier applier,
       MasterCaller caller,
@@ -78,7 +77,13 @@ final class HeartbeatClient {
     this.poller = poller;
     lane.network().registerHandler(Heartbeat.Reply.class, this::handleReply);
     lane.network()
-        .registerHandler(Heartbeat.Probe.class, (sender, _) -> sendHeartbeat(sender.address()));
+        .registerHandler(
+            Heartbeat.Probe.class,
+            (sender, _) -> {
+              if (!masters.refusesProcess(sender, sender.address())) {
+                sendHeartbeat(sender.address());
+              }
+            });
     lane.network()
         .addDisconnectListener(
             address -> {
@@ -113,14 +118,15 @@ final class HeartbeatClient {
     long silenceNanos =
         current == null ? Long.MAX_VALUE : lane.scheduler().getNanos() - current.receivedNanos();
     if (current == null) {
-      logWarning(refusal != null ? refusal : "no master answers at " + masters);
+      logWarning(
+          refusal != null ? refusal : "no master answers at " + masters.getListedAddresses());
     } else if (silenceNanos > MASTER_LOST_NANOS) {
       handleMasterLoss(current, "it is silent");
     } else {
       sendHeartbeat(current.master());
     }
     if (silenceNanos > SEARCH_AFTER_NANOS) {
-      masters.stream()
+      masters.getListedAddresses().stream()
           .filter(address -> current == null || !address.equals(current.master()))
           .forEach(this::sendHeartbeat);
     }

@@ -1,7 +1,6 @@
 package wulan.coordinator.cluster;
 
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
 import wulan.runtime.Lane;
@@ -51,9 +50,12 @@ final class RetryingMasterClient implements MasterClient {
                         state -> {
                           if (outcome.refusal() != null) {
                             callback.onFailure(outcome.refusal().toException());
-                          } else if (completion == Completion.ACKNOWLEDGED) {
-                            awaitAcknowledgement(
-                                outcome.version(), remainingNanos.getAsLong(), callback);
+                          } else if (completion != Completion.APPLIED_LOCALLY) {
+                            requestAcknowledgement(
+                                new MasterCalls.AwaitAcknowledgement(
+                                    outcome.version(), null, completion == Completion.ACKNOWLEDGED),
+                                remainingNanos.getAsLong(),
+                                callback);
                           } else {
                             callback.onSuccess(state);
                           }
@@ -75,17 +77,21 @@ final class RetryingMasterClient implements MasterClient {
   @Override
   public void awaitAcknowledgement(
       long version, long timeoutNanos, Callback<ClusterState> callback) {
-    requestAcknowledgement(null, version, timeoutNanos, callback);
+    requestAcknowledgement(
+        new MasterCalls.AwaitAcknowledgement(version, null, false), timeoutNanos, callback);
   }
 
   @Override
   public void awaitNodeAcknowledgement(
       NodeId nodeId, long version, long timeoutNanos, Callback<ClusterState> callback) {
-    requestAcknowledgement(nodeId, version, timeoutNanos, callback);
+    requestAcknowledgement(
+        new MasterCalls.AwaitAcknowledgement(version, nodeId, false), timeoutNanos, callback);
   }
 
   private void requestAcknowledgement(
-      @Nullable NodeId nodeId, long version, long timeoutNanos, Callback<ClusterState> callback) {
+      MasterCalls.AwaitAcknowledgement request,
+      long timeoutNanos,
+      Callback<ClusterState> callback) {
     Callback<Unit> onAcknowledged =
         Callback.createCallback(
             _ -> callback.onSuccess(view.getState()),
@@ -95,14 +101,13 @@ final class RetryingMasterClient implements MasterClient {
                         503,
                         NOT_ACKNOWLEDGED,
                         "state version "
-                            + version
-                            + " is committed, but a node may still serve an earlier one")));
+                            + request.version()
+                            + " is committed, but a node may still serve an earlier one"
+                            + (request.needsMark()
+                                ? ", or the only master reaches no witness"
+                                : ""))));
     stateLoop.executeTask(
-        () ->
-            caller.callMaster(
-                new MasterCalls.AwaitAcknowledgement(version, nodeId),
-                timeoutNanos,
-                bindToDataLoop(onAcknowledged)));
+        () -> caller.callMaster(request, timeoutNanos, bindToDataLoop(onAcknowledged)));
   }
 
   private <T> Callback<T> bindToDataLoop(Callback<T> callback) {

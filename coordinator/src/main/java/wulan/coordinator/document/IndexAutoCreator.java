@@ -118,7 +118,7 @@ final class IndexAutoCreator {
     // Once the write is acknowledged, a get through any other node must find the index.
     masterClient.submitRequest(
         request,
-        MasterClient.Completion.ACKNOWLEDGED,
+        MasterClient.Completion.VISIBLE,
         Math.max(MIN_TIMEOUT_NANOS, deadlineNanos - scheduler.getNanos()),
         callback);
   }

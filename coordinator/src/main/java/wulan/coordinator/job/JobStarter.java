@@ -106,9 +106,7 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
         .masterClient()
         .submitRequest(
             new JobRequest.Start(job),
-            detached
-                ? MasterClient.Completion.ACKNOWLEDGED
-                : MasterClient.Completion.APPLIED_LOCALLY,
+            detached ? MasterClient.Completion.VISIBLE : MasterClient.Completion.APPLIED_LOCALLY,
             JobContext.CALL_TIMEOUT_NANOS,
             Callback.createCallback(
                 started::onSuccess,

@@ -78,7 +78,7 @@ public final class SnapshotService {
             request ->
                 masterClient.submitRequest(
                     request,
-                    MasterClient.Completion.ACKNOWLEDGED,
+                    MasterClient.Completion.VISIBLE,
                     timeoutNanos,
                     callback.onResult(_ -> callback.onSuccess(request.run())))));
   }

@@ -337,6 +337,13 @@ final class ControlPlaneCluster {
     return node;
   }
 
+  /** Adds a stopped master that no other node lists. */
+  Node addMaster(String host) {
+    Node node = new Node(host, true, false);
+    nodes.add(node);
+    return node;
+  }
+
   /** Exempts the changes so far from the checks, because the masters are about to lose them. */
   void allowRollback() {
     hashes.clear();

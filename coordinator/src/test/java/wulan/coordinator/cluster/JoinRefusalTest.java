@@ -94,6 +94,32 @@ class JoinRefusalTest {
   }
 
   @Test
+  void cloneWaitsWhileMostDataNodesCanRenewTheLeaseOfItsOriginal() {
+    Node clone = createClone();
+    cluster.isolateNode(target, cluster.dataNodes.get(1));
+    clone.startNode();
+
+    assertRefused(clone, "wulan admin forget");
+    assertThat(target.hasLease()).isTrue();
+
+    cluster.network.healPartitions();
+    cluster.network.partitionNetwork(
+        List.of(target.getAddress()), cluster.masters.stream().map(Node::getAddress).toList());
+    cluster.runUntil(() -> observer.seesOnline(clone));
+    assertThat(target.hasLease()).isFalse();
+  }
+
+  @Test
+  void allDataNodesMoveAfterACrash() {
+    for (Node node : List.copyOf(cluster.dataNodes)) {
+      node.machine.losePower();
+      cluster.addDataNode("moved-" + node.name).restartWithDisk(node.machine.getDisk().copyDisk());
+    }
+
+    cluster.awaitConvergence();
+  }
+
+  @Test
   void mastersThatLostVersionsAreRefusedUntilTheirCurrentDisksReturn() {
     List<SimulatedDisk> currentDisks = restoreMasterBackups();
     // The restored masters pass the lost version, so that only its content tells them apart.

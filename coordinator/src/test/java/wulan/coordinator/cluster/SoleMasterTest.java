@@ -6,9 +6,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.simulation.SimulatedDisk;
+import wulan.state.BootSummary;
 import wulan.state.ClusterState;
 import wulan.state.ForgetNodeRequest;
 import wulan.state.MasterClient.Completion;
+import wulan.state.RecordShutdownRequest;
 
 /** The witnesses of a cluster's only master, which detect that its disk is old. */
 class SoleMasterTest {
@@ -89,6 +91,72 @@ class SoleMasterTest {
     master.restartNode();
 
     cluster.awaitConvergence();
+  }
+
+  /** A restart on an earlier disk would undo the change, and no node could detect that. */
+  @Test
+  void changeWithoutAMarkIsAcknowledgedOnceAWitnessReturns() {
+    cluster.dataNodes.forEach(this::stopCleanly);
+
+    List<ClusterState> results = master.addIndexAsync("listings", Completion.ACKNOWLEDGED);
+    cluster.runSeconds(15);
+
+    assertThat(master.hasIndex("listings")).isTrue();
+    assertThat(results).isEmpty();
+    first.startNode();
+    cluster.runUntil(() -> !results.isEmpty());
+  }
+
+  @Test
+  void copyAtAnUnlistedAddressDoesNotReplaceThePausedOriginal() {
+    master.machine.setPaused(true);
+    Node copy = startAtNewAddress();
+    cluster.runSeconds(5);
+    second.restartNode();
+    cluster.runSeconds(5);
+
+    assertThat(copy.isLeader()).isFalse();
+    copy.machine.killProcess();
+    master.machine.setPaused(false);
+    first.addIndex("listings");
+    master.restartNode();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void runningNodesFollowAMasterThatMovesAfterACleanShutdown() {
+    stopCleanly(master);
+    Node moved = startAtNewAddress();
+
+    cluster.runUntil(() -> first.seesOnline(moved) && second.seesOnline(moved));
+  }
+
+  @Test
+  void nodesThatListItsNewAddressFollowAMasterThatMovesAfterACrash() {
+    master.machine.killProcess();
+    Node moved = startAtNewAddress();
+    for (Node node : List.of(first, second)) {
+      node.listedMasters = moved.listedMasters;
+      node.restartNode();
+    }
+
+    cluster.runUntil(() -> first.seesOnline(moved) && second.seesOnline(moved));
+  }
+
+  private Node startAtNewAddress() {
+    Node node = cluster.addMaster("other-host");
+    node.name = master.name;
+    node.listedMasters = List.of(node.getAddress());
+    node.restartWithDisk(master.machine.getDisk().copyDisk());
+    return node;
+  }
+
+  private void stopCleanly(Node node) {
+    node.submitRequest(
+        new RecordShutdownRequest(new BootSummary(node.runtime.getIdentity().bootId(), 0, 1)),
+        Completion.APPLIED_LOCALLY);
+    cluster.runSeconds(1);
+    node.machine.killProcess();
   }
 
   private void assertOldDiskIsDetected() {

@@ -90,10 +90,13 @@ public final class MasterCalls {
    *
    * @param nodeId the only node that the answer must cover, or null for all. Format version 2 omits
    *     it, which can only delay the answer
+   * @param needsMark whether a witness mark must cover {@code version} too
    */
   @TypeId(507)
   public record AwaitAcknowledgement(
-      long version, @Since(value = 3, droppable = true) @Nullable NodeId nodeId)
+      long version,
+      @Since(value = 3, droppable = true) @Nullable NodeId nodeId,
+      @Since(value = 3, droppable = true) boolean needsMark)
       implements Request<Unit> {}
 
   /** Runs a read-only request. */

@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Leases;
 import wulan.master.protocol.MasterCalls;
@@ -110,7 +111,7 @@ final class AcknowledgementTracker {
   void handleTick() {
     long now = scheduler.getNanos();
     if (nodeProgress.getAcknowledgedVersion() < state.version()) {
-      long witnessedVersion = computeWitnessedVersion();
+      long witnessedVersion = computeWitnessedVersion(_ -> false);
       if (witnessedVersions.isEmpty() || witnessedVersion > witnessedVersions.getLast().version()) {
         witnessedVersions.add(new TimedVersion(witnessedVersion, now));
       }
@@ -182,8 +183,10 @@ final class AcknowledgementTracker {
    * Returns the highest version that half of every set of data nodes still in use has applied. A
    * node polls the data nodes registered in its own version, so these sets are the prefixes of the
    * registration order, from the acknowledged version on.
+   *
+   * @param stopped the nodes that are assumed to answer no poll
    */
-  private long computeWitnessedVersion() {
+  long computeWitnessedVersion(Predicate<NodeInfo> stopped) {
     List<NodeInfo> dataNodes =
         state.nodes().values().stream()
             .filter(NodeInfo::dataNode)
@@ -194,7 +197,7 @@ final class AcknowledgementTracker {
     for (int i = 0; i < dataNodes.size(); i++) {
       NodeInfo node = dataNodes.get(i);
       appliedVersions.add(
-          replacedNodes.contains(node.getId())
+          replacedNodes.contains(node.getId()) || stopped.test(node)
               ? Long.MAX_VALUE
               : publisher.getAppliedVersion(node.identity()));
       long setEndVersion =

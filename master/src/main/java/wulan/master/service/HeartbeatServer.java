@@ -1,6 +1,7 @@
 package wulan.master.service;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import wulan.consensus.RaftNode;
 import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
@@ -29,6 +31,7 @@ final class HeartbeatServer {
   private final Scheduler stateLoop;
   private final RaftNode raft;
   private final ReachSurvey reachSurvey;
+  private final List<NodeAddress> masters;
   private @Nullable Session session;
 
   /** The part of one term of leadership that lives on the control loop. */
@@ -63,7 +66,9 @@ final class HeartbeatServer {
     }
   }
 
-  HeartbeatServer(NodeRuntime runtime, RaftNode raft, ReachSurvey reachSurvey) {
+  HeartbeatServer(
+      NodeRuntime runtime, RaftNode raft, ReachSurvey reachSurvey, List<NodeAddress> masters) {
+    this.masters = masters;
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
     this.stateLoop = runtime.getLane(Lane.Kind.STATE).scheduler();
     this.raft = raft;
@@ -122,7 +127,10 @@ final class HeartbeatServer {
   /** A master whose list lacks this one cannot find it, but answers a probe with a heartbeat. */
   private void probeOfflineMasters(ClusterState state) {
     for (NodeInfo node : state.nodes().values()) {
-      if (node.masterEligible() && !node.online() && lane.network().isWritable(node.getAddress())) {
+      if (node.masterEligible()
+          && !node.online()
+          && masters.contains(node.getAddress())
+          && lane.network().isWritable(node.getAddress())) {
         lane.network().sendMessage(node.getAddress(), new Heartbeat.Probe());
       }
     }

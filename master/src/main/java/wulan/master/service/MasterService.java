@@ -97,7 +97,7 @@ public final class MasterService {
         new MasterTerm.Dependencies(
             runtime,
             raft,
-            new HeartbeatServer(runtime, raft, reachSurvey),
+            new HeartbeatServer(runtime, raft, reachSurvey, masters),
             committed,
             nodeProgress,
             otherMasters,

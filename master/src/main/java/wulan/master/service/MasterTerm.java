@@ -110,7 +110,11 @@ final class MasterTerm implements MasterContext {
             lane, committed, runtime.getIdentity().address(), dependencies.otherMasters());
     acknowledgements =
         new AcknowledgementTracker(scheduler, publisher, dependencies.nodeProgress());
-    membership = new NodeMembership(scheduler, dependencies.nodeProgress());
+    membership =
+        new NodeMembership(
+            scheduler,
+            dependencies.nodeProgress(),
+            new MovedNodes(scheduler, acknowledgements, dependencies.nodeProgress()));
   }
 
   void startTerm() {
@@ -187,7 +191,25 @@ final class MasterTerm implements MasterContext {
   }
 
   void awaitAcknowledgement(MasterCalls.AwaitAcknowledgement request, Callback<Unit> reply) {
-    acknowledgements.awaitAcknowledgement(request.version(), request.nodeId(), reply);
+    acknowledgements.awaitAcknowledgement(
+        request.version(),
+        request.nodeId(),
+        request.needsMark() ? reply.onResult(_ -> checkMark(request.version(), reply)) : reply);
+  }
+
+  /**
+   * Without a mark, a restart of a sole master on an old disk would undo {@code version} unnoticed.
+   */
+  private void checkMark(long version, Callback<Unit> reply) {
+    controlLoop.executeTask(
+        () -> {
+          if (dependencies.raft().ensureMark(version)) {
+            scheduler.executeTask(() -> reply.onSuccess(Unit.INSTANCE));
+          } else {
+            String reason = "no witness has stored a mark of state version " + version;
+            scheduler.executeTask(() -> reply.onFailure(MasterCalls.createRetryFailure(reason)));
+          }
+        });
   }
 
   void handleHeartbeat(NodeIdentity sender, Heartbeat heartbeat) {

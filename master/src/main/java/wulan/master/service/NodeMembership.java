@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import wulan.master.MasterComponent;
 import wulan.master.protocol.JoinRequest;
-import wulan.master.protocol.Leases;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
@@ -48,8 +47,6 @@ final class NodeMembership implements MasterComponent {
 
   private static final long CLAIM_RETENTION_NANOS = Nanos.ofSeconds(60);
 
-  private static final long MOVE_TIMEOUT_NANOS = 2 * Leases.STATE_LEASE_NANOS;
-
   private final Scheduler scheduler;
   private final NodeProgressTable nodeProgress;
   private final Map<NodeId, Suspicion> suspicions = new TreeMap<>();
@@ -66,16 +63,13 @@ final class NodeMembership implements MasterComponent {
   /** When a process first tried to join with the ID of a node that is online at another address. */
   private final Map<NodeIdentity, Long> claimNanos = new HashMap<>();
 
-  /** When this term last marked each node offline. */
-  private final Map<NodeId, Long> offlineNanos = new HashMap<>();
-
-  private final long startNanos;
+  private final MovedNodes movedNodes;
   private long nextCleanupNanos;
 
-  NodeMembership(Scheduler scheduler, NodeProgressTable nodeProgress) {
+  NodeMembership(Scheduler scheduler, NodeProgressTable nodeProgress, MovedNodes movedNodes) {
     this.scheduler = scheduler;
     this.nodeProgress = nodeProgress;
-    startNanos = scheduler.getNanos();
+    this.movedNodes = movedNodes;
   }
 
   /** Returns the offline nodes at whose address another node has since joined, so they are dead. */
@@ -191,7 +185,6 @@ final class NodeMembership implements MasterComponent {
       nextCleanupNanos = scheduler.getNanos() + CLEANUP_INTERVAL_NANOS;
       ClusterState state = builder.getState();
       claimNanos.values().removeIf(nanos -> scheduler.getNanos() - nanos > CLAIM_RETENTION_NANOS);
-      offlineNanos.keySet().retainAll(state.nodes().keySet());
       heartbeats.keySet().retainAll(state.nodes().keySet());
       for (NodeId nodeId : findReplacedNodes(state)) {
         if (!holdsCopy(state, nodeId)) {
@@ -330,25 +323,16 @@ final class NodeMembership implements MasterComponent {
               + "; if that node's disk is lost, run `wulan admin forget "
               + registered.getId()
               + "`");
-    } else if (!process.id().equals(state.masterId()) && mayHoldLease(registered)) {
+    } else if (!process.id().equals(state.masterId())
+        && !movedNodes.tryAdmitNode(state, registered)) {
       throw WulanException.createIllegalArgument(
-          "waiting for the end of the state lease of " + owner + ", which can still be running");
+          "waiting for the end of the state lease of "
+              + owner
+              + ", which can still be running. If most data nodes are offline, start them, or run `wulan admin forget` for those that are lost");
     }
   }
 
-  /**
-   * Returns whether the offline process of {@code registered} can still serve clients. The timeout
-   * lets most data nodes move at once, although their offline marks are never acknowledged.
-   */
-  private boolean mayHoldLease(NodeInfo registered) {
-    long sinceNanos = offlineNanos.getOrDefault(registered.getId(), startNanos);
-    return registered.cleanShutdown() == null
-        && registered.statusVersion() > nodeProgress.getAcknowledgedVersion()
-        && scheduler.getNanos() - sinceNanos < MOVE_TIMEOUT_NANOS;
-  }
-
   private void markOffline(StateBuilder builder, NodeInfo node, String reason) {
-    offlineNanos.put(node.getId(), scheduler.getNanos());
     LOGGER
         .atLevel(node.shuttingDown() ? Level.INFO : Level.WARN)
         .log("marking node {} ({}) offline: {}", node.name(), node.getId(), reason);
