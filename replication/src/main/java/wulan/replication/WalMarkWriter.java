@@ -208,7 +208,10 @@ final class WalMarkWriter {
     lane.rpc()
         .callNode(
             witness.process.address(),
-            new WalMark.Store(witness.process.id(), state.version(), requestedPosition),
+            new WalMark.Store(
+                witness.process.id(),
+                WalMark.Version.createVersion(state, state.version()),
+                requestedPosition),
             REQUEST_TIMEOUT_NANOS,
             Callback.createCallback(
                 mark -> {

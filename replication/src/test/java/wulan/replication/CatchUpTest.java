@@ -11,6 +11,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.write.WriteItem;
 import wulan.replication.log.ShardLog;
 import wulan.replication.testing.StoreModel;
@@ -55,6 +57,41 @@ final class CatchUpTest {
         .containsExactly("edited", "sold", "filler");
     fixture.runForMillis(200);
     assertThat(first.getStore().countRetainedResources()).isZero();
+  }
+
+  /** Heartbeats and witnesses tell an old disk by its WAL position alone. */
+  @Test
+  void catchUpAdvancesTheWalPositionBeforeTheCopyIsInSync() {
+    second.crashNode();
+    recovery.rollOverWal(SHARD);
+    second.startNode();
+    fixture.waitUntil(() -> !recovery.listCatchUpOperations().isEmpty());
+    long position = second.service.createNodeReport().walPosition();
+
+    fixture.waitUntil(() -> fixture.getCopy(second).isInSync());
+
+    assertThat(second.service.createNodeReport().walPosition()).isGreaterThan(position);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveredCopyWithoutItsStoreLeavesTheInSyncSet(boolean copiesFiles) throws IOException {
+    second.crashNode();
+    recovery.rollOverWal(SHARD);
+    fixture.flushCopy(first);
+    if (copiesFiles) {
+      first.getStore().refuseOperations();
+    }
+    second.startNode();
+    fixture.assertConverges(List.of(first, second));
+    first.crashNode();
+    second.crashNode();
+    second.machine.getDisk().getRoot().openDirectory("stores").deleteFile(SHARD.toString());
+
+    second.startNode();
+    fixture.runForMillis(5000);
+
+    assertThat(fixture.getCopy(second).isInSync()).isFalse();
   }
 
   @Test

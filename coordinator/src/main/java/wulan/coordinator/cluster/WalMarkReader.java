@@ -93,7 +93,10 @@ public final class WalMarkReader {
   }
 
   private void readMark(NodeInfo witness, long bootId, Verification verification) {
-    long joinVersion = requireNonNull(clusterView.getState().findProcess(identity)).statusVersion();
+    ClusterState state = clusterView.getState();
+    WalMark.Version joinVersion =
+        WalMark.Version.createVersion(
+            state, requireNonNull(state.findProcess(identity)).statusVersion());
     lane.rpc()
         .callNode(
             witness.getAddress(),

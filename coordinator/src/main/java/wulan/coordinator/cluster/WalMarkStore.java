@@ -2,10 +2,12 @@ package wulan.coordinator.cluster;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.consensus.FrameFile;
@@ -37,17 +39,20 @@ public final class WalMarkStore {
   /** Holds that many records of a few marks, so that a full disk still stores them. */
   private static final int RESERVED_BYTES = 16 << 10;
 
-  record StoredMark(NodeId nodeId, long bootId, long stateVersion, long walPosition) {}
+  private static final BinaryOperator<WalMark.Version> LATER_VERSION =
+      BinaryOperator.maxBy(Comparator.naturalOrder());
+
+  record StoredMark(NodeId nodeId, long bootId, WalMark.Version stateVersion, long walPosition) {}
 
   /** {@code fenceVersions} has the highest {@link WalMark.Read#joinVersion} of each node. */
-  record StoredMarks(List<StoredMark> marks, SortedMap<NodeId, Long> fenceVersions) {}
+  record StoredMarks(List<StoredMark> marks, SortedMap<NodeId, WalMark.Version> fenceVersions) {}
 
   private final NodeId localId;
   private final ClusterView clusterView;
   private final BlockingExecutor executor;
   private final FrameFile<StoredMarks> file;
   private final Map<Long, StoredMark> marksByBootId = new TreeMap<>();
-  private final SortedMap<NodeId, Long> fenceVersions = new TreeMap<>();
+  private final SortedMap<NodeId, WalMark.Version> fenceVersions = new TreeMap<>();
   private List<Callback<Unit>> pendingReplies = new ArrayList<>();
   private boolean writing;
   private int recordCount;
@@ -107,19 +112,19 @@ public final class WalMarkStore {
     checkWitnessId(request.witnessId());
     StoredMark mark = marksByBootId.get(request.bootId());
     long position = mark != null && mark.nodeId().equals(sender.id()) ? mark.walPosition() : 0;
-    fenceVersions.merge(sender.id(), request.joinVersion(), Math::max);
+    fenceVersions.merge(sender.id(), request.joinVersion(), LATER_VERSION);
     pendingReplies.add(reply.onResult(_ -> reply.onSuccess(new WalMark(position))));
     writeMarks();
   }
 
   private void storeMark(NodeIdentity sender, WalMark.Store request, Callback<WalMark> reply) {
     checkWitnessId(request.witnessId());
-    long fenceVersion = fenceVersions.getOrDefault(sender.id(), 0L);
-    if (request.stateVersion() < fenceVersion) {
+    WalMark.Version fenceVersion = fenceVersions.get(sender.id());
+    if (fenceVersion != null && request.stateVersion().compareTo(fenceVersion) < 0) {
       throw new WulanException(
           503,
           "node_not_connected_exception",
-          "stateVersion is %d, but a process of node %s has joined in version %d"
+          "stateVersion is %s, but a process of node %s has joined in %s"
               .formatted(request.stateVersion(), sender.id(), fenceVersion));
     }
     marksByBootId.merge(
@@ -129,7 +134,7 @@ public final class WalMarkStore {
             new StoredMark(
                 known.nodeId(),
                 known.bootId(),
-                Math.max(known.stateVersion(), received.stateVersion()),
+                LATER_VERSION.apply(known.stateVersion(), received.stateVersion()),
                 Math.max(known.walPosition(), received.walPosition())));
     pendingReplies.add(reply.onResult(_ -> reply.onSuccess(new WalMark(request.walPosition()))));
     writeMarks();
@@ -156,7 +161,7 @@ public final class WalMarkStore {
     fenceVersions
         .entrySet()
         .removeIf(
-            fence -> state.version() >= fence.getValue() && state.getNode(fence.getKey()) == null);
+            fence -> fence.getValue().isReachedBy(state) && state.getNode(fence.getKey()) == null);
     StoredMarks content = copyMarks();
     boolean rewrite = recordCount == 0;
     recordCount = (recordCount + 1) % MAX_RECORD_COUNT;
@@ -182,7 +187,7 @@ public final class WalMarkStore {
 
   private static boolean isObsolete(ClusterState state, StoredMark mark) {
     NodeInfo node = state.getNode(mark.nodeId());
-    return state.version() >= mark.stateVersion()
+    return mark.stateVersion().isReachedBy(state)
         && (node == null || node.findWalWitnesses(mark.bootId()) == null);
   }
 }

@@ -56,12 +56,20 @@ public final class ShardLog {
     this.durableSeqNo = index.getLastSeqNo();
   }
 
-  /** Joins the log to the commit at which its store has opened. Call it before any append. */
+  /**
+   * Joins the log to the commit at which its store has opened. Call it before any append. A commit
+   * of which the WAL knows nothing, as after a recovery or a restore, gets a record, so that a
+   * later process detects a missing store or an earlier image of the disk.
+   */
   public void attachCommit(long commitSeqNo, TermHistory commitTerms) {
     long previousLastSeqNo = getLastSeqNo();
+    boolean unrecorded = commitSeqNo > Math.max(previousLastSeqNo, index.flushedSeqNo);
     index.attachCommit(commitSeqNo, commitTerms, nodeLog.getNanos());
     if (getLastSeqNo() != previousLastSeqNo) {
       discardCache();
+    }
+    if (unrecorded && !index.damaged) {
+      nodeLog.appendRecord(new WalRecord.Checkpoint(List.of(summarizeLog())));
     }
   }
 
@@ -198,6 +206,7 @@ public final class ShardLog {
   public void repairLog() {
     nodeLog.appendRecord(new WalRecord.Repair(shardId, getLastSeqNo()));
     index.damaged = false;
+    nodeLog.appendRecord(new WalRecord.Checkpoint(List.of(summarizeLog())));
   }
 
   /** Discards the whole log. The store can be deleted or replaced once {@code onDurable} runs. */
