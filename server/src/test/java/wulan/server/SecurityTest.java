@@ -150,6 +150,14 @@ class SecurityTest {
                 .status())
         .as("a field named explain")
         .isEqualTo(200);
+    String quotedTilde =
+        "{\"query\":{\"simple_query_string\":{\"query\":\"\\\"secret\\\"~2\",\"flags\":\"%s\"}}}";
+    for (String flags : List.of("ALL", "phrase|near|fuzzy", "-1", "784")) {
+      assertThat(
+              sendRequest(key, "POST", "/seller-1/_count", quotedTilde.formatted(flags)).status())
+          .as("the slop of a phrase with the flags %s", flags)
+          .isEqualTo(200);
+    }
     for (String refused :
         List.of(
             "POST /seller-1/_search {\"query\":" + explainedOffers + "}",
@@ -167,6 +175,9 @@ class SecurityTest {
             "POST /seller-1/_search {\"query\":{\"match_phrase_prefix\":{\"seller\":\"s\"}}}",
             "POST /seller-1/_search {\"query\":{\"more_like_this\":{\"like\":\"secret\"}}}",
             "GET /seller-1/_count?q=secrex~1",
+            "POST /seller-1/_count " + quotedTilde.formatted("FUZZY|NEAR"),
+            "POST /seller-1/_count " + quotedTilde.formatted("256"),
+            "POST /seller-1/_count " + quotedTilde.formatted("-17"),
             "POST /seller-1/_search {\"rescore\":{\"query\":{\"rescore_query\":{\"function_score\":{\"min_score\":0}}}}}",
             "POST /seller-1/_search {\"sort\":{\"offers.amount\":{\"nested\":{\"path\":\"offers\",\"filter\":{\"function_score\":{\"min_score\":0}}}}}}",
             "GET /seller-1/_doc/2",

@@ -22,6 +22,9 @@ final class TermDisclosure {
   /** A tilde after a quotation mark is the slop of a phrase. */
   private static final Pattern FUZZY_OPERATOR = Pattern.compile("(?<!\")~|\\\\\"~");
 
+  /** Lucene's {@code SimpleQueryParser.PHRASE_OPERATOR}. */
+  private static final int PHRASE_FLAG_BIT = 1 << 4;
+
   private static final ClassValue<RecordComponent[]> COMPONENTS =
       new ClassValue<>() {
         @Override
@@ -66,9 +69,19 @@ final class TermDisclosure {
       case Query.MultiMatch match -> match.type() == Query.MultiMatchType.PHRASE_PREFIX;
       case Query.QueryString query ->
           limitsTerms(query.rewrite()) || limitsTerms(query.match().text(), query.fuzziness());
-      case Query.SimpleQueryString query -> limitsTerms(query.match().text(), query.fuzziness());
+      case Query.SimpleQueryString query ->
+          hasPhraseFlag(query.flags())
+              ? limitsTerms(query.match().text(), query.fuzziness())
+              : limitsTerms(query.fuzziness()) && query.match().text().contains("~");
       default -> false;
     };
+  }
+
+  /** Without this flag, a quotation mark is a character of a term, which can be fuzzy. */
+  private static boolean hasPhraseFlag(String flags) {
+    return flags.matches("-?\\d{1,9}")
+        ? (Integer.parseInt(flags) & PHRASE_FLAG_BIT) != 0
+        : Arrays.stream(flags.split("\\|")).anyMatch(name -> name.matches("(?i)ALL|PHRASE|"));
   }
 
   private static boolean limitsTerms(@Nullable String rewrite) {
