@@ -1,7 +1,6 @@
 package wulan.rest.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.List;
 import wulan.api.query.Query;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
@@ -34,7 +33,7 @@ final class CountHandler implements RestHandler {
     json.put("size", 0)
         .put("min_score", request.getString("min_score"))
         .put("terminate_after", request.getString("terminate_after"));
-    return lookups.prepareSearch(request, List.of(json), () -> prepareCount(request, json));
+    return lookups.prepareSearch(request, json, () -> prepareCount(request, json));
   }
 
   private ThreadSafeAction prepareCount(RestRequest request, ObjectNode json) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -34,16 +35,59 @@ record DocumentLookups(DocumentCoordinator coordinator) {
   /** {@code filler} copies from the source into the body, and returns how many values it copied. */
   private record Lookup(DocumentRead read, ToLongFunction<JsonNode> filler) {}
 
-  /**
-   * Returns the action that {@code preparer} makes from {@code bodies}. If they have lookups, it is
-   * called twice: at once with empty arrays, to validate the request, and after the reads.
-   */
+  /** The body of one search, its lookups, and their failure. */
+  static final class Search {
+    private final JsonNode body;
+    private final @Nullable String defaultIndex;
+    private final List<Lookup> lookups = new ArrayList<>(0);
+    private @Nullable WulanException failure;
+    private boolean filled;
+
+    /** {@code defaultIndex} is the index of a {@code like} item without {@code _index}. */
+    Search(JsonNode body, @Nullable String defaultIndex) {
+      this.body = body;
+      this.defaultIndex = defaultIndex;
+    }
+
+    /** Returns the body, or throws the failure of a lookup. */
+    JsonNode getBody() {
+      if (failure != null) {
+        throw failure;
+      }
+      return body;
+    }
+
+    /** Returns whether a lookup has failed, or has copied values into the body. */
+    boolean hasLookupOutcome() {
+      return filled || failure != null;
+    }
+  }
+
+  /** As {@link #prepareSearches}, for a request that fails if a lookup of {@code body} fails. */
   RestHandler.Action prepareSearch(
-      RestRequest request, List<? extends JsonNode> bodies, Supplier<RestHandler.Action> preparer) {
+      RestRequest request, JsonNode body, Supplier<RestHandler.Action> preparer) {
+    Search search = new Search(body, request.getString("index"));
+    return prepareSearches(
+        request,
+        List.of(search),
+        () -> {
+          if (search.failure != null) {
+            throw search.failure;
+          }
+          return preparer.get();
+        });
+  }
+
+  /**
+   * Returns the action that {@code preparer} makes from {@code searches}. If they have lookups, it
+   * is called twice: at once with empty arrays, to validate the request, and after the reads.
+   */
+  RestHandler.Action prepareSearches(
+      RestRequest request, List<Search> searches, Supplier<RestHandler.Action> preparer) {
     List<Lookup> lookups = new ArrayList<>(0);
-    for (JsonNode body : bodies) {
-      // In a multi-search, a header line can name another index than the URL.
-      extractLookups(body, bodies.size() == 1 ? request.getString("index") : null, lookups);
+    for (Search search : searches) {
+      extractLookups(search.body, search);
+      lookups.addAll(search.lookups);
     }
     RestHandler.Action action = preparer.get();
     if (lookups.isEmpty()) {
@@ -65,7 +109,7 @@ record DocumentLookups(DocumentCoordinator coordinator) {
                 outcomes -> {
                   RestHandler.Action resolvedAction;
                   try {
-                    fillValues(lookups, outcomes);
+                    fillValues(searches, outcomes.iterator());
                     resolvedAction = preparer.get();
                   } catch (RuntimeException exception) {
                     callback.onFailure(WulanException.convertException(exception));
@@ -75,8 +119,7 @@ record DocumentLookups(DocumentCoordinator coordinator) {
                 }));
   }
 
-  private static void extractLookups(
-      JsonNode node, @Nullable String defaultIndex, List<Lookup> lookups) {
+  private static void extractLookups(JsonNode node, Search search) {
     if (node.get("terms") instanceof ObjectNode terms) {
       for (Map.Entry<String, JsonNode> entry : terms.properties()) {
         if (entry.getValue().has("index") && entry.getValue().has("path")) {
@@ -85,7 +128,7 @@ record DocumentLookups(DocumentCoordinator coordinator) {
           String path = options.getString("path");
           ArrayNode values = terms.arrayNode();
           options.getChoice("store", "false");
-          lookups.add(
+          search.lookups.add(
               new Lookup(
                   new DocumentRead(
                       options.getString("index"),
@@ -107,12 +150,16 @@ record DocumentLookups(DocumentCoordinator coordinator) {
     for (JsonNode like :
         JsonOptions.toList(node.path("more_like_this").get("like"), element -> element)) {
       if (like instanceof ObjectNode item && item.has("_id") && !item.has("doc")) {
-        lookups.add(extractLikedDocument(item, defaultIndex));
+        try {
+          search.lookups.add(extractLikedDocument(item, search.defaultIndex));
+        } catch (WulanException failure) {
+          search.failure = failure;
+        }
       }
     }
     for (JsonNode child : node) {
       if (child.isContainerNode()) {
-        extractLookups(child, defaultIndex, lookups);
+        extractLookups(child, search);
       }
     }
   }
@@ -130,18 +177,21 @@ record DocumentLookups(DocumentCoordinator coordinator) {
     return new Lookup(read, source -> document.<JsonNode>setAll((ObjectNode) source).size());
   }
 
-  /** A missing document leaves no values; a failed read fails the search. */
-  private static void fillValues(List<Lookup> lookups, List<ReadOutcome> outcomes) {
+  /** A missing document leaves no values; a failed read fails its search. */
+  private static void fillValues(List<Search> searches, Iterator<ReadOutcome> outcomes) {
     long valueCount = 0;
-    for (int i = 0; i < lookups.size(); i++) {
-      ReadOutcome outcome = outcomes.get(i);
-      if (outcome.failure() != null) {
-        throw outcome.failure().toException();
-      }
-      if (outcome.document() != null) {
+    for (Search search : searches) {
+      for (Lookup lookup : search.lookups) {
+        ReadOutcome outcome = outcomes.next();
+        if (search.failure == null && outcome.failure() != null) {
+          search.failure = outcome.failure().toException();
+        }
+        if (search.failure != null || outcome.document() == null) {
+          continue;
+        }
+        search.filled = true;
         valueCount +=
-            lookups
-                .get(i)
+            lookup
                 .filler()
                 .applyAsLong(Json.parseJson(requireNonNull(outcome.document().source())));
         if (valueCount > MAX_VALUE_COUNT) {

@@ -43,7 +43,12 @@ final class MultiSearchHandler implements RestHandler {
           "ignore_throttled",
           "ccs_minimize_roundtrips");
 
-  private record Item(ParsedBody parsed, SearchRequest search) {}
+  private sealed interface Item {}
+
+  private record ParsedItem(ParsedBody parsed, SearchRequest search) implements Item {}
+
+  /** A search whose document lookup has failed, or has returned values that its query refuses. */
+  private record FailedItem(WulanException failure) implements Item {}
 
   private final SearchCoordinator coordinator;
   private final DocumentLookups lookups;
@@ -56,10 +61,25 @@ final class MultiSearchHandler implements RestHandler {
   @Override
   public Action prepareAction(RestRequest request) {
     List<JsonNode> lines = parseLines(request.getBody());
-    return lookups.prepareSearch(request, lines, () -> prepareSearches(request, lines));
+    List<RestRequest> headers = new ArrayList<>();
+    List<DocumentLookups.Search> searches = new ArrayList<>();
+    for (int i = 0; i + 1 < lines.size(); i += 2) {
+      RestRequest header = applyHeader(request, lines.get(i));
+      headers.add(header);
+      searches.add(new DocumentLookups.Search(lines.get(i + 1), header.getString("index")));
+    }
+    if (searches.isEmpty()) {
+      throw WulanException.createValidationError("no requests added");
+    } else if (lines.size() % 2 == 1 && !lines.getLast().isEmpty()) {
+      throw WulanException.createIllegalArgument(
+          "the last header line of the msearch request has no body line");
+    }
+    return lookups.prepareSearches(
+        request, searches, () -> prepareSearches(request, headers, searches));
   }
 
-  private ThreadSafeAction prepareSearches(RestRequest request, List<JsonNode> lines) {
+  private ThreadSafeAction prepareSearches(
+      RestRequest request, List<RestRequest> headers, List<DocumentLookups.Search> searches) {
     SearchResponseWriter writer = SearchResponseWriter.parseParameters(request, "responses");
     SearchParameters.checkExecutionHints(request);
     int concurrency = request.getInt("max_concurrent_searches", MAX_CONCURRENT_SEARCHES);
@@ -69,20 +89,8 @@ final class MultiSearchHandler implements RestHandler {
     }
 
     List<Item> items = new ArrayList<>();
-    for (int i = 0; i + 1 < lines.size(); i += 2) {
-      ParsedBody parsed =
-          SearchBodyParser.parseBody(lines.get(i + 1), null, writer.totalAsInteger());
-      items.add(
-          new Item(
-              parsed,
-              SearchParameters.parseRequest(
-                  applyHeader(request, lines.get(i)), lines.get(i + 1), parsed, writer)));
-    }
-    if (items.isEmpty()) {
-      throw WulanException.createValidationError("no requests added");
-    } else if (lines.size() % 2 == 1 && !lines.getLast().isEmpty()) {
-      throw WulanException.createIllegalArgument(
-          "the last header line of the msearch request has no body line");
+    for (int i = 0; i < searches.size(); i++) {
+      items.add(parseItem(headers.get(i), searches.get(i), writer));
     }
     return callback ->
         coordinator
@@ -91,6 +99,21 @@ final class MultiSearchHandler implements RestHandler {
                 () ->
                     new Execution(request, items, writer, callback)
                         .startSearches(Math.min(concurrency, MAX_CONCURRENT_SEARCHES)));
+  }
+
+  /** A malformed body fails the whole request, unless the cause is the outcome of a lookup. */
+  private static Item parseItem(
+      RestRequest header, DocumentLookups.Search search, SearchResponseWriter writer) {
+    try {
+      JsonNode body = search.getBody();
+      ParsedBody parsed = SearchBodyParser.parseBody(body, null, writer.totalAsInteger());
+      return new ParsedItem(parsed, SearchParameters.parseRequest(header, body, parsed, writer));
+    } catch (WulanException failure) {
+      if (search.hasLookupOutcome()) {
+        return new FailedItem(failure);
+      }
+      throw failure;
+    }
   }
 
   /** Parses each line; a blank line is an empty object, except at the start and the end. */
@@ -186,19 +209,22 @@ final class MultiSearchHandler implements RestHandler {
       while (freeSlotCount > 0 && startedCount < items.size()) {
         freeSlotCount--;
         int index = startedCount++;
-        Item item = items.get(index);
         if (request.isCancelled()) {
           failSearch(index, RestRequest.createCancellation());
           continue;
         }
-        SearchHandler.runSearch(
-            coordinator,
-            request,
-            item.parsed(),
-            item.search(),
-            Callback.createCallback(
-                response -> acceptResponse(index, response),
-                failure -> failSearch(index, failure)));
+        switch (items.get(index)) {
+          case FailedItem(WulanException failure) -> failSearch(index, failure);
+          case ParsedItem(ParsedBody parsed, SearchRequest search) ->
+              SearchHandler.runSearch(
+                  coordinator,
+                  request,
+                  parsed,
+                  search,
+                  Callback.createCallback(
+                      response -> acceptResponse(index, response),
+                      failure -> failSearch(index, failure)));
+        }
       }
       starting = false;
     }

@@ -1,7 +1,6 @@
 package wulan.rest.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.List;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SearchCoordinator;
@@ -30,7 +29,7 @@ final class SearchHandler implements RestHandler {
       coordinator.precheckSearch(indexExpression);
     }
     ObjectNode json = SearchParameters.parseBodyWithParameters(request);
-    return lookups.prepareSearch(request, List.of(json), () -> prepareSearch(request, json));
+    return lookups.prepareSearch(request, json, () -> prepareSearch(request, json));
   }
 
   private ThreadSafeAction prepareSearch(RestRequest request, ObjectNode json) {

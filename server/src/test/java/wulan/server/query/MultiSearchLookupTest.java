@@ -1,0 +1,84 @@
+package wulan.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.server.TestCluster;
+
+/** The document lookups of one search of an {@code _msearch} do not affect the other searches. */
+class MultiSearchLookupTest {
+  private static final String HEADER = "{'index':'listings'}";
+  private static final String SIMILAR_LISTINGS =
+      "{'query':{'more_like_this':{'fields':['title'],'like':[{'_id':'1'}],'min_term_freq':1,'min_doc_freq':1}}}";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 1);
+    sendJson("PUT", "/listings/_doc/1", "{'title':'sepeda','seller':{'city':'bogor'}}");
+    sendJson("PUT", "/listings/_doc/2", "{'title':'sepeda'}");
+    sendJson("POST", "/listings/_refresh", "");
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void failsOnlyTheSearchWhoseLookupFails() {
+    assertThat(
+            runSearches(
+                "/_msearch",
+                HEADER,
+                createLookup("missing", "title"),
+                HEADER,
+                createLookup("listings", "title"),
+                HEADER,
+                createLookup("listings", "seller"),
+                HEADER,
+                "{}"))
+        .containsExactly("index_not_found_exception", "2 hits", "parsing_exception", "2 hits");
+  }
+
+  @Test
+  void readsALikedDocumentFromTheIndexOfItsSearch() {
+    assertThat(runSearches("/listings/_msearch", "{}", SIMILAR_LISTINGS)).containsExactly("1 hits");
+    assertThat(runSearches("/missing/_msearch", "{}", SIMILAR_LISTINGS, HEADER, SIMILAR_LISTINGS))
+        .containsExactly("index_not_found_exception", "1 hits");
+    assertThat(runSearches("/_msearch", "{}", SIMILAR_LISTINGS, HEADER, SIMILAR_LISTINGS))
+        .containsExactly("parsing_exception", "1 hits");
+    assertThat(runSearches("/_msearch", "{}", SIMILAR_LISTINGS, HEADER, "{}"))
+        .containsExactly("parsing_exception", "2 hits");
+  }
+
+  private static String createLookup(String index, String path) {
+    return "{'query':{'terms':{'title':{'index':'%s','id':'1','path':'%s'}}}}"
+        .formatted(index, path);
+  }
+
+  /** Returns the error type or the hit count of each search. */
+  private static List<String> runSearches(String path, String... lines) {
+    return sendJson("POST", path, String.join("\n", lines) + "\n")
+        .path("responses")
+        .valueStream()
+        .map(
+            response ->
+                response.has("error")
+                    ? response.at("/error/type").asText()
+                    : response.at("/hits/total/value") + " hits")
+        .toList();
+  }
+
+  private static JsonNode sendJson(String method, String path, String body) {
+    return cluster.sendOk(method, path, body.replace('\'', '"'));
+  }
+}
