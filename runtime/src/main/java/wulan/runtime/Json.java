@@ -3,6 +3,7 @@ package wulan.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -50,12 +51,26 @@ public final class Json {
 
   /** Parses one JSON value; blank input gives a missing node, and malformed input a 400. */
   public static JsonNode parseJson(byte[] bytes, int offset, int length) {
-    return readTree(MAPPER, bytes, offset, length);
+    try {
+      return MAPPER.readTree(bytes, offset, length);
+    } catch (IOException exception) {
+      throw toParseFailure(exception);
+    }
   }
 
-  /** As {@link #parseJson(byte[], int, int)}, within the depth limit of a client's JSON. */
+  /**
+   * As {@link #parseJson(byte[], int, int)}, within the depth limit of a client's JSON. Each
+   * floating-point number is a {@link NumberLiteralNode}.
+   */
   public static JsonNode parseRequest(byte[] bytes, int offset, int length) {
-    return readTree(getRequestMapper(), bytes, offset, length);
+    ObjectMapper mapper = getRequestMapper();
+    try (JsonParser parser = mapper.createParser(bytes, offset, length);
+        NumberLiteralNode.Factory factory = new NumberLiteralNode.Factory(parser)) {
+      JsonNode tree = mapper.reader(factory).readTree(parser);
+      return tree == null ? mapper.missingNode() : tree;
+    } catch (IOException exception) {
+      throw toParseFailure(exception);
+    }
   }
 
   /** Returns {@link #MAPPER} with the depth limit of a client's JSON. */
@@ -119,13 +134,5 @@ public final class Json {
                 reason.replace(
                     "`StreamReadConstraints.getMaxNestingDepth()`", Limit.JSON_DEPTH.toString()))
             .replaceAll(""));
-  }
-
-  private static JsonNode readTree(ObjectMapper mapper, byte[] bytes, int offset, int length) {
-    try {
-      return mapper.readTree(bytes, offset, length);
-    } catch (IOException exception) {
-      throw toParseFailure(exception);
-    }
   }
 }

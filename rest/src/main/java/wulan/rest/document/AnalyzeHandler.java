@@ -119,7 +119,6 @@ public final class AnalyzeHandler implements RestHandler {
   }
 
   private static List<String> parseStrings(JsonOptions options, String key) {
-    return JsonOptions.toList(
-        options.findNode(key), value -> JsonOptions.toScalar(key, value).toString());
+    return JsonOptions.toList(options.findNode(key), value -> JsonOptions.toText(key, value));
   }
 }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.rest.admin.JsonFields;
 import wulan.rest.query.QueryParser;
+import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.Alias;
 import wulan.state.IndexNames;
@@ -29,7 +30,9 @@ final class AliasParser {
         fields,
         "alias [" + name + "]",
         Stream.concat(DEFINITION_KEYS.stream(), otherKeys.stream()).toList());
-    ObjectNode filter = JsonFields.requireObject(fields.path("filter"), "filter");
+    // Serialization drops the literals of numbers, and every node must compile the same filter.
+    JsonNode filter =
+        Json.parseJson(Json.toBytes(JsonFields.requireObject(fields.path("filter"), "filter")));
     if (!filter.isEmpty()) {
       QueryParser.parseQuery(filter);
     }

@@ -12,6 +12,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
+import wulan.runtime.NumberLiteralNode;
 import wulan.runtime.WulanException;
 
 /**
@@ -56,6 +57,13 @@ public final class JsonOptions {
     return value.asText();
   }
 
+  /** Converts a scalar to a string, and a number to the text that the client sent. */
+  public static String toText(String name, JsonNode value) {
+    return value instanceof NumberLiteralNode number
+        ? number.getLiteral()
+        : toScalar(name, value).toString();
+  }
+
   /** Converts an array, or a single value as an array of one, with {@code parser}. */
   public static <T> List<T> toList(@Nullable JsonNode value, Function<JsonNode, T> parser) {
     if (value == null) {
@@ -96,9 +104,15 @@ public final class JsonOptions {
     return value == null ? null : toScalar(key, value);
   }
 
+  /** A number is returned as it was sent. */
   public @Nullable String findString(String key) {
-    Object value = findScalar(key);
-    return value == null ? null : value.toString();
+    return findScalar(key) == null ? null : toText(key, object.get(key));
+  }
+
+  /** A floating-point number is printed from its double, as in a {@code term} query. */
+  String getScalarText(String key) {
+    getNode(key);
+    return String.valueOf(findScalar(key));
   }
 
   public String getString(String key) {
@@ -111,7 +125,7 @@ public final class JsonOptions {
   }
 
   public List<String> getStrings(String key) {
-    return toList(findNode(key), value -> toScalar(key, value).toString());
+    return toList(findNode(key), value -> toText(key, value));
   }
 
   public @Nullable Boolean findBoolean(String key) {

@@ -40,7 +40,7 @@ final class TextQueryParser {
             type == MatchType.BOOLEAN ? options.findBoolean("lenient") : null,
             type != MatchType.BOOL_PREFIX && parseZeroTermsQuery(options),
             type != MatchType.BOOLEAN || parseSynonymPhrases(options));
-    return new Query.Match(field, options.getString("query"), type, matchOptions);
+    return new Query.Match(field, options.getScalarText("query"), type, matchOptions);
   }
 
   static Query parseMultiMatch(JsonOptions options) {
@@ -64,7 +64,7 @@ final class TextQueryParser {
     }
     return new Query.MultiMatch(
         parseFields(options.getStrings("fields")),
-        options.getString("query"),
+        options.getScalarText("query"),
         type,
         findTieBreaker(options),
         new MatchOptions(
@@ -131,7 +131,7 @@ final class TextQueryParser {
   static Query parseFuzzy(String field, JsonOptions options) {
     return new Query.Fuzzy(
         field,
-        options.getString("value"),
+        options.getScalarText("value"),
         parseFuzziness(options, options.getString("fuzziness", "AUTO"), "", ""));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -145,6 +146,43 @@ class ValueRulesTest {
     assertThat(
             sendJson("GET", "/_index_template/layered", "").findPath("refresh_interval").isNull())
         .isTrue();
+  }
+
+  @Test
+  void readsANumberInATextParameterAsItWasSent() {
+    sendJson(
+        "PUT",
+        "/literals",
+        "{'mappings':{'properties':{'code':{'type':'keyword'},'price':{'type':'double'},'stock':{'type':'long'}}}}");
+    for (String number : List.of("15000000.5", "0.00012", "2.50", "3e2")) {
+      sendJson(
+          "PUT",
+          "/literals/_doc/" + number + "?refresh=true",
+          "{'code':%1$s,'price':%1$s}".formatted(number));
+      for (String template :
+          List.of(
+              "{'query_string':{'query':%s,'fields':['code']}}",
+              "{'query_string':{'query':%s,'fields':['price']}}",
+              "{'simple_query_string':{'query':%s,'fields':['code']}}",
+              "{'prefix':{'code':%s}}",
+              "{'wildcard':{'code':%s}}",
+              "{'regexp':{'code':{'value':%s}}}",
+              "{'ids':{'values':[%s]}}")) {
+        String query = template.formatted(number);
+        assertThat(countMatches("literals", query)).as(query).isEqualTo(1);
+      }
+    }
+
+    sendJson("PUT", "/literals/_doc/1?refresh=true", "{'code':15.0,'stock':15}");
+    for (String query :
+        List.of(
+            "{'term':{'code':15.000}}",
+            "{'match':{'code':15.000}}",
+            "{'multi_match':{'query':15.000,'fields':['code']}}",
+            "{'fuzzy':{'code':{'value':15.000,'fuzziness':0}}}",
+            "{'query_string':{'query':15.000,'fields':['stock']}}")) {
+      assertThat(countMatches("literals", query)).as(query).isEqualTo(1);
+    }
   }
 
   private static int countMatches(String index, String query) {
