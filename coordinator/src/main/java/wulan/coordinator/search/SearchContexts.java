@@ -376,14 +376,13 @@ final class SearchContexts {
           context.runningSearchCount--;
           scheduleExpiry(context);
         };
-    new SearchExecution(
-            services,
-            task,
-            context.targets,
-            completeRequest,
-            nowMillis,
-            callback.runBefore(completeSearch))
-        .startSearch();
+    SearchExecution.executeSearch(
+        services,
+        task,
+        context.targets,
+        completeRequest,
+        nowMillis,
+        callback.runBefore(completeSearch));
   }
 
   private ContextList selectContexts(SelectContexts request) {

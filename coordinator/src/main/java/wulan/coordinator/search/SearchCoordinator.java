@@ -80,6 +80,7 @@ public final class SearchCoordinator {
             new CopyDirectory(runtime.getIdentity().id(), clusterView, lane.scheduler()),
             new SearchAdmission(lane.scheduler()),
             new SearchTasks(lane.scheduler(), runtime.getIdentity().bootId()),
+            new SearchRetries(lane.scheduler()),
             runtime.getExecutor(NodeRuntime.Pool.REQUEST, lane.scheduler()),
             new HedgeDelay(),
             latencyListener,
@@ -138,14 +139,13 @@ public final class SearchCoordinator {
         callback,
         (task, targets, done) -> {
           ClientSortValues converter = ClientSortValues.createConverter(targets, request);
-          new SearchExecution(
-                  services,
-                  task,
-                  targets,
-                  converter.convertRequest(request),
-                  lane.scheduler().getWallMillis(),
-                  converter.convertResponses(done))
-              .startSearch();
+          SearchExecution.executeSearch(
+              services,
+              task,
+              targets,
+              converter.convertRequest(request),
+              lane.scheduler().getWallMillis(),
+              converter.convertResponses(done));
         });
   }
 

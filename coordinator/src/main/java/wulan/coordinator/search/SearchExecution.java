@@ -99,12 +99,13 @@ final class SearchExecution {
   private int failedFetchCount;
   private boolean completed;
 
-  SearchExecution(
+  private SearchExecution(
       SearchServices services,
       SearchTask task,
       SearchTargets targets,
       SearchRequest request,
       long nowMillis,
+      long startNanos,
       Callback<SearchResponse> callback) {
     this.lane = services.lane();
     this.services = services;
@@ -120,12 +121,33 @@ final class SearchExecution {
                   nodeResults.clear();
                   reduction = null;
                 }));
-    this.startNanos = lane.scheduler().getNanos();
+    this.startNanos = startNanos;
     this.job = new SearchJob(request.body(), nowMillis, null);
     this.hashesDoubles = services.format().getVersion() >= 3;
   }
 
-  void startSearch() {
+  /** Runs a search, and repeats it if {@link SearchRetries} says so. */
+  static void executeSearch(
+      SearchServices services,
+      SearchTask task,
+      SearchTargets targets,
+      SearchRequest request,
+      long nowMillis,
+      Callback<SearchResponse> callback) {
+    long startNanos = services.lane().scheduler().getNanos();
+    services
+        .retries()
+        .runSearch(
+            task,
+            request.timeoutNanos(),
+            attemptCallback ->
+                new SearchExecution(
+                        services, task, targets, request, nowMillis, startNanos, attemptCallback)
+                    .startSearch(),
+            callback);
+  }
+
+  private void startSearch() {
     task.addEndListener(endListener);
     runStep(this::runFirstRound);
   }
@@ -487,6 +509,7 @@ final class SearchExecution {
             targets.withShards(listShardsOfResults(nodeResults)),
             groupRequest,
             job.nowMillis(),
+            lane.scheduler().getNanos(),
             groupCallback);
     execution.job = job.withBody(body);
     execution.startSearch();

@@ -12,6 +12,7 @@ record SearchServices(
     CopyDirectory directory,
     SearchAdmission admission,
     SearchTasks tasks,
+    SearchRetries retries,
     BlockingExecutor reductionExecutor,
     HedgeDelay hedgeDelay,
     LongConsumer latencyListener,

@@ -6,10 +6,15 @@ import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 import static wulan.coordinator.search.SimulatedSearchCluster.createFacetRequest;
 import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.search.SearchResponse;
+import wulan.coordinator.search.SimulatedSearchCluster.Node;
+import wulan.runtime.Callback;
 import wulan.runtime.Json;
+import wulan.runtime.Lane;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeMemory;
@@ -109,6 +114,29 @@ class SearchMemoryTest {
       assertThatThrownBy(openScroll::run).hasMessageContaining("http.max_response_memory");
       cluster.simulation.runFor(Nanos.ofSeconds(61));
     }
+  }
+
+  @Test
+  void completesSeveralLargeSearchesThatEachFitAlone() {
+    Limit.RESPONSE_MEMORY.setValue(MEBIBYTE);
+    cluster.bucketKey = "x".repeat(200_000);
+    Node node = cluster.getClientNode();
+    node.searchShards(createFacetRequest(0));
+    List<Integer> statuses = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      node.runtime
+          .getLane(Lane.Kind.DATA)
+          .scheduler()
+          .executeTask(
+              () ->
+                  node.coordinator.executeSearch(
+                      createFacetRequest(0),
+                      Callback.createCallback(
+                          _ -> statuses.add(200),
+                          failure -> statuses.add(failure.getFailure().status()))));
+    }
+    cluster.simulation.runFor(Nanos.ofSeconds(20));
+    assertThat(statuses).hasSize(16).containsOnly(200);
   }
 
   private void assertStatus(int expectedStatus, SearchRequest request) {
