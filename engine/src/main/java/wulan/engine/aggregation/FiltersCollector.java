@@ -34,7 +34,7 @@ final class FiltersCollector extends FixedBucketsCollector {
     super(context, requests.size() + (hasOtherBucket ? 1 : 0), children);
     context.reserveBytes(requests.size() * 8192L);
     queries =
-        requests.stream().map(query -> context.compiler.compileFilter(query, nestedPath)).toList();
+        requests.stream().map(query -> context.compiler.compileQuery(query, nestedPath)).toList();
     setFilters = queries.stream().map(SegmentFilter::new).toList();
     weights = new Weight[queries.size()];
     filters = new DocumentFilter[queries.size()];

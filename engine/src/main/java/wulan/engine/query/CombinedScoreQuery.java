@@ -8,6 +8,7 @@ import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
@@ -88,15 +89,23 @@ public final class CombinedScoreQuery extends Query {
   }
 
   /**
-   * Returns a query with the matches of {@code query} under {@code boost}, in which each boost that
-   * affects a {@code min_score} is inside its {@code function_score}.
+   * Returns {@code query} under {@code boost}, with each boost that affects a {@code min_score}
+   * inside its {@code function_score}. An execution without scores drops the boosts outside.
    */
   static Query moveBoostsInside(Query query, float boost) {
     return switch (query) {
       case BoostQuery boosted -> moveBoostsInside(boosted.getQuery(), boost * boosted.getBoost());
-      case CombinedScoreQuery combined when !combined.keepsAllMatches() ->
-          new CombinedScoreQuery(
-              Compilation.applyBoost(combined.query, boost), combined.combination);
+      case Query _ when isProportionalToBoost(query) -> Compilation.applyBoost(query, boost);
+      case CombinedScoreQuery combined ->
+          new CombinedScoreQuery(moveBoostsInside(combined.query, boost), combined.combination);
+      case DisjunctionMaxQuery disjunction ->
+          new DisjunctionMaxQuery(
+              disjunction.getDisjuncts().stream()
+                  .map(clause -> moveBoostsInside(clause, boost))
+                  .toList(),
+              disjunction.getTieBreakerMultiplier());
+      case NestedQuery nested when nested.usesChildScores() ->
+          nested.withChildQuery(moveBoostsInside(nested.getChildQuery(), boost));
       case BooleanQuery bool -> {
         BooleanQuery.Builder builder =
             new BooleanQuery.Builder()
@@ -108,7 +117,7 @@ public final class CombinedScoreQuery extends Query {
         }
         yield builder.build();
       }
-      default -> query;
+      default -> Compilation.applyBoost(query, boost);
     };
   }
 

@@ -76,6 +76,7 @@ final class Compilation {
   private final @Nullable String outermostPath;
   private @Nullable String nestedPath;
   private int leafCount;
+  boolean hasMinScore;
 
   Compilation(QueryCompiler compiler, @Nullable String nestedPath) {
     this.compiler = compiler;
@@ -84,6 +85,12 @@ final class Compilation {
     this.outermostPath = nestedPath;
     this.values = new ValueQueries(compiler);
     this.patterns = compiler.patterns;
+  }
+
+  /** Compiles a whole query, whose matches do not depend on whether its scores are needed. */
+  Query compileRoot(wulan.api.query.Query query) {
+    Query compiled = compileQuery(query);
+    return hasMinScore ? CombinedScoreQuery.moveBoostsInside(compiled, 1) : compiled;
   }
 
   static Query applyBoost(Query query, float boost) {

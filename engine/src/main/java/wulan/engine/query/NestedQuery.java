@@ -25,10 +25,18 @@ public final class NestedQuery extends ToParentBlockJoinQuery {
     return parentPath == null;
   }
 
+  boolean usesChildScores() {
+    return scoreMode != ScoreMode.None;
+  }
+
+  NestedQuery withChildQuery(Query childQuery) {
+    return new NestedQuery(childQuery, parentPath, scoreMode);
+  }
+
   @Override
   public Query rewrite(IndexSearcher searcher) throws IOException {
     Query rewritten = getChildQuery().rewrite(searcher);
-    return rewritten == getChildQuery() ? this : new NestedQuery(rewritten, parentPath, scoreMode);
+    return rewritten == getChildQuery() ? this : withChildQuery(rewritten);
   }
 
   @Override

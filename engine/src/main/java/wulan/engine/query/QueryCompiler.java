@@ -53,7 +53,7 @@ public final class QueryCompiler {
       return TaskMemory.runStep(
           () ->
               StepBudget.runInRequestScope(
-                  () -> new Compilation(this, nestedPath).compileQuery(query)));
+                  () -> new Compilation(this, nestedPath).compileRoot(query)));
     } catch (WulanException | IllegalArgumentException exception) {
       if (!isInvalidQuery(exception)) {
         throw exception;
@@ -71,14 +71,6 @@ public final class QueryCompiler {
   /** Returns false for a rejection, a cancellation or a timeout, which no query is at fault for. */
   static boolean isInvalidQuery(RuntimeException exception) {
     return !(exception instanceof WulanException failure) || failure.getFailure().status() < 429;
-  }
-
-  /**
-   * As {@link #compileQuery}, for a {@code post_filter} or the filter of an aggregation. A plan
-   * drops the boosts of a filter, but there they decide what reaches a {@code min_score}.
-   */
-  public Query compileFilter(wulan.api.query.Query query, @Nullable String nestedPath) {
-    return CombinedScoreQuery.moveBoostsInside(compileQuery(query, nestedPath), 1);
   }
 
   /** Compiles a query on exactly the documents of {@code nestedPath}, and on no other level. */

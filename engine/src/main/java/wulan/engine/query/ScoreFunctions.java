@@ -47,6 +47,7 @@ final class ScoreFunctions {
   private ScoreFunctions() {}
 
   static Query compileQuery(Compilation compilation, FunctionScore request) {
+    compilation.hasMinScore |= request.minScore() != null;
     return compileFunctions(compilation, compilation.compileQuery(request.query()), request);
   }
 

@@ -70,8 +70,7 @@ final class IndexSearch {
     this.ranker = new HitRanker(body.hits(), compiler);
     this.aliasFilter = shard.filter() == null ? null : compiler.compileQuery(shard.filter());
     this.query = restrictToSearchable(compiler.compileQuery(body.query()));
-    this.postFilter =
-        body.postFilter() == null ? null : compiler.compileFilter(body.postFilter(), null);
+    this.postFilter = body.postFilter() == null ? null : compiler.compileQuery(body.postFilter());
     this.rescorer = body.rescore() == null ? null : new HitRescorer(body.rescore(), compiler);
     if (body.collapse() != null) {
       body.collapse()

@@ -101,6 +101,9 @@ final class RandomRequests extends RandomJson {
         false,
         "query",
         hasArbitraryScores ? createCompound("constant_score", "filter", query) : query,
+        // Without scores, OpenSearch drops the boosts that decide what reaches a min_score.
+        "track_scores",
+        query.toString().contains("min_score") ? true : null,
         "sort",
         random.nextInt(4) > 0 ? null : List.of(createSortKey(), "id"));
   }
