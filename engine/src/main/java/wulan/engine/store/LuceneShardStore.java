@@ -20,6 +20,7 @@ import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.file.SyncSchedule;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
@@ -409,7 +410,9 @@ final class LuceneShardStore implements ShardStore {
         if (location == null) {
           return null;
         }
-        StoredRecord record = location.readRecord(selector != null);
+        int doc = selector == null ? Segment.NONE : location.segment().getDoc(location.record());
+        StoredRecord record =
+            doc == Segment.NONE ? location.readRecord(false) : location.segment().readDocument(doc);
         Operation header = record.getHeader();
         if (selector == null || header.isDelete()) {
           return header;

@@ -8,6 +8,8 @@ import static wulan.engine.store.TestIndices.SHARD_ID;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,6 +21,7 @@ import wulan.replication.ShardStore.OperationReader;
 import wulan.replication.StoreRefusedException;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.Limit;
+import wulan.runtime.MemoryPool;
 
 /** A store refuses to read a document that is too large for its node before it reads a value. */
 class LargeDocumentTest {
@@ -65,6 +68,30 @@ class LargeDocumentTest {
       }
     }
     assertThat(directory.getReadBytes("values")).isZero();
+  }
+
+  @Test
+  void aLargeHeadIsReadOnlyWhileOtherRequestsLeaveMemoryForIt() throws IOException {
+    String source =
+        IntStream.range(0, 200_000)
+            .mapToObj(number -> "\"key%d\":%d".formatted(number, number))
+            .collect(
+                Collectors.joining(",", "{\"details\":{", ",\"a\":\"" + "a".repeat(2000) + "\"}}"));
+    store.applyOperations(INDEX, List.of(history.addSource("large", source)));
+    store.commitStore(new byte[0]);
+    store.refreshReader();
+    Limit.RESPONSE_MEMORY.setValue(2 << 20);
+
+    try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID);
+        MemoryPool.Reservation other = MemoryPool.RESPONSES.createReservation()) {
+      other.adjustBytes(2 << 20);
+      assertThatThrownBy(() -> store.readOperation("large", ValueSelector.NONE))
+          .hasMessageContaining("http.max_response_memory");
+      assertThatThrownBy(() -> snapshot.readDocument(0, ValueSelector.NONE))
+          .hasMessageContaining("http.max_response_memory");
+    }
+
+    assertThat(store.getDocument("large", true).source()).asString().isEqualTo(source);
   }
 
   @Test

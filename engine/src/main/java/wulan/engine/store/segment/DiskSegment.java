@@ -1,5 +1,7 @@
 package wulan.engine.store.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +27,7 @@ import wulan.engine.store.file.LostFrames;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.RedundantRead;
 import wulan.engine.store.file.ReferenceCount;
+import wulan.engine.store.file.RingCache;
 import wulan.engine.store.file.SectionEntry;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.tail.DecodedLuceneIndex;
@@ -284,24 +287,23 @@ public final class DiskSegment extends Segment {
 
   @Override
   public StoredRecord readRecord(int record, boolean includeHead) throws IOException {
-    int doc = includeHead ? tables.getDoc(record) : NONE;
-    return doc == NONE ? readUncached(record, includeHead) : readDocument(doc);
+    ByteSource cached = cachedRecords.findSource();
+    return readRecord(cached != null ? cached : file, record, includeHead);
   }
 
   @Override
   public StoredRecord readDocument(int doc) throws IOException {
     StoredRecord stored = recordCache.findRecord(doc);
     if (stored == null) {
-      stored = readUncached(getRootRecord(doc), true);
-      stored = stored.hasCompressedHead() ? stored.decompressHead() : stored;
-      recordCache.putRecord(doc, stored);
+      int record = getRootRecord(doc);
+      // The head is copied out of the record's bytes.
+      stored = StoredRecord.readHead(2L * getRecordLength(record), () -> readRecord(record, true));
+      if (requireNonNull(stored.getHead()).length() <= RingCache.MAX_VALUE_BYTES) {
+        stored = stored.hasCompressedHead() ? stored.decompressHead() : stored;
+        recordCache.putRecord(doc, stored);
+      }
     }
     return stored;
-  }
-
-  private StoredRecord readUncached(int record, boolean includeHead) throws IOException {
-    ByteSource cached = cachedRecords.findSource();
-    return readRecord(cached != null ? cached : file, record, includeHead);
   }
 
   @Override

@@ -35,7 +35,9 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
 
   public abstract StoredRecord readRecord(int record, boolean includeHead) throws IOException;
 
-  /** Returns the record of a top-level document, with its head. */
+  /**
+   * Returns the record of a top-level document, with its head, for a request. It can throw a 429.
+   */
   public StoredRecord readDocument(int doc) throws IOException {
     return readRecord(getRootRecord(doc), true);
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueFileSet;
@@ -18,6 +19,7 @@ import wulan.replication.source.OmittedValue;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueDigest;
 import wulan.replication.source.ValueSelector;
+import wulan.runtime.Limit;
 import wulan.runtime.MemoryPool;
 
 /** A write or a tombstone as a segment has it. Immutable. */
@@ -25,7 +27,7 @@ public final class StoredRecord {
   /** The source in the header of a write. */
   static final byte[] NO_SOURCE = new byte[0];
 
-  /** A read of fewer bytes of large values reserves no memory. */
+  /** A read of fewer bytes reserves no memory. */
   private static final long MIN_RESERVED_BYTES = 1 << 20;
 
   private final Operation header;
@@ -106,23 +108,40 @@ public final class StoredRecord {
   }
 
   /**
-   * Like {@link #readSource}, for a request. It reserves memory for the values before it reads
-   * them, and throws a 429 if the node has too little.
+   * Like {@link #readSource}, for a request. It reserves memory for the head and the values before
+   * it decompresses or reads them, and throws a 429 if the node has too little.
    */
   public PartialSource readRequestedSource(ValueFileSet files, ValueSelector selector)
       throws IOException {
-    PartialSource source = decodeHead();
+    long headBytes =
+        head == null || !hasCompressedHead() ? 0 : (long) head.length() + head.storedBytes().length;
+    return readHead(headBytes, () -> readRequestedValues(decodeHead(), files, selector));
+  }
+
+  private PartialSource readRequestedValues(
+      PartialSource source, ValueFileSet files, ValueSelector selector) throws IOException {
     if (values.isEmpty()) {
       return source;
     }
     BitSet selected = source.selectValues(selector);
-    long byteCount = sumLengths(selected);
+    return readWithReservation(sumLengths(selected), () -> restoreValues(source, files, selected));
+  }
+
+  /**
+   * Runs a request's {@code read} of a head, which allocates {@code byteCount}. No filter avoids
+   * that read, so the reservation is capped to keep every stored document readable.
+   */
+  static <T> T readHead(long byteCount, IOSupplier<T> read) throws IOException {
+    return readWithReservation(Math.min(byteCount, Limit.RESPONSE_MEMORY.getValue() / 2), read);
+  }
+
+  private static <T> T readWithReservation(long byteCount, IOSupplier<T> read) throws IOException {
     if (byteCount < MIN_RESERVED_BYTES) {
-      return restoreValues(source, files, selected);
+      return read.get();
     }
     try (MemoryPool.Reservation reservation = MemoryPool.RESPONSES.createReservation()) {
       reservation.reserveBytes(byteCount);
-      return restoreValues(source, files, selected);
+      return read.get();
     }
   }
 
