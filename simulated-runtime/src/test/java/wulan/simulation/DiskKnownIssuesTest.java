@@ -11,8 +11,7 @@ import wulan.runtime.NodeFormat;
 class DiskKnownIssuesTest {
   @Test
   @ExpectedToFail(
-      value =
-          "A node cannot start on a full copy-on-write file system, where an overwrite needs space.",
+      value = "A node cannot start on a copy-on-write file system that another program keeps full.",
       withExceptions = AssertionError.class)
   void nodeStartsOnAFullCopyOnWriteFileSystem() throws IOException {
     SimulatedDisk disk = new SimulatedDisk();

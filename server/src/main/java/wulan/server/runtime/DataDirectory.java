@@ -23,6 +23,7 @@ public record DataDirectory(FileDisk disk, NodeFormat format, FileChannel lockCh
       if (lockChannel.tryLock() == null) {
         throw new IOException("it is in use by another process");
       }
+      disk = disk.attachReserve();
       return new DataDirectory(disk, NodeFormat.recordBoot(disk, new SecureRandom()), lockChannel);
     } catch (IOException | OverlappingFileLockException exception) {
       lockChannel.close();

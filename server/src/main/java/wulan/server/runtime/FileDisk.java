@@ -10,12 +10,27 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
+import wulan.runtime.DiskReserve;
 
-/** A directory of the real file system. */
-public record FileDisk(Path directory) implements Disk {
+/**
+ * A directory of the real file system.
+ *
+ * @param reserve null unless an overwrite needs free space
+ */
+public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements Disk {
+  private static final Set<String> COPY_ON_WRITE_TYPES = Set.of("apfs", "bcachefs", "btrfs", "zfs");
+  private static final int RESERVE_FILE_COUNT = 64;
+
+  public FileDisk(Path directory) {
+    this(directory, null);
+  }
+
   /** Durably creates {@code directory} and its missing ancestors. */
   public static FileDisk createDisk(Path directory) throws IOException {
     Path absolute = directory.toAbsolutePath().normalize();
@@ -26,6 +41,16 @@ public record FileDisk(Path directory) implements Disk {
       parentDisk.syncDirectory();
     }
     return new FileDisk(absolute);
+  }
+
+  /** Returns this directory with a {@link DiskReserve}, if its file system is copy-on-write. */
+  FileDisk attachReserve() throws IOException {
+    if (!COPY_ON_WRITE_TYPES.contains(Files.getFileStore(directory).type())) {
+      return this;
+    }
+    DiskReserve created = new DiskReserve(openDirectory("reserve"));
+    created.allocateFiles(RESERVE_FILE_COUNT, new SplittableRandom());
+    return new FileDisk(directory, created);
   }
 
   @Override
@@ -41,22 +66,33 @@ public record FileDisk(Path directory) implements Disk {
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    return new ChannelFile(
-        FileChannel.open(
-            directory.resolve(name),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE));
+    if (reserve != null && Files.notExists(directory.resolve(name))) {
+      changeDirectory(
+          () -> Files.write(directory.resolve(name), new byte[0], StandardOpenOption.CREATE));
+    }
+    DiskFile file =
+        new ChannelFile(
+            FileChannel.open(
+                directory.resolve(name),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE));
+    return reserve == null ? file : reserve.wrapFile(file);
   }
 
   @Override
   public void renameFile(String name, String newName) throws IOException {
-    Files.move(directory.resolve(name), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+    changeDirectory(
+        () ->
+            Files.move(
+                directory.resolve(name),
+                directory.resolve(newName),
+                StandardCopyOption.ATOMIC_MOVE));
   }
 
   @Override
   public void linkFile(String name, String newName) throws IOException {
-    Files.createLink(directory.resolve(newName), directory.resolve(name));
+    changeDirectory(() -> Files.createLink(directory.resolve(newName), directory.resolve(name)));
   }
 
   @Override
@@ -76,7 +112,7 @@ public record FileDisk(Path directory) implements Disk {
     Files.createDirectories(directory.resolve(name));
     // Also when it exists: an earlier process may have been killed before this sync.
     syncDirectory();
-    return new FileDisk(directory.resolve(name));
+    return new FileDisk(directory.resolve(name), reserve);
   }
 
   @Override
@@ -86,6 +122,14 @@ public record FileDisk(Path directory) implements Disk {
     long usedBytes = store.getTotalSpace() - store.getUnallocatedSpace();
     long freeBytes = store.getUsableSpace();
     return new Usage(usedBytes + freeBytes, freeBytes);
+  }
+
+  private void changeDirectory(DiskReserve.Change change) throws IOException {
+    if (reserve == null) {
+      change.applyChange();
+    } else {
+      reserve.runWithRetry(0, change);
+    }
   }
 
   private record ChannelFile(FileChannel channel) implements DiskFile {
