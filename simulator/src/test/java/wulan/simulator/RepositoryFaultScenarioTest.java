@@ -3,6 +3,7 @@ package wulan.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -14,6 +15,7 @@ import wulan.coordinator.repository.Repository;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.coordinator.snapshot.RestoreSpec;
 import wulan.runtime.Callback;
+import wulan.runtime.Failure;
 import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
@@ -31,6 +33,8 @@ import wulan.state.IndexBlock;
 import wulan.state.IndexState;
 import wulan.state.MasterRequest;
 import wulan.state.Settings;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
@@ -75,6 +79,74 @@ class RepositoryFaultScenarioTest {
   }
 
   @Test
+  void finishesASnapshotAfterARemount() throws IOException {
+    startUnmountedSnapshot();
+    checked.simulation.runFor(Nanos.ofSeconds(60));
+    checked.cluster.getRepository().setMounted(true);
+
+    waitUntilIdle();
+    assertThat(readStates()).containsExactly(SnapshotEntry.State.SUCCESS);
+  }
+
+  @Test
+  void commitsASnapshotAfterARemount() throws IOException {
+    startCluster(1);
+    startHeldSnapshot("backups", "first");
+    BackupRun run = getState().backups().listRuns(BackupRun.Snapshot.class).getFirst();
+    holdCommits(true);
+    holdTransfers(false);
+    waitUntil(() -> getState().backups().isFinished(run));
+
+    checked.cluster.getRepository().setMounted(false);
+    holdCommits(false);
+    checked.simulation.runFor(Nanos.ofSeconds(60));
+    checked.cluster.getRepository().setMounted(true);
+
+    waitUntilIdle();
+    assertThat(readStates()).containsExactly(SnapshotEntry.State.SUCCESS);
+  }
+
+  @Test
+  void marksASnapshotAsFailedAfterALateRemount() throws IOException {
+    startUnmountedSnapshot();
+    checked.simulation.runFor(Nanos.ofSeconds(1300));
+    assertThat(getState().backups().runs()).isEmpty();
+
+    checked.cluster.getRepository().setMounted(true);
+    checked.simulation.runFor(Nanos.ofSeconds(35));
+
+    assertThat(readStates()).containsExactly(SnapshotEntry.State.FAILED);
+  }
+
+  @Test
+  void abortsASnapshotOfAnUnmountedRepositoryAndDeletesItAfterTheRemount() throws IOException {
+    startUnmountedSnapshot();
+
+    assertThat(deleteAllSnapshots("backups")).contains("not mounted", "were aborted");
+    assertThat(getState().backups().runs()).isEmpty();
+
+    checked.simulation.runFor(Nanos.ofSeconds(5));
+    checked.cluster.getRepository().setMounted(true);
+    checked.simulation.runFor(Nanos.ofSeconds(35));
+    assertThat(readStates()).isEmpty();
+  }
+
+  @Test
+  void refusesToRestoreASnapshotOfALaterFormatVersion() {
+    startCluster(1);
+    startSnapshot("backups", "first");
+    waitUntilIdle();
+    StateBuilder unfinalized = new StateBuilder(getState());
+    unfinalized.applyChange(new StateChange.SetFormatVersion(FormatVersions.BASE));
+
+    List<Failure> failures = startRestore(unfinalized.getState(), "restored");
+
+    assertThat(failures).extracting(Failure::status).containsExactly(400);
+    assertThat(failures.getFirst().reason()).contains("finalize-upgrade");
+    assertThat(getState().getIndex("restored")).isNull();
+  }
+
+  @Test
   void failsEveryShardOfARestoreAfterOneLongOutage() {
     startCluster(1);
     BackupRun run = startHeldRestore("restored");
@@ -99,27 +171,11 @@ class RepositoryFaultScenarioTest {
 
     long healthyRunId = startSnapshot("backups", "second");
     waitUntil(() -> getState().backups().findEnd(healthyRunId) != null);
-    AtomicReference<String> failure = new AtomicReference<>();
-    NodeProcess client = getClient();
-    checked.history.<Unit>sendRequest(
-        client,
-        "snapshot deletion",
-        callback ->
-            client
-                .services()
-                .getSnapshotService()
-                .deleteSnapshots(
-                    client.getState(),
-                    "stalled",
-                    UnaryOperator.identity(),
-                    Nanos.ofSeconds(30),
-                    callback),
-        Callback.createCallback(_ -> {}, exception -> failure.set(exception.getMessage())));
-    checked.waitUntilAnswered();
+    String failure = deleteAllSnapshots("stalled");
     submitRequest(new BackupRequest.PutRepository(3, "stalled", null));
 
     assertThat(getState().backups().findEnd(healthyRunId).failure()).isNull();
-    assertThat(failure.get()).contains("has not responded", "were aborted");
+    assertThat(failure).contains("has not responded", "were aborted");
     assertThat(getState().backups().runs()).isEmpty();
     assertThat(getState().backups().repositories()).containsOnlyKeys("backups");
   }
@@ -256,6 +312,12 @@ class RepositoryFaultScenarioTest {
   }
 
   private void startRestore(String indexName) {
+    startRestore(getClient().getState(), indexName);
+  }
+
+  /** Returns the failure of the request, if any. */
+  private List<Failure> startRestore(ClusterState state, String indexName) {
+    List<Failure> failures = new ArrayList<>();
     RestoreSpec spec =
         new RestoreSpec(
             "first",
@@ -275,9 +337,10 @@ class RepositoryFaultScenarioTest {
             client
                 .services()
                 .getSnapshotService()
-                .startRestore(client.getState(), "backups", spec, Nanos.ofSeconds(30), callback),
-        Callback.createCallback(_ -> {}, _ -> {}));
+                .startRestore(state, "backups", spec, Nanos.ofSeconds(30), callback),
+        Callback.createCallback(_ -> {}, exception -> failures.add(exception.getFailure())));
     checked.waitUntilAnswered();
+    return failures;
   }
 
   private void assertRestored(String indexName) {
@@ -285,6 +348,42 @@ class RepositoryFaultScenarioTest {
     IndexState index = getState().getIndex(indexName);
     assertThat(IndexBlock.CLOSED.isSet(index.metadata())).isFalse();
     assertThat(index.shards()).allMatch(shard -> shard.primaryTerm() > 1_000_000);
+  }
+
+  /** Returns the message of the failure, or null. */
+  private String deleteAllSnapshots(String repository) {
+    AtomicReference<String> failure = new AtomicReference<>();
+    NodeProcess client = getClient();
+    checked.history.<Unit>sendRequest(
+        client,
+        "snapshot deletion",
+        callback ->
+            client
+                .services()
+                .getSnapshotService()
+                .deleteSnapshots(
+                    client.getState(),
+                    repository,
+                    UnaryOperator.identity(),
+                    Nanos.ofSeconds(30),
+                    callback),
+        Callback.createCallback(_ -> {}, exception -> failure.set(exception.getMessage())));
+    checked.waitUntilAnswered();
+    return failure.get();
+  }
+
+  private void startUnmountedSnapshot() {
+    startCluster(1);
+    startHeldSnapshot("backups", "first");
+    checked.cluster.getRepository().setMounted(false);
+    holdTransfers(false);
+  }
+
+  private void holdCommits(boolean held) {
+    checked
+        .cluster
+        .listMasters()
+        .forEach(node -> node.getMachine().setPoolStalled(NodeRuntime.Pool.REPOSITORY, held));
   }
 
   private void holdTransfers(boolean held) {

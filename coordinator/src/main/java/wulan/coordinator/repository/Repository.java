@@ -21,6 +21,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.FormatVersions;
 import wulan.state.ClusterState;
 import wulan.state.IndexState;
 import wulan.state.backup.BackupChange;
@@ -83,6 +84,7 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
   public void commitSnapshot(
       BackupRun.Snapshot run, ClusterState state, long attemptId, long endMillis)
       throws IOException {
+    readRoot().checkMounted();
     String contentName = RepositoryFormat.formatAttemptName(run.sequence(), attemptId);
     Map<ShardId, ShardOutcome> outcomes = state.backups().getOutcomes(run.id());
     List<SnapshotEntry.ShardFailure> failures = new ArrayList<>();
@@ -116,15 +118,16 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
         failedCount > 0 && failedCount == outcomes.size()
             ? new SnapshotEntry.Result(endMillis, null, "every shard failed", failedCount, failures)
             : new SnapshotEntry.Result(endMillis, contentName, null, failedCount, failures);
-    SnapshotEntry entry =
+    RepositoryRoot root =
         replaceEntries(
-                (_, current) ->
-                    current.sequence() == run.sequence()
-                            && current.runId() == run.id()
-                            && current.isRunning()
-                        ? current.withEnd(result, 0)
-                        : current)
-            .findRun(run.id());
+            (_, current) ->
+                current.sequence() == run.sequence()
+                        && current.runId() == run.id()
+                        && current.isRunning()
+                    ? current.withEnd(result, 0)
+                    : current);
+    root.checkMounted();
+    SnapshotEntry entry = root.findRun(run.id());
     if (entry == null || entry.sequence() != run.sequence() || entry.isDeleted()) {
       throw createNotRegistered(run);
     }
@@ -132,10 +135,11 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
 
   /**
    * Marks as failed each snapshot that the cluster of {@code state} has ended without a commit, and
-   * each that another cluster has abandoned.
+   * each that another cluster has abandoned. Returns the resulting root.
    */
-  public void failAbandonedSnapshots(ClusterState state, long endMillis) throws IOException {
-    replaceEntries(
+  public RepositoryRoot failAbandonedSnapshots(ClusterState state, long endMillis)
+      throws IOException {
+    return replaceEntries(
         (root, entry) -> {
           String reason = entry.isRunning() ? findAbandonment(state, root, entry) : null;
           return reason == null
@@ -184,15 +188,31 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
   }
 
   public IndexContent readIndex(String contentName, IndexUuid index) throws IOException {
-    return readRecord(RepositoryFormat.formatIndexName(contentName, index), RepositoryFormat.INDEX);
+    return readIndex(contentName, index, FormatVersions.getLatest());
   }
 
-  public GlobalContent readGlobalState(String contentName) throws IOException {
-    return readRecord(RepositoryFormat.formatGlobalName(contentName), RepositoryFormat.GLOBAL);
+  /** Throws a 400 if the snapshot was committed in a version above {@code maxFormatVersion}. */
+  public IndexContent readIndex(String contentName, IndexUuid index, int maxFormatVersion)
+      throws IOException {
+    return readRecord(
+        RepositoryFormat.formatIndexName(contentName, index),
+        RepositoryFormat.INDEX,
+        maxFormatVersion);
+  }
+
+  /** Throws a 400 if the snapshot was committed in a version above {@code maxFormatVersion}. */
+  public GlobalContent readGlobalState(String contentName, int maxFormatVersion)
+      throws IOException {
+    return readRecord(
+        RepositoryFormat.formatGlobalName(contentName), RepositoryFormat.GLOBAL, maxFormatVersion);
   }
 
   <T> T readRecord(String name, Codec<T> codec) throws IOException {
-    return RepositoryFormat.decodeRecord(name, codec, store.readBlob(name));
+    return readRecord(name, codec, FormatVersions.getLatest());
+  }
+
+  private <T> T readRecord(String name, Codec<T> codec, int maxFormatVersion) throws IOException {
+    return RepositoryFormat.decodeRecord(name, codec, store.readBlob(name), maxFormatVersion);
   }
 
   /** Returns the size of the new blob. */
@@ -268,6 +288,9 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
     return register == null
         ? RepositoryRoot.EMPTY
         : RepositoryFormat.decodeRecord(
-            RepositoryFormat.ROOT_NAME, RepositoryFormat.ROOT, register.bytes());
+            RepositoryFormat.ROOT_NAME,
+            RepositoryFormat.ROOT,
+            register.bytes(),
+            FormatVersions.getLatest());
   }
 }

@@ -17,6 +17,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 import wulan.state.IndexMetadata;
 import wulan.state.Settings;
@@ -124,14 +125,20 @@ public final class RepositoryFormat {
         .array();
   }
 
-  static <T> T decodeRecord(String name, Codec<T> codec, byte[] stored) throws IOException {
+  /** Throws a 400 if the record is readable, but its version exceeds {@code maxFormatVersion}. */
+  static <T> T decodeRecord(String name, Codec<T> codec, byte[] stored, int maxFormatVersion)
+      throws IOException {
     byte[] bytes = Arrays.copyOf(stored, Math.max(0, stored.length - Integer.BYTES));
     if (bytes.length == 0
         || ByteBuffer.wrap(stored).getInt(bytes.length) != computeRecordChecksum(name, bytes)) {
       throw new CorruptDataException("blob [" + name + "] fails its checksum");
     }
     BinaryReader reader = new BinaryReader(bytes);
-    reader.setFormatVersion(reader.readInt(), "blob [" + name + "]");
+    int formatVersion = reader.readInt();
+    reader.setFormatVersion(formatVersion, "blob [" + name + "]");
+    if (formatVersion > maxFormatVersion) {
+      throw FormatVersions.createNotFinalizedError("the snapshot", formatVersion, maxFormatVersion);
+    }
     // A restore holds the metadata of all of its indices, which can repeat a large word list.
     reader.setSharedValues(new SharedValueReader(false));
     return codec.readLastValue(reader);

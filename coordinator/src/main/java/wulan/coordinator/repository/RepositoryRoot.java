@@ -1,5 +1,6 @@
 package wulan.coordinator.repository;
 
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,20 @@ import org.jspecify.annotations.Nullable;
  */
 public record RepositoryRoot(long generation, List<SnapshotEntry> entries) {
   static final RepositoryRoot EMPTY = new RepositoryRoot(0, List.of());
+
+  /** Returns whether the repository has no root: it has never had a snapshot, or is not mounted. */
+  public boolean isMissing() {
+    return generation == 0;
+  }
+
+  /** For a caller that knows of a registered snapshot, a missing root is an outage. */
+  public void checkMounted() throws RepositoryUnavailableException {
+    if (isMissing()) {
+      throw new RepositoryUnavailableException(
+          new IOException(
+              "the root is missing: the location is not mounted on this node, or was emptied"));
+    }
+  }
 
   /** Returns the snapshots that are not deleted, oldest first. */
   public List<SnapshotEntry> listSnapshots() {

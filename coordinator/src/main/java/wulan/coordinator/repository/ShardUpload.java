@@ -90,8 +90,14 @@ public final class ShardUpload extends ShardTransfer {
     return List.copyOf(writtenNames);
   }
 
-  private long planUpload() throws IOException {
+  /** Without the mount, a step would write to the local disk. */
+  @Override
+  long runCheckedStep(Step step) throws IOException {
     checkMarker();
+    return step.runStep();
+  }
+
+  private long planUpload() throws IOException {
     Predicate<Blob> isStored = listStoredBlobs();
     ShardManifest parent = readParent();
     for (StoreFile file : export.listFiles()) {
@@ -155,6 +161,7 @@ public final class ShardUpload extends ShardTransfer {
     try {
       repository.store().readBlob(RepositoryFormat.formatMarkerName(run.sequence(), run.id()));
     } catch (NoSuchFileException _) {
+      repository.readRoot().checkMounted();
       throw new IOException(
           "the repository lacks the marker of the snapshot: the snapshot was deleted, or this node's location is not the one that the master uses");
     }

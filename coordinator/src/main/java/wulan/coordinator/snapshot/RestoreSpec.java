@@ -82,7 +82,8 @@ public record RestoreSpec(
             "index [%s] wasn't fully snapshotted; restore another snapshot, or set partial=true to start its missing shards empty"
                 .formatted(index.name()));
       }
-      IndexContent content = repository.readIndex(contentName, index.uuid());
+      // The previous release, which a node can still run, cannot serve an index of a later format.
+      IndexContent content = repository.readIndex(contentName, index.uuid(), state.formatVersion());
       if (content.metadata() == null) {
         throw createFailure(
             repository,
@@ -100,7 +101,8 @@ public record RestoreSpec(
     if (includeAliases == null) {
       checkAliasesAreFree(state, indices);
     }
-    GlobalContent global = includeGlobalState ? repository.readGlobalState(contentName) : null;
+    GlobalContent global =
+        includeGlobalState ? repository.readGlobalState(contentName, state.formatVersion()) : null;
     return new BackupRequest.StartRestore(
         new BackupRun.Restore(
             runId, repositoryName, snapshotName, entry.runId(), nowMillis, restored),

@@ -6,6 +6,7 @@ import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.coordinator.repository.BlobStore;
+import wulan.coordinator.repository.RepositoryRoot;
 import wulan.coordinator.repository.RepositorySweep;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.replication.backup.BackupAccess;
@@ -106,7 +107,14 @@ public final class SnapshotService {
     definition.checkWritable();
     client.runTask(
         definition,
-        repository -> listRunIds(select.apply(repository.readRoot().listSnapshots())),
+        repository -> {
+          RepositoryRoot root = repository.readRoot();
+          if (state.backups().listRuns(BackupRun.Snapshot.class).stream()
+              .anyMatch(run -> run.repository().equals(repositoryName) && run.sequence() > 0)) {
+            root.checkMounted();
+          }
+          return listRunIds(select.apply(root.listSnapshots()));
+        },
         Callback.createCallback(
             runIds ->
                 dropSnapshots(

@@ -88,6 +88,7 @@ final class SnapshotSupervisor {
   private final Map<Long, RunState> runStates = new TreeMap<>();
   private final SortedSet<String> dirtyRepositories = new TreeSet<>();
   private final Set<RepositoryDefinition> cleanedRepositories = new HashSet<>();
+  private final Set<String> deferredRepositories = new HashSet<>();
   private List<BackupChange.DropSnapshot> knownDrops = List.of();
   private int knownFormatVersion;
   private boolean elected;
@@ -254,13 +255,16 @@ final class SnapshotSupervisor {
                     snapshots -> listDeletable(state, definition.name(), snapshots),
                     REQUEST_TIMEOUT_NANOS,
                     end));
-    client.runAction(
+    client.runTask(
         definition,
         repository -> repository.failAbandonedSnapshots(state, nowMillis),
         end.onResult(
-            _ -> {
+            root -> {
               BackupState backups = view.getState().backups();
-              if (definition.equals(backups.repositories().get(definition.name()))) {
+              if (root.isMissing()) {
+                deferCleanup(definition.name());
+                end.onSuccess(Unit.INSTANCE);
+              } else if (definition.equals(backups.repositories().get(definition.name()))) {
                 service.finishDeletions(
                     definition,
                     backups.listPendingDeletions(definition.name()),
@@ -270,6 +274,19 @@ final class SnapshotSupervisor {
                 end.onSuccess(Unit.INSTANCE);
               }
             }));
+  }
+
+  /** A repository without a root is either new or not mounted, so its cleanup is repeated. */
+  private void deferCleanup(String name) {
+    if (deferredRepositories.add(name)) {
+      scheduler.scheduleTask(
+          CLEANUP_RETRY_NANOS,
+          () -> {
+            deferredRepositories.remove(name);
+            dirtyRepositories.add(name);
+            advanceRuns();
+          });
+    }
   }
 
   /**

@@ -23,8 +23,10 @@ import wulan.state.backup.RepositoryDefinition;
 /** The repository of a simulated cluster. A call can fail before or after it takes effect. */
 public final class MemoryBlobStore implements BlobStore {
   private final RandomGenerator random;
-  private final NavigableMap<String, byte[]> blobs = new TreeMap<>();
-  private final Map<String, Register> registers = new TreeMap<>();
+  private NavigableMap<String, byte[]> blobs = new TreeMap<>();
+  private Map<String, Register> registers = new TreeMap<>();
+  private final NavigableMap<String, byte[]> mountedBlobs = blobs;
+  private final Map<String, Register> mountedRegisters = registers;
   private final Set<String> stalledNames = new TreeSet<>();
   private @Nullable String refusedNamePart;
   private double failureProbability;
@@ -55,6 +57,12 @@ public final class MemoryBlobStore implements BlobStore {
       machine.prolongCurrentTask(Nanos.ofSeconds(3600));
     }
     return this;
+  }
+
+  /** While {@code mounted} is false, calls reach an empty store, as at a bare mount point. */
+  public void setMounted(boolean mounted) {
+    blobs = mounted ? mountedBlobs : new TreeMap<>();
+    registers = mounted ? mountedRegisters : new TreeMap<>();
   }
 
   /**

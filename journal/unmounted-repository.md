@@ -1,0 +1,16 @@
+# A short unmount failed a snapshot, which stayed `IN_PROGRESS`
+
+**Found by** an independent test of snapshots, which unmounted the repository for 30 s.
+
+**Cause.** A bare mount point reads as an empty repository. The upload spent its five attempts in 15 s, the commit concluded that the snapshot was deleted,
+and the cleanup found nothing to mark as failed.
+
+**Fix.** Once a snapshot is registered, a missing root is an outage for its uploads, its commit and its deletion. An upload reads the snapshot's marker before each step,
+so that it stops writing to the local disk. The master repeats a cleanup that has found no root every 30 s, and keeps its pending deletions until then.
+
+**Cost.** One read of an empty blob for each step of an upload, and one read every 30 s of a repository that has never had a snapshot. A node whose location
+is permanently empty fails its shards after ten minutes instead of 15 s.
+
+**Limit.** A snapshot that starts while the master lacks the mount creates a new repository in a writable mount point. The docs say to make the mount point read-only.
+
+**Test.** The four tests of a remount in `RepositoryFaultScenarioTest`.
