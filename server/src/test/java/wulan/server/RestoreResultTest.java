@@ -44,36 +44,70 @@ class RestoreResultTest {
       backups.cluster.waitForGreen();
       backups.takeSnapshot("backups/monday", "cars");
       backups.send(200, "DELETE", "/cars", null);
-      // Without its mount, the first node waits, while the second restores its shard.
-      backups.cluster.stopNode(0);
-      Path mountPoint = backups.repositoryPath.resolveSibling("mount-point");
-      backups.cluster.getOptions(0).repositoryPath = mountPoint;
-      backups.cluster.startNode(0);
-      backups.cluster.waitForGreen();
-      backups.putSetting("cluster.routing.rebalance.enable", "'none'");
-      int thirdNode = backups.cluster.addNode();
-      backups.putSetting("cluster.routing.allocation.exclude._name", "'node-" + thirdNode + "'");
-      CompletableFuture<JsonNode> response =
-          CompletableFuture.supplyAsync(
-              () ->
-                  backups.cluster.sendOk(
-                      thirdNode, "POST", RESTORE_PATH + "?wait_for_completion=true", null));
-      TestCluster.waitUntil(
-          () ->
-              backups
-                      .send(200, "GET", "/_snapshot/_progress", null)
-                      .at("/runs/0/done_shards")
-                      .asInt()
-                  == 1);
 
-      backups.cluster.stopNode(1);
-      backups.send(200, "GET", "/_cluster/health?wait_for_nodes=2&timeout=90s", null);
-      Files.createSymbolicLink(mountPoint, backups.repositoryPath);
+      JsonNode shards = restoreWhileSecondNodeFails(backups);
 
-      JsonNode shards = response.get().at("/snapshot/shards");
       assertThat(shards.path("failed").asInt()).isOne();
       assertThat(shards.at("/failures/0/reason").asText()).contains("its node has failed since");
     }
+  }
+
+  @Test
+  void namesEveryClosedIndexWhoseReplacementWaitsForAFailedNode(@TempDir Path directory)
+      throws Exception {
+    try (SnapshotCluster backups = new SnapshotCluster(directory, 2)) {
+      for (String index : List.of("bikes", "cars")) {
+        backups.send(
+            200, "PUT", "/" + index, "{'settings':{'number_of_shards':1,'number_of_replicas':0}}");
+      }
+      backups.cluster.waitForGreen();
+      backups.takeSnapshot("backups/monday", "bikes,cars");
+      backups.send(200, "POST", "/bikes,cars/_close", null);
+
+      JsonNode shards = restoreWhileSecondNodeFails(backups);
+
+      assertThat(shards.path("successful").asInt()).isZero();
+      assertThat(shards.findValuesAsText("index")).containsExactlyInAnyOrder("bikes", "cars");
+      assertThat(shards.findValuesAsText("reason"))
+          .allSatisfy(
+              reason -> assertThat(reason).contains("not replaced yet", "delete index [.restore-"));
+      assertThat(backups.listIndices()).hasSize(4);
+
+      backups.cluster.startNode(1);
+      TestCluster.waitUntil(() -> backups.listIndices().size() == 2);
+      backups.cluster.waitForGreen();
+      assertThat(backups.listIds("bikes,cars")).isEmpty();
+    }
+  }
+
+  /**
+   * Restores two shards, stops the node of the first, and returns the response's {@code shards}.
+   */
+  private static JsonNode restoreWhileSecondNodeFails(SnapshotCluster backups) throws Exception {
+    // Without its mount, the first node waits, while the second restores its shard.
+    backups.cluster.stopNode(0);
+    Path mountPoint = backups.repositoryPath.resolveSibling("mount-point");
+    backups.cluster.getOptions(0).repositoryPath = mountPoint;
+    backups.cluster.startNode(0);
+    backups.cluster.waitForGreen();
+    backups.putSetting("cluster.routing.rebalance.enable", "'none'");
+    int thirdNode = backups.cluster.addNode();
+    backups.putSetting("cluster.routing.allocation.exclude._name", "'node-" + thirdNode + "'");
+    CompletableFuture<JsonNode> response =
+        CompletableFuture.supplyAsync(
+            () ->
+                backups.cluster.sendOk(
+                    thirdNode, "POST", RESTORE_PATH + "?wait_for_completion=true", null));
+    TestCluster.waitUntil(
+        () ->
+            backups.send(200, "GET", "/_snapshot/_progress", null).at("/runs/0/done_shards").asInt()
+                == 1);
+
+    backups.cluster.stopNode(1);
+    backups.send(200, "GET", "/_cluster/health?wait_for_nodes=2&timeout=90s", null);
+    Files.createSymbolicLink(mountPoint, backups.repositoryPath);
+
+    return response.get().at("/snapshot/shards");
   }
 
   /** A node applies a state soon after another, so only some rounds can show a stale one. */

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.coordinator.snapshot.RestoreSpec;
 import wulan.coordinator.snapshot.SnapshotService;
@@ -22,6 +24,7 @@ import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
@@ -131,9 +134,15 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
 
   private static boolean hasEnded(ClusterState state, long runId) {
     return !(state.backups().runs().get(runId) instanceof BackupRun.Restore run)
-        || (state.backups().isFinished(run)
-            && StagedIndex.listStaged(state, run).stream()
-                .allMatch(staged -> staged.hasFailed(state.backups())));
+        || (state.backups().isFinished(run) && listPendingReplacements(state, runId).isEmpty());
+  }
+
+  /** Returns the staged indices of {@code runId} that can still replace their closed ones. */
+  private static Set<IndexUuid> listPendingReplacements(ClusterState state, long runId) {
+    return StagedIndex.listStaged(state).stream()
+        .filter(staged -> staged.run().id() == runId && !staged.hasFailed(state.backups()))
+        .map(StagedIndex::getUuid)
+        .collect(Collectors.toSet());
   }
 
   private static JsonNode renderResult(ClusterState state, BackupRun.Restore run) {
@@ -144,6 +153,7 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
         .map(BackupRun.RestoredIndex::name)
         .sorted()
         .forEach(indices::add);
+    Set<IndexUuid> pendingIndices = listPendingReplacements(state, run.id());
     ArrayNode failures = Json.MAPPER.createArrayNode();
     for (ShardId shardId : run.listShardIds()) {
       BackupRun.RestoredIndex index = requireNonNull(run.indices().get(shardId.index()));
@@ -154,7 +164,11 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
               .getOutcomes(run.id())
               .getOrDefault(shardId, index.shards().get(shardId.number()));
       String reason = state.getShard(shardId) == null ? "the index was deleted" : outcome.failure();
-      if (reason == null && hasLostPrimary(state, shardId)) {
+      if (reason == null && pendingIndices.contains(shardId.index())) {
+        reason =
+            "the closed index is not replaced yet, because the node of a restored shard has failed; the restore continues, and replaces it once that node returns; to abort the restore and keep the closed index, delete index [%s]"
+                .formatted(StagedIndex.formatName(shardId.index()));
+      } else if (reason == null && hasLostPrimary(state, shardId)) {
         reason =
             "the shard was restored, but its node has failed since; wait for that node, or restore the index again";
       }
