@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.SourceFilter;
 import wulan.replication.StoredDocument;
@@ -17,7 +18,9 @@ import wulan.runtime.ResponseBudget;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexBlock;
+import wulan.state.IndexMetadata;
 import wulan.state.IndexResolver;
+import wulan.state.IndexState;
 
 /** Delivers the gets of one request. They are safe to repeat. */
 final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
@@ -79,6 +82,11 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
       ShardBatch<DocumentRead> batch, GetResponse response, int outcomeIndex) {
     switch (response.shards().get(outcomeIndex)) {
       case GetResponse.Completed completed -> {
+        IndexMetadata index = findCoveringMetadata(batch, completed);
+        if (index == null) {
+          batch.lastProblem = "this node has not applied the mapping of the document";
+          return;
+        }
         try {
           for (StoredDocument document : completed.documents()) {
             budget.reserveBytes(StoredDocument.countSourceBytes(document));
@@ -89,12 +97,31 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
         }
         for (int i = 0; i < batch.items.size(); i++) {
           outcomes[batch.itemIndices.get(i)] =
-              new ReadOutcome(batch.index, completed.documents().get(i), null);
+              new ReadOutcome(index, completed.documents().get(i), null);
         }
         finishBatch(batch);
       }
       case GetResponse.Failed(Failure failure) -> handleRefusal(batch, failure);
     }
+  }
+
+  /** Returns metadata with every mapping version that {@code batch} needs, or null if none has. */
+  private @Nullable IndexMetadata findCoveringMetadata(
+      ShardBatch<DocumentRead> batch, GetResponse.Completed completed) {
+    long requiredVersion = 0;
+    for (int i = 0; i < batch.items.size(); i++) {
+      StoredDocument document = completed.documents().get(i);
+      if (document != null && batch.items.get(i).needsMapping()) {
+        requiredVersion = Math.max(requiredVersion, document.mappingVersion());
+      }
+    }
+    if (batch.index.mapping().version() >= requiredVersion) {
+      return batch.index;
+    }
+    IndexState current = context.clusterView().getState().getIndex(batch.index.uuid());
+    return current != null && current.metadata().mapping().version() >= requiredVersion
+        ? current.metadata()
+        : null;
   }
 
   @Override

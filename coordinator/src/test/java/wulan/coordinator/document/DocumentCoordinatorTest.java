@@ -14,12 +14,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
+import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.replication.StoredDocument;
+import wulan.replication.protocol.GetRequest;
+import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
@@ -60,6 +65,8 @@ class DocumentCoordinatorTest {
       new WriteOptions(Nanos.ofSeconds(10), RefreshPolicy.NONE, 1);
   private static final WriteResult CREATED =
       new WriteResult.Success(WriteResult.Kind.CREATED, 1, 0, 1, 2, 2, null);
+  private static final StoredDocument DOCUMENT_OF_MAPPING_VERSION_1 =
+      new StoredDocument(1, 0, 1, false, null, "{}".getBytes(UTF_8), 1, 0, 0);
 
   private record Attempt(int nodeIndex, WriteRequest request, Callback<WriteResponse> reply) {
     WriteRequest.Shard getShard() {
@@ -167,6 +174,16 @@ class DocumentCoordinatorTest {
           .registerHandler(
               WriteRequest.class,
               (_, request, reply) -> attempts.add(new Attempt(nodeIndex, request, reply)));
+      runtime
+          .getLane(Lane.Kind.DATA)
+          .rpc()
+          .registerHandler(
+              GetRequest.class,
+              (_, _, reply) ->
+                  reply.onSuccess(
+                      new GetResponse(
+                          List.of(
+                              new GetResponse.Completed(List.of(DOCUMENT_OF_MAPPING_VERSION_1))))));
       view.applyChange(
           new StateChange.PutNode(
               new NodeInfo(
@@ -438,6 +455,35 @@ class DocumentCoordinatorTest {
     master.callbacks.getLast().onSuccess(view.getState());
     simulation.runFor(Nanos.ofMillis(5));
     assertThat(attempts).hasSize(3);
+  }
+
+  @Test
+  void waitsForTheMappingOfADocumentOnlyIfTheReadNeedsIt() {
+    coordinator =
+        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    promoteCopy(0, 1);
+    List<Long> mappingVersions = new ArrayList<>();
+    for (boolean needsMapping : List.of(true, false)) {
+      coordinator.readDocuments(
+          List.of(new DocumentRead("listings", "1", null, SourceFilter.ALL, needsMapping)),
+          Callback.createCallback(
+              reads -> mappingVersions.add(reads.getFirst().index().mapping().version()),
+              failure -> refusals.add(failure.getFailure())));
+    }
+    simulation.runFor(Nanos.ofMillis(300));
+    assertThat(mappingVersions).containsExactly(0L);
+
+    Mapping mapping =
+        Mapping.EMPTY.mergePatch(
+            Json.parseJson(
+                "{\"properties\":{\"color\":{\"type\":\"keyword\",\"store\":true}}}"
+                    .getBytes(UTF_8)));
+    view.applyChange(
+        new StateChange.PutIndex(
+            view.getState().getIndex(SHARD_ID.index()).metadata().withMapping(mapping)));
+    simulation.runFor(Nanos.ofMillis(5));
+
+    assertThat(mappingVersions).containsExactly(0L, 1L);
   }
 
   @Test

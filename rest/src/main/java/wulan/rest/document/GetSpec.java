@@ -47,7 +47,8 @@ record GetSpec(
             index,
             id,
             routing == null || routing.isEmpty() ? null : routing,
-            storedFields.isEmpty() ? filter : SourceFilter.ALL),
+            storedFields.isEmpty() ? filter : SourceFilter.ALL,
+            !storedFields.isEmpty()),
         filter,
         storedFields,
         version);
