@@ -407,6 +407,22 @@ class SnapshotApiTest {
   }
 
   @Test
+  void acceptsADayRangeThatStartsOnSunday() {
+    registerRepository("fs", "weekly");
+    String path = "/_plugins/_sm/policies/weekly";
+
+    JsonNode policy =
+        cluster.sendExpecting(
+            201,
+            "POST",
+            path,
+            "{'creation':{'schedule':{'cron':{'expression':'0 3 * * SUN-SAT'}}},'snapshot_config':{'repository':'weekly','indices':'none-*'}}");
+
+    assertThat(policy.findPath("expression").asText()).isEqualTo("0 3 * * SUN-SAT");
+    cluster.sendExpecting(200, "DELETE", path, null);
+  }
+
+  @Test
   void storesAPolicyAndNamesItsNextStart() {
     registerRepository("fs", "scheduled");
     String path = "/_plugins/_sm/policies/yearly";

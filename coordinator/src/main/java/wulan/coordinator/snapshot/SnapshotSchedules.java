@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Ids;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.FormatVersions;
 import wulan.state.ClusterState;
 import wulan.state.backup.SnapshotPolicy;
 
@@ -28,6 +30,14 @@ import wulan.state.backup.SnapshotPolicy;
 public final class SnapshotSchedules {
   private static final CronParser CRON_PARSER =
       new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
+
+  /** The parser reads {@code SUN} as 7, but a range from it to another day must start at 0. */
+  private static final Pattern SUNDAY_RANGE_START =
+      Pattern.compile("\\bSUN-(?!SUN|7)", Pattern.CASE_INSENSITIVE);
+
+  /** A master of release 0.2.0 cannot parse such a range, and would take no snapshot. */
+  private static final int MIN_SUNDAY_RANGE_FORMAT_VERSION = 3;
+
   private static final DateTimeFormatter NAME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd-HHmmss", Locale.ROOT);
 
@@ -41,10 +51,25 @@ public final class SnapshotSchedules {
 
   private SnapshotSchedules() {}
 
+  /**
+   * Throws a 400 unless every master of a cluster with {@code formatVersion} can parse the
+   * schedule.
+   */
+  public static void checkFormatVersion(SnapshotPolicy policy, int formatVersion) {
+    if (formatVersion < MIN_SUNDAY_RANGE_FORMAT_VERSION
+        && SUNDAY_RANGE_START.matcher(policy.cron()).find()) {
+      throw FormatVersions.createNotFinalizedError(
+          "a cron range that starts with [SUN] instead of [0]",
+          MIN_SUNDAY_RANGE_FORMAT_VERSION,
+          formatVersion);
+    }
+  }
+
   /** Returns the first scheduled time after the last start, or throws a 400 if there is none. */
   public static long computeNextStartMillis(SnapshotPolicy policy) {
     try {
-      return ExecutionTime.forCron(CRON_PARSER.parse(policy.cron()))
+      return ExecutionTime.forCron(
+              CRON_PARSER.parse(SUNDAY_RANGE_START.matcher(policy.cron()).replaceAll("0-")))
           .nextExecution(toPolicyTime(policy, policy.lastStartMillis()))
           .orElseThrow(() -> new IllegalArgumentException("it matches no date"))
           .toInstant()

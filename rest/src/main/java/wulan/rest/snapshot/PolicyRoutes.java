@@ -43,7 +43,10 @@ record PolicyRoutes(AdminContext context) {
     boolean createOnly = request.getMethod().equals("POST");
     return context.prepareUpdate(
         request,
-        _ -> new BackupRequest.PutPolicy(context.generateId(), name, policy, createOnly),
+        state -> {
+          SnapshotSchedules.checkFormatVersion(policy, state.formatVersion());
+          return new BackupRequest.PutPolicy(context.generateId(), name, policy, createOnly);
+        },
         (_, callback) ->
             callback.onSuccess(
                 RestResponse.ofJson(
