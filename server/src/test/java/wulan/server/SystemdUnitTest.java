@@ -1,0 +1,24 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** Compares the shipped systemd unit with the docs. */
+class SystemdUnitTest {
+  @Test
+  void allowsWritesToTheDocumentedRepositoryPath() throws IOException {
+    Matcher option =
+        Pattern.compile("--repository-path (/[\\w/]+)")
+            .matcher(Files.readString(Path.of("../docs/snapshots.md")));
+
+    assertThat(option.find()).isTrue();
+    assertThat(Files.readAllLines(Path.of("../config/wulan.service")))
+        .contains("ReadWritePaths=-" + option.group(1));
+  }
+}
