@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.KeyFormatter;
 import wulan.api.query.Query;
 import wulan.coordinator.cluster.ClusterService;
 import wulan.coordinator.cluster.WalMarkReader;
@@ -72,6 +73,7 @@ public final class NodeServices {
    * @param masters the transport addresses of all master-eligible nodes
    * @param entriesPerSnapshot the number of entries after which a master compacts its Raft log
    * @param filterParser converts the JSON of an alias filter
+   * @param keyFormatter prints the bucket keys that pipeline aggregations select or sort by
    * @param maxInFlightBytes the size of the writes that the node coordinates at once, and also that
    *     of the matches that it lists for jobs
    * @param storage null unless {@code localNode} is a data node
@@ -83,6 +85,7 @@ public final class NodeServices {
       int entriesPerSnapshot,
       IndexValidator validator,
       Function<JsonNode, Query> filterParser,
+      KeyFormatter keyFormatter,
       long maxInFlightBytes,
       BlobStore.Factory repositories,
       @Nullable Storage storage) {}
@@ -189,6 +192,7 @@ public final class NodeServices {
             view,
             () -> cluster.getStats().masterAddress() != null,
             dependencies.filterParser,
+            dependencies.keyFormatter,
             replication == null ? _ -> {} : replication::recordSearchLatency);
     jobs =
         new JobService(

@@ -25,6 +25,7 @@ import wulan.replication.ReplicationService;
 import wulan.repository.BlobStores;
 import wulan.rest.AdminRoutes;
 import wulan.rest.admin.AdminContext;
+import wulan.rest.aggregation.AggregationWriter;
 import wulan.rest.cat.CatRoutes;
 import wulan.rest.document.AnalyzeHandler;
 import wulan.rest.document.DocumentRoutes;
@@ -95,6 +96,7 @@ final class NodeAssembly implements Closeable {
                 MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
                 new SchemaValidator(schemas, QueryParser::parseQuery),
                 QueryParser::parseQuery,
+                AggregationWriter.KEY_FORMATTER,
                 memory.getCoordinatedWriteBytes(),
                 new BlobStores(options.repositoryPath),
                 storage));

@@ -13,7 +13,10 @@ public sealed interface AggregationResult {
     return List.of();
   }
 
-  /** Returns this result with {@code buckets}, which are parallel to its own. */
+  /**
+   * Returns this result with {@code buckets}, which are parallel to its own unless they are
+   * finished.
+   */
   default AggregationResult withBuckets(List<Bucket> buckets) {
     return switch (this) {
       case TermBuckets terms ->
@@ -106,7 +109,8 @@ public sealed interface AggregationResult {
 
   /**
    * The buckets in the order of their {@code keys}, which have one value for each of {@code
-   * formats}.
+   * formats}. Once finished, a bucket has the index of its key, and a pipeline can reorder or omit
+   * it.
    */
   @TypeId(5)
   record CompositeBuckets(

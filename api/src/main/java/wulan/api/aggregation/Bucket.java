@@ -12,4 +12,9 @@ import java.util.List;
  * @param children the results of the sub-aggregations, in request order
  */
 public record Bucket(
-    Object key, long docCount, long resolvedError, List<AggregationResult> children) {}
+    Object key, long docCount, long resolvedError, List<AggregationResult> children) {
+  /** Returns the key of a bucket in a fixed order, or of a finished composite bucket. */
+  public int getIndex() {
+    return Math.toIntExact((Long) key);
+  }
+}

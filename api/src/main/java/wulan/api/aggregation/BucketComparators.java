@@ -35,7 +35,7 @@ public final class BucketComparators {
     } else if (order.path().equals(BucketOrder.COUNT)) {
       return (left, right) -> sign * Long.compare(left.docCount(), right.docCount());
     }
-    ToDoubleFunction<Bucket> getter = BucketPaths.resolvePath(order.path(), children, false);
+    ToDoubleFunction<Bucket> getter = BucketPaths.resolvePath(order.path(), children, null);
     return (left, right) -> {
       double leftValue = getter.applyAsDouble(left);
       double rightValue = getter.applyAsDouble(right);

@@ -90,9 +90,9 @@ public final class CountingRounds {
    * As {@link AggregationReducer#finishResults}, for the arguments of the last {@link #planRound}.
    */
   public List<AggregationResult> finishResults(
-      List<Aggregation> aggregations, List<AggregationResult> merged) {
+      List<Aggregation> aggregations, List<AggregationResult> merged, KeyFormatter formatter) {
     List<AggregationResult> finished =
-        new ResultFinisher(totals::get).finishAll(aggregations, merged);
+        new ResultFinisher(totals::get, formatter).finishAll(aggregations, merged);
     totals.clear();
     return finished;
   }

@@ -17,11 +17,13 @@ public record MetricOrder(int childIndex, String metric, boolean ascending) {
     }
     String name = BucketPaths.getFirstName(order.path(), aggregation.children());
     int index = BucketPaths.findIndex(aggregation.children(), name);
+    String metric = BucketPaths.getMetricName(order.path(), name);
     return switch (aggregation.children().get(index).type()) {
       case AggregationType.Metric(var kind, _) when kind != AggregationType.MetricKind.STATS ->
           new MetricOrder(index, kind.name().toLowerCase(Locale.ROOT), order.ascending());
+      case AggregationType.ExtendedStats _ when BucketPaths.isDeviationBound(metric) -> null;
       case AggregationType.Metric _, AggregationType.ExtendedStats _ ->
-          new MetricOrder(index, BucketPaths.getMetricName(order.path(), name), order.ascending());
+          new MetricOrder(index, metric, order.ascending());
       default -> null;
     };
   }

@@ -1,6 +1,7 @@
 package wulan.api.aggregation;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -11,16 +12,21 @@ import wulan.api.aggregation.AggregationResult.PipelineValue;
 import wulan.api.aggregation.AggregationResult.Stats;
 import wulan.api.aggregation.AggregationType.BucketSort;
 import wulan.api.aggregation.AggregationType.Pipeline;
+import wulan.runtime.WulanException;
 
 /**
  * Computes pipeline aggregations from finished results. Each follows the aggregations that it
  * reads.
  */
 final class Pipelines {
-  private Pipelines() {}
+  private final KeyFormatter formatter;
+
+  Pipelines(KeyFormatter formatter) {
+    this.formatter = formatter;
+  }
 
   /** Returns the value of {@code pipeline} over the {@code buckets} of its sibling. */
-  static AggregationResult summarizeBuckets(
+  AggregationResult summarizeBuckets(
       Pipeline pipeline, List<Aggregation> children, List<Bucket> buckets) {
     double[] values =
         buckets.stream()
@@ -42,14 +48,15 @@ final class Pipelines {
   }
 
   /**
-   * Applies those of {@code children} that read their parent's {@code buckets}, whose results it
-   * changes.
+   * Applies the children of {@code parent} that read its finished {@code buckets}, whose results it
+   * changes. The buckets are those of {@code result}.
    */
-  static List<Bucket> applyToParent(List<Aggregation> children, List<Bucket> buckets) {
+  List<Bucket> applyToParent(Aggregation parent, AggregationResult result, List<Bucket> buckets) {
+    List<Aggregation> children = parent.children();
     List<Bucket> remaining = buckets;
     for (int i = 0; i < children.size(); i++) {
       if (children.get(i).type() instanceof BucketSort sort) {
-        remaining = sortBuckets(sort, children, remaining);
+        remaining = sortBuckets(sort, parent, result, remaining);
       } else if (children.get(i).type() instanceof Pipeline pipeline
           && pipeline.siblingName() == null) {
         addRunningValues(pipeline, i, children, remaining);
@@ -58,7 +65,7 @@ final class Pipelines {
     return remaining;
   }
 
-  private static void addRunningValues(
+  private void addRunningValues(
       Pipeline pipeline, int resultIndex, List<Aggregation> children, List<Bucket> buckets) {
     boolean sums = pipeline.kind() == AggregationType.PipelineKind.CUMULATIVE_SUM;
     ToDoubleFunction<Bucket> getter =
@@ -81,14 +88,16 @@ final class Pipelines {
     }
   }
 
-  private static List<Bucket> sortBuckets(
-      BucketSort sort, List<Aggregation> children, List<Bucket> buckets) {
+  private List<Bucket> sortBuckets(
+      BucketSort sort, Aggregation parent, AggregationResult result, List<Bucket> buckets) {
     List<Bucket> sorted = new ArrayList<>(buckets);
     for (BucketOrder order : sort.order().reversed()) {
       if (order.path().equals(BucketOrder.KEY)) {
-        sorted.sort(BucketComparators.createComparator(List.of(order), children));
+        Comparator<Bucket> ascending = createKeyComparator(parent.type(), result);
+        sorted.sort(order.ascending() ? ascending : ascending.reversed());
       } else {
-        ToDoubleFunction<Bucket> getter = resolveValue(order.path(), children, sort.insertsZeros());
+        ToDoubleFunction<Bucket> getter =
+            resolveValue(order.path(), parent.children(), sort.insertsZeros());
         Predicate<Bucket> hasGap = bucket -> Double.isNaN(getter.applyAsDouble(bucket));
         // A gap in the first key skips a bucket, and one in a later key ranks it last.
         if (order.equals(sort.order().getFirst())) {
@@ -103,15 +112,40 @@ final class Pipelines {
     return sorted.stream().skip(sort.from()).limit(sort.size()).toList();
   }
 
+  private Comparator<Bucket> createKeyComparator(AggregationType type, AggregationResult result) {
+    return switch (result) {
+      case AggregationResult.RangeBuckets _, AggregationResult.FixedBuckets _ ->
+          Comparator.comparing(bucket -> formatter.formatKey(type, result, bucket));
+      case AggregationResult.CompositeBuckets composite ->
+          (left, right) ->
+              Arrays.compare(
+                  composite.keys().get(left.getIndex()).toArray(),
+                  composite.keys().get(right.getIndex()).toArray(),
+                  Comparator.nullsFirst(BucketComparators::compareKeys));
+      default -> Comparator.comparing(Bucket::key, BucketComparators::compareKeys);
+    };
+  }
+
   /** A bucket without documents has no value but its count. */
-  private static ToDoubleFunction<Bucket> resolveValue(
+  private ToDoubleFunction<Bucket> resolveValue(
       String path, List<Aggregation> children, boolean insertsZeros) {
-    ToDoubleFunction<Bucket> getter = BucketPaths.resolvePath(path, children, true);
+    ToDoubleFunction<Bucket> getter =
+        path.equals(BucketOrder.KEY)
+            ? Pipelines::getNumericKey
+            : BucketPaths.resolvePath(path, children, formatter);
     return bucket -> {
       double value = getter.applyAsDouble(bucket);
       boolean hasValue =
           Double.isFinite(value) && (bucket.docCount() > 0 || path.equals(BucketOrder.COUNT));
       return hasValue ? value : insertsZeros ? 0 : Double.NaN;
     };
+  }
+
+  private static double getNumericKey(Bucket bucket) {
+    if (bucket.key() instanceof Number number) {
+      return number.doubleValue();
+    }
+    throw WulanException.createIllegalArgument(
+        "the buckets_path [_key] needs numeric keys, but found a string");
   }
 }

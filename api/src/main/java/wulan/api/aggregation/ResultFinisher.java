@@ -20,10 +20,13 @@ final class ResultFinisher {
   private static final int SINGLE_BUCKET_FACTOR = 4;
 
   private final Function<TermBuckets, CountingRounds.@Nullable Total> totalLookup;
+  private final Pipelines pipelines;
   private int bucketCount;
   private int singleBucketCount;
 
-  ResultFinisher(Function<TermBuckets, CountingRounds.@Nullable Total> totalLookup) {
+  ResultFinisher(
+      Function<TermBuckets, CountingRounds.@Nullable Total> totalLookup, KeyFormatter formatter) {
+    this.pipelines = new Pipelines(formatter);
     this.totalLookup = totalLookup;
   }
 
@@ -35,7 +38,7 @@ final class ResultFinisher {
           && pipeline.siblingName() != null) {
         int siblingIndex = BucketPaths.findIndex(aggregations, pipeline.siblingName());
         finished.add(
-            Pipelines.summarizeBuckets(
+            pipelines.summarizeBuckets(
                 pipeline,
                 aggregations.get(siblingIndex).children(),
                 finished.get(siblingIndex).buckets()));
@@ -70,12 +73,22 @@ final class ResultFinisher {
     return switch (result) {
       case TermBuckets terms -> finishTerms(aggregation, terms);
       case HistogramBuckets histogram -> finishHistogram(aggregation, histogram);
-      case RangeBuckets(var format, var buckets, var from, var to) ->
-          new RangeBuckets(format, finishBuckets(aggregation, buckets), from, to);
-      case FixedBuckets(var buckets) -> new FixedBuckets(finishBuckets(aggregation, buckets));
-      case AggregationResult.CompositeBuckets(var formats, var keys, var buckets) ->
-          new AggregationResult.CompositeBuckets(
-              formats, keys, finishBuckets(aggregation, buckets));
+      case RangeBuckets ranges -> {
+        List<Bucket> buckets = new ArrayList<>(ranges.buckets());
+        buckets.sort(
+            Comparator.<Bucket>comparingDouble(bucket -> ranges.from()[bucket.getIndex()])
+                .thenComparingDouble(bucket -> ranges.to()[bucket.getIndex()]));
+        yield result.withBuckets(finishBuckets(aggregation, result, buckets));
+      }
+      case FixedBuckets(var buckets) ->
+          new FixedBuckets(finishBuckets(aggregation, result, buckets));
+      case AggregationResult.CompositeBuckets _ -> {
+        List<Bucket> buckets = new ArrayList<>(result.buckets().size());
+        for (Bucket bucket : result.buckets()) {
+          buckets.add(new Bucket((long) buckets.size(), bucket.docCount(), 0, bucket.children()));
+        }
+        yield result.withBuckets(finishBuckets(aggregation, result, buckets));
+      }
       case TopHits(var hits) -> {
         HitsRequest request = ((AggregationType.TopHits) aggregation.type()).request();
         yield new TopHits(hits.sliceHits(request.from(), request.size()));
@@ -111,7 +124,7 @@ final class ResultFinisher {
             || (!hasInexactSum && new TermsBounds(aggregation, terms, topBuckets).isExact());
     return new TermBuckets(
         terms.format(),
-        finishBuckets(aggregation, topBuckets),
+        finishBuckets(aggregation, terms, topBuckets),
         otherDocCount,
         isExact ? 0 : terms.countError());
   }
@@ -126,7 +139,7 @@ final class ResultFinisher {
     buckets.sort(BucketComparators.createComparator(type.order(), aggregation.children()));
     return new HistogramBuckets(
         histogram.format(),
-        finishBuckets(aggregation, buckets),
+        finishBuckets(aggregation, histogram, buckets),
         List.of(),
         histogram.minBound(),
         histogram.maxBound());
@@ -162,7 +175,8 @@ final class ResultFinisher {
     }
   }
 
-  private List<Bucket> finishBuckets(Aggregation aggregation, List<Bucket> buckets) {
+  private List<Bucket> finishBuckets(
+      Aggregation aggregation, AggregationResult result, List<Bucket> buckets) {
     if (BucketPaths.isSingleBucket(aggregation.type())) {
       singleBucketCount += buckets.size();
     } else {
@@ -181,6 +195,6 @@ final class ResultFinisher {
       List<AggregationResult> children = finishAll(aggregation.children(), bucket.children());
       finished.add(new Bucket(bucket.key(), bucket.docCount(), bucket.resolvedError(), children));
     }
-    return Pipelines.applyToParent(aggregation.children(), finished);
+    return pipelines.applyToParent(aggregation, result, finished);
   }
 }

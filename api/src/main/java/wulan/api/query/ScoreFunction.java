@@ -2,6 +2,7 @@ package wulan.api.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -77,7 +78,10 @@ public record ScoreFunction(
     @TypeId(2)
     AVG,
     @TypeId(3)
-    SUM
+    SUM,
+    @TypeId(4)
+    @Since(3)
+    MEDIAN
   }
 
   public enum ScoreMode {

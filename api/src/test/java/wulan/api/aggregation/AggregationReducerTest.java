@@ -33,7 +33,7 @@ class AggregationReducerTest {
     assertThat(AggregationReducer.planRefinement(aggregations, merged)).isNull();
     var terms =
         (AggregationResult.TermBuckets)
-            AggregationReducer.finishResults(aggregations, merged).getFirst();
+            AggregationReducer.finishResults(aggregations, merged, KeyFormatter.RAW).getFirst();
     assertThat(terms.buckets())
         .map(bucket -> bucket.key().toString() + bucket.docCount())
         .containsExactly(expectedBucket);
@@ -83,7 +83,8 @@ class AggregationReducerTest {
     }
 
     var terms =
-        (AggregationResult.TermBuckets) rounds.finishResults(aggregations, merged).getFirst();
+        (AggregationResult.TermBuckets)
+            rounds.finishResults(aggregations, merged, KeyFormatter.RAW).getFirst();
     assertThat(terms.otherDocCount()).isEqualTo(expectedOtherCount);
     assertThat(terms.countError()).isEqualTo(expectedError);
   }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.KeyFormatter;
 import wulan.api.query.Query;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.ContextMessages.ContextInfo;
@@ -69,6 +70,7 @@ public final class SearchCoordinator {
       ClusterView clusterView,
       BooleanSupplier masterKnown,
       Function<JsonNode, Query> filterParser,
+      KeyFormatter keyFormatter,
       LongConsumer latencyListener) {
     this.lane = runtime.getLane(Lane.Kind.SEARCH);
     this.callbackLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
@@ -85,6 +87,7 @@ public final class SearchCoordinator {
             new HedgeDelay(),
             latencyListener,
             masterKnown,
+            keyFormatter,
             runtime.getFormat());
     this.contexts = new SearchContexts(runtime.getIdentity().id(), services, this.clusterView);
     this.deliveries = new PageDeliveries(lane);

@@ -432,7 +432,8 @@ final class SearchExecution {
               : new Reduction(
                   merged.terminatedEarly(),
                   null,
-                  countingRounds.finishResults(body.aggregations(), aggregations),
+                  countingRounds.finishResults(
+                      body.aggregations(), aggregations, services.keyFormatter()),
                   refined != null);
         },
         result -> {

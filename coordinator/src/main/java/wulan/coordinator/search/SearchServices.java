@@ -2,6 +2,7 @@ package wulan.coordinator.search;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import wulan.api.aggregation.KeyFormatter;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeFormat;
@@ -17,4 +18,5 @@ record SearchServices(
     HedgeDelay hedgeDelay,
     LongConsumer latencyListener,
     BooleanSupplier masterKnown,
+    KeyFormatter keyFormatter,
     NodeFormat format) {}

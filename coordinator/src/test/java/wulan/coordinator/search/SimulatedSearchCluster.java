@@ -21,6 +21,7 @@ import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.Bucket;
 import wulan.api.aggregation.BucketOrder;
+import wulan.api.aggregation.KeyFormatter;
 import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueSource;
 import wulan.api.query.Query;
@@ -138,7 +139,12 @@ final class SimulatedSearchCluster {
       runtime = machine.startProcess();
       coordinator =
           new SearchCoordinator(
-              runtime, this, () -> masterKnown, _ -> new Query.MatchAll(), _ -> {});
+              runtime,
+              this,
+              () -> masterKnown,
+              _ -> new Query.MatchAll(),
+              KeyFormatter.RAW,
+              _ -> {});
       new ShardSearchService(
           runtime, this, this, this, new ShardSearchCounter(), () -> copiedBytes, _ -> {});
     }

@@ -5,6 +5,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
+import wulan.api.search.HitsRequest;
 import wulan.engine.search.HitRanker;
 
 /** Reads the content of the hits of one {@code top_hits} aggregation. Not thread-safe. */
@@ -18,6 +19,11 @@ public interface HitLoader {
 
   /** Scores the best hits of one shard again. */
   interface Rescorer {
+    /** Returns whether a search's rescorer applies to the {@code top_hits} of {@code request}. */
+    static boolean appliesToHits(HitsRequest request, @Nullable String nestedPath) {
+      return request.sort().isEmpty() && request.size() > 0 && nestedPath == null;
+    }
+
     int getMaxWindowSize();
 
     Hits rescoreHits(IndexSearcher searcher, Hits candidates) throws IOException;

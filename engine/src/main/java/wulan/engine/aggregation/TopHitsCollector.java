@@ -66,10 +66,7 @@ final class TopHitsCollector implements BucketCollector {
     SearchLimits.checkInnerWindow(context.compiler.getSchema(), request);
     HitRanker requestRanker = new HitRanker(request, context.compiler);
     loader = context.hitLoaders.createLoader(requestRanker, nestedPath);
-    rescorer =
-        request.sort().isEmpty() && request.size() > 0 && nestedPath == null
-            ? context.rescorer
-            : null;
+    rescorer = HitLoader.Rescorer.appliesToHits(request, nestedPath) ? context.rescorer : null;
     candidateCount =
         Math.max(request.getLimit(), rescorer == null ? 0 : rescorer.getMaxWindowSize());
     ranker =

@@ -193,6 +193,9 @@ final class QueryStringCompiler extends QueryParser {
 
   @Override
   protected @Nullable Query getPrefixQuery(String field, String text) {
+    if (field.equals("_index")) {
+      return compilation.compileTerms(field, List.of(text + "*"));
+    }
     return createPerField(
         field,
         target ->
@@ -213,6 +216,8 @@ final class QueryStringCompiler extends QueryParser {
         && (pattern.startsWith("*") || pattern.startsWith("?"))) {
       throw WulanException.createIllegalArgument(
           "'*' or '?' not allowed as first character in [" + pattern + "]");
+    } else if (field.equals("_index")) {
+      return compilation.compileTerms(field, List.of(pattern));
     }
     return createPerField(
         field,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -274,19 +275,39 @@ final class ScoreFunctions {
         }
         int valueCount = values.docValueCount();
         double combined = mode == MultiValueMode.MIN ? Double.POSITIVE_INFINITY : 0;
+        double[] sortedDistances =
+            mode == MultiValueMode.MEDIAN ? readSortedDistances(values, distance) : null;
         for (int i = 0; i < valueCount; i++) {
-          double excess = Math.max(0, distance.applyAsDouble(values.nextValue()) - offset);
+          double valueDistance =
+              sortedDistances == null
+                  ? distance.applyAsDouble(values.nextValue())
+                  : sortedDistances[i];
+          double excess = Math.max(0, valueDistance - offset);
           combined =
               switch (mode) {
                 case MIN -> Math.min(combined, excess);
                 case MAX -> Math.max(combined, excess);
                 case SUM -> combined + excess;
                 case AVG -> combined + excess / valueCount;
+                case MEDIAN ->
+                    i == (valueCount - 1) / 2
+                        ? excess
+                        : i == valueCount / 2 ? (combined + excess) / 2 : combined;
               };
         }
         return curve.applyAsDouble(combined / scale);
       };
     };
+  }
+
+  private static double[] readSortedDistances(
+      SortedNumericDocValues values, LongToDoubleFunction distance) throws IOException {
+    double[] distances = new double[values.docValueCount()];
+    for (int i = 0; i < distances.length; i++) {
+      distances[i] = distance.applyAsDouble(values.nextValue());
+    }
+    Arrays.sort(distances);
+    return distances;
   }
 
   private static LongToDoubleFunction createPointDistance(GeoPoint origin) {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.FetchOptions;
 import wulan.api.search.Hit;
@@ -22,7 +21,7 @@ import wulan.runtime.Json;
 /** Fetches the hits of one search in one index. Not thread-safe. */
 final class IndexFetch {
   @FunctionalInterface
-  private interface Explainer {
+  interface Explainer {
     Explanation explainDocument(IndexSearcher searcher, int doc, float score) throws IOException;
   }
 
@@ -61,19 +60,18 @@ final class IndexFetch {
    * Fetches the hits of a {@code top_hits} aggregation.
    *
    * @param nestedPath the level of the hits; null for top-level documents
-   * @param query the search's compiled query
    */
   IndexFetch(
       SearchJob job,
       QueryCompiler compiler,
       HitRanker ranker,
       @Nullable String nestedPath,
-      Query query) {
+      Explainer explainer) {
     SearchBody body = job.body();
     FetchOptions options = ranker.getRequest().fetch();
     this.job = job;
     this.fetcher = new HitFetcher(ranker, body.query(), compiler, nestedPath);
-    this.explainer = options.explain() ? (searcher, doc, _) -> searcher.explain(query, doc) : null;
+    this.explainer = options.explain() ? explainer : null;
     this.clauses =
         new ClauseFetcher(
             compiler,

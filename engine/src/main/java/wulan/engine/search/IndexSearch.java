@@ -31,6 +31,7 @@ import wulan.coordinator.search.PartialResult;
 import wulan.coordinator.search.SearchJob;
 import wulan.engine.aggregation.AggregationPasses;
 import wulan.engine.aggregation.Aggregator;
+import wulan.engine.aggregation.HitLoader;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SchemaField;
@@ -188,7 +189,18 @@ final class IndexSearch {
       aggregation = aggregation.children().get(index);
     }
     HitsRequest request = ((AggregationType.TopHits) aggregation.type()).request();
-    return new IndexFetch(job, compiler, new HitRanker(request, compiler), nestedPath, query);
+    return createTopHitFetch(new HitRanker(request, compiler), nestedPath);
+  }
+
+  private IndexFetch createTopHitFetch(HitRanker topHitsRanker, @Nullable String nestedPath) {
+    return new IndexFetch(
+        job,
+        compiler,
+        topHitsRanker,
+        nestedPath,
+        HitLoader.Rescorer.appliesToHits(topHitsRanker.getRequest(), nestedPath)
+            ? this::explainDocument
+            : (searcher, doc, _) -> searcher.explain(query, doc));
   }
 
   StatisticsSearcher createSearcher(Shard shard) {
@@ -219,7 +231,7 @@ final class IndexSearch {
             passes,
             compiler,
             (topHitsRanker, nestedPath) -> {
-              IndexFetch fetch = new IndexFetch(job, compiler, topHitsRanker, nestedPath, query);
+              IndexFetch fetch = createTopHitFetch(topHitsRanker, nestedPath);
               return hit -> {
                 if (job.defersTopHits() && topHitBytes > MAX_UNDEFERRED_BYTES) {
                   return hit;

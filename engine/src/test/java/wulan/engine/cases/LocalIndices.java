@@ -158,7 +158,8 @@ public final class LocalIndices implements AutoCloseable {
       AggregationWriter.writeAggregations(
           generator,
           aggregations,
-          AggregationReducer.finishResults(aggregations, result.aggregations()),
+          AggregationReducer.finishResults(
+              aggregations, result.aggregations(), AggregationWriter.KEY_FORMATTER),
           true,
           false);
     }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import wulan.api.aggregation.AggregationReducer;
+import wulan.api.aggregation.KeyFormatter;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchBody;
@@ -237,7 +238,8 @@ class ExecutorEquivalenceTest {
       AggregationWriter.writeAggregations(
           generator,
           body.aggregations(),
-          AggregationReducer.finishResults(body.aggregations(), result.aggregations()),
+          AggregationReducer.finishResults(
+              body.aggregations(), result.aggregations(), KeyFormatter.RAW),
           false,
           false);
     }

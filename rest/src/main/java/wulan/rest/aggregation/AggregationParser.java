@@ -27,6 +27,9 @@ import wulan.state.mapping.GeoPoint;
 
 /** Parses the {@code aggs} section of a search. Malformed input is a 400. */
 public final class AggregationParser {
+  private static final int MAX_GEOHASH_LENGTH = 12;
+  private static final double EQUATOR_METERS = 2 * Math.PI * 6_378_137;
+  private static final double MERIDIAN_METERS = Math.PI * 6_356_752.314245;
   private static final String ERROR_TYPE = "x_content_parse_exception";
   private static final int MAX_PRECISION_THRESHOLD = 40_000;
   private static final int MAX_PERCENTILE_COUNT = 128;
@@ -117,9 +120,7 @@ public final class AggregationParser {
                   false);
           case "geohash_grid" ->
               TermsParser.parseGrid(
-                  options,
-                  new GeoFunction.GeohashGrid(options.getInt("precision", 5, 1, 12)),
-                  children);
+                  options, new GeoFunction.GeohashGrid(parseGeohashLength(options)), children);
           case "geotile_grid" ->
               TermsParser.parseGrid(
                   options,
@@ -236,6 +237,26 @@ public final class AggregationParser {
     }
     return new AggregationType.Range(
         source, intervals, options.getBoolean("keyed", false), isDateRange);
+  }
+
+  /**
+   * A distance selects the shortest geohash whose cells are that small, as OpenSearch computes it.
+   */
+  private static int parseGeohashLength(JsonOptions options) {
+    String precision = options.getString("precision", "");
+    if (!precision.matches(".*[a-zA-Z]")) {
+      return options.getInt("precision", 5, 1, MAX_GEOHASH_LENGTH);
+    }
+    double meters = Distances.parseMeters(precision, "m");
+    double cellWidth = meters / (1 + MERIDIAN_METERS / EQUATOR_METERS);
+    double cellCount = Math.ceil(EQUATOR_METERS / cellWidth);
+    for (int length = 1; meters > 0 && length <= MAX_GEOHASH_LENGTH; length++) {
+      // Characters have 3 and 2 bits of the longitude in turn.
+      if ((double) (1L << Math.ceilDiv(5 * length, 2)) >= cellCount) {
+        return length;
+      }
+    }
+    throw options.createFailure("[precision] is too high: [" + precision + "]");
   }
 
   private static GeoFunction parseDistance(JsonOptions options) {

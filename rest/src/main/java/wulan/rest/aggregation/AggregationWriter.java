@@ -2,8 +2,6 @@ package wulan.rest.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
@@ -18,6 +16,7 @@ import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.Bucket;
 import wulan.api.aggregation.DistinctCounter;
 import wulan.api.aggregation.GeoFunction;
+import wulan.api.aggregation.KeyFormatter;
 import wulan.api.aggregation.Rounding;
 import wulan.api.aggregation.TermsRefinement;
 import wulan.rest.search.HitsWriter;
@@ -25,6 +24,8 @@ import wulan.runtime.Json;
 
 /** Writes finished aggregation results in OpenSearch's JSON format. */
 public final class AggregationWriter {
+  public static final KeyFormatter KEY_FORMATTER = BucketLabels::formatKey;
+
   private final JsonGenerator generator;
   private final MetricWriter metrics;
   private final boolean typedKeys;
@@ -72,7 +73,7 @@ public final class AggregationWriter {
         case TermBuckets terms -> writeTerms(aggregation, terms);
         case HistogramBuckets histogram -> writeHistogram(aggregation, histogram);
         case RangeBuckets ranges -> writeRanges(aggregation, ranges);
-        case FixedBuckets(var buckets) -> writeFixedBuckets(aggregation, buckets);
+        case FixedBuckets fixed -> writeFixedBuckets(aggregation, fixed);
         case AggregationResult.CompositeBuckets composite -> writeComposite(aggregation, composite);
         case Stats stats -> metrics.writeStats(aggregation.type(), stats);
         case AggregationResult.Centroids centroids ->
@@ -151,17 +152,12 @@ public final class AggregationWriter {
   private void writeRanges(Aggregation aggregation, RangeBuckets ranges) throws IOException {
     AggregationType.Range type = (AggregationType.Range) aggregation.type();
     ValuePrinter printer = new ValuePrinter(ranges.format());
-    Integer[] indices = new Integer[ranges.buckets().size()];
-    Arrays.setAll(indices, i -> i);
-    Arrays.sort(
-        indices,
-        Comparator.<Integer>comparingDouble(i -> ranges.from()[i])
-            .thenComparingDouble(i -> ranges.to()[i]));
     startBuckets(type.keyed());
-    for (int index : indices) {
+    for (Bucket bucket : ranges.buckets()) {
+      int index = bucket.getIndex();
       double from = ranges.from()[index];
       double to = ranges.to()[index];
-      String key = BucketLabels.formatKey(type, ranges, index);
+      String key = BucketLabels.formatKey(type, ranges, bucket);
       startBucket(type.keyed() ? key : null);
       if (!type.keyed()) {
         generator.writeStringField("key", key);
@@ -172,21 +168,21 @@ public final class AggregationWriter {
       if (Double.isFinite(to)) {
         metrics.writeValue("to", to, true, printer);
       }
-      endBucket(aggregation, ranges.buckets().get(index));
+      endBucket(aggregation, bucket);
     }
     endBuckets(type.keyed());
   }
 
-  private void writeFixedBuckets(Aggregation aggregation, List<Bucket> buckets) throws IOException {
+  private void writeFixedBuckets(Aggregation aggregation, FixedBuckets result) throws IOException {
     if (!(aggregation.type() instanceof AggregationType.Filters filters)) {
-      writeBucketContent(aggregation, buckets.getFirst());
+      writeBucketContent(aggregation, result.buckets().getFirst());
       return;
     }
     List<String> keys = filters.keys();
     startBuckets(keys != null);
-    for (int i = 0; i < buckets.size(); i++) {
-      startBucket(keys == null ? null : i < keys.size() ? keys.get(i) : filters.otherBucketKey());
-      endBucket(aggregation, buckets.get(i));
+    for (Bucket bucket : result.buckets()) {
+      startBucket(keys == null ? null : BucketLabels.formatKey(filters, result, bucket));
+      endBucket(aggregation, bucket);
     }
     endBuckets(keys != null);
   }
@@ -200,10 +196,11 @@ public final class AggregationWriter {
           BucketLabels.formatCompositeKey(type, composite, composite.keys().size() - 1));
     }
     startBuckets(false);
-    for (int i = 0; i < composite.keys().size(); i++) {
+    for (Bucket bucket : composite.buckets()) {
       startBucket(null);
-      generator.writeObjectField("key", BucketLabels.formatCompositeKey(type, composite, i));
-      endBucket(aggregation, composite.buckets().get(i));
+      generator.writeObjectField(
+          "key", BucketLabels.formatCompositeKey(type, composite, bucket.getIndex()));
+      endBucket(aggregation, bucket);
     }
     endBuckets(false);
   }

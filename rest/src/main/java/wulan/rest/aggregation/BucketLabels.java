@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.Bucket;
 import wulan.api.aggregation.GeoFunction;
 import wulan.api.aggregation.Rounding;
 import wulan.api.aggregation.ValueFormat;
@@ -60,9 +61,9 @@ final class BucketLabels {
     };
   }
 
-  /** Returns the key of the bucket at {@code index} of a multi-bucket result, as text. */
-  static String formatKey(AggregationType type, AggregationResult result, int index) {
-    Object key = result.buckets().get(index).key();
+  /** Returns the key of a finished {@code bucket} of a multi-bucket result, as text. */
+  static String formatKey(AggregationType type, AggregationResult result, Bucket bucket) {
+    Object key = bucket.key();
     return switch (result) {
       case AggregationResult.TermBuckets _
           when ((AggregationType.Terms) type).source().geoFunction()
@@ -72,8 +73,10 @@ final class BucketLabels {
       case AggregationResult.HistogramBuckets histogram ->
           new ValuePrinter(histogram.format()).printKey(key);
       case AggregationResult.CompositeBuckets composite ->
-          formatCompositeKey((AggregationType.Composite) type, composite, index).toString();
+          formatCompositeKey((AggregationType.Composite) type, composite, bucket.getIndex())
+              .toString();
       case AggregationResult.RangeBuckets ranges -> {
+        int index = bucket.getIndex();
         String name = ((AggregationType.Range) type).intervals().get(index).key();
         yield name != null
             ? name
@@ -83,6 +86,7 @@ final class BucketLabels {
       }
       default -> {
         AggregationType.Filters filters = (AggregationType.Filters) type;
+        int index = bucket.getIndex();
         List<String> names = filters.keys();
         yield index == filters.queries().size()
             ? requireNonNull(filters.otherBucketKey())

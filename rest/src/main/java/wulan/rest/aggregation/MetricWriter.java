@@ -91,11 +91,12 @@ record MetricWriter(JsonGenerator generator) {
     if (type.kind() == AggregationType.PipelineKind.MIN_BUCKET
         || type.kind() == AggregationType.PipelineKind.MAX_BUCKET) {
       int siblingIndex = BucketPaths.findIndex(siblings, requireNonNull(type.siblingName()));
+      AggregationResult sibling = results.get(siblingIndex);
       generator.writeArrayFieldStart("keys");
       for (int index : result.bucketIndices()) {
         generator.writeString(
             BucketLabels.formatKey(
-                siblings.get(siblingIndex).type(), results.get(siblingIndex), index));
+                siblings.get(siblingIndex).type(), sibling, sibling.buckets().get(index)));
       }
       generator.writeEndArray();
     }

@@ -113,7 +113,7 @@ final class PipelineParser {
                 + name
                 + "] must have a histogram or date_histogram with a min_doc_count of 0 as parent");
       }
-      return checkPath(pipeline.path(), siblings);
+      return checkPath(pipeline.path(), parent, siblings);
     }
     int index = BucketPaths.findIndex(siblings, siblingName);
     if (index < 0
@@ -126,27 +126,33 @@ final class PipelineParser {
               + siblingName
               + "]");
     }
-    checkPath(pipeline.path(), siblings.get(index).children());
+    checkPath(pipeline.path(), siblings.get(index).type(), siblings.get(index).children());
     return siblingName;
   }
 
   private static List<String> checkInputs(
       String name, BucketSort sort, List<Aggregation> siblings, @Nullable AggregationType parent) {
-    if (!(parent instanceof AggregationType.Terms || parent instanceof AggregationType.Histogram)) {
+    if (parent == null || BucketPaths.isSingleBucket(parent)) {
       throw WulanException.createValidationError(
-          "bucket_sort aggregation ["
-              + name
-              + "] must have a terms, histogram or grid aggregation as parent");
+          "bucket_sort aggregation [" + name + "] must have a multi-bucket aggregation as parent");
     }
     return sort.order().stream()
         .map(BucketOrder::path)
         .filter(path -> !path.equals(BucketOrder.KEY))
-        .map(path -> checkPath(path, siblings))
+        .map(path -> checkPath(path, parent, siblings))
         .toList();
   }
 
-  private static String checkPath(String path, List<Aggregation> aggregations) {
-    BucketPaths.resolvePath(path, aggregations, true);
+  private static String checkPath(
+      String path, AggregationType parent, List<Aggregation> aggregations) {
+    if (!path.equals(BucketOrder.KEY)) {
+      BucketPaths.resolvePath(path, aggregations, AggregationWriter.KEY_FORMATTER);
+    } else if (!(parent instanceof AggregationType.Histogram
+        || (parent instanceof AggregationType.Terms terms
+            && terms.source().geoFunction() == null))) {
+      throw WulanException.createValidationError(
+          "the buckets_path [_key] needs the numeric keys of a terms or histogram aggregation");
+    }
     return BucketPaths.getFirstName(path, aggregations);
   }
 

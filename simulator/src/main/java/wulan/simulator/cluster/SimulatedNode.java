@@ -9,6 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.api.aggregation.KeyFormatter;
 import wulan.api.query.Query;
 import wulan.coordinator.NodeServices;
 import wulan.replication.testing.TermFilterCompiler;
@@ -145,6 +146,7 @@ public final class SimulatedNode {
                 shape.entriesPerSnapshot(),
                 _ -> {},
                 _ -> Query.MATCH_ALL,
+                KeyFormatter.RAW,
                 4 * shape.replication().maxInFlightBytes(),
                 definition -> cluster.getRepository().openStore(definition, getMachine()),
                 dataNode
