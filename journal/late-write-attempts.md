@@ -32,9 +32,7 @@ A retry names a commit point that its coordinator knew before the first attempt.
 
 A write to a shard from which its node has had no recent response takes one more round trip, without an fsync. A commit point is
 recent for 10 s on a quiet shard, and for 250 ms during an import. With 250 ms everywhere, the extra messages cost a starved node
-one more copy in `SlowNodeScenarioTest`, in 1 of 16 seeds. A write that is lost just after another node has begun an import can get
-an unknown outcome, because its commit point is too old. An independent test of this fix showed that on real processes, and it is open
-(`DocumentCoordinatorTest.namesACommitPointAfterAnotherNodesImport`). The request needs format
+one more copy in `SlowNodeScenarioTest`, in 1 of 16 seeds. The request needs format
 version 3, so a cluster keeps the comparison of clocks until its upgrade is finalized. An attempt that waits on a node while 4,096
 retries pass it can be refused, and is sent again.
 

@@ -44,8 +44,8 @@ final class RetryFilter {
     List<RequestTable.Match> matches = requests.findMatches(requestId, write.filteredSeqNo);
     if (write.request.retry()
         && matches.size() < write.knownResults.length
-        && Math.max(write.request.knownCommitPoint(), write.filteredSeqNo)
-            < requests.getHorizon()) {
+        && !requests.coversRequest(
+            requestId, Math.max(write.request.knownCommitPoint(), write.filteredSeqNo))) {
       // A failover can discard an uncommitted horizon, and assign its sequence number again.
       return requests.getHorizon() <= log.getCommitPoint()
           ? new WriteResponse.RetryUnverified(

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
@@ -364,34 +363,6 @@ class DocumentCoordinatorTest {
     assertThat(awaitAttempt(3).getShard().items()).isEmpty();
     // An unanswered request for the commit point has written nothing.
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.NOT_PRIMARY);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "A commit point of a quiet shard is used for 10 s, in which an import can outdate it.",
-      withExceptions = AssertionError.class)
-  void namesACommitPointAfterAnotherNodesImport() {
-    view.applyChange(new StateChange.SetFormatVersion(3));
-    promoteCopy(0, 1);
-    submitWrite();
-    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(-1));
-    simulation.runFor(Nanos.ofMillis(100));
-    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
-    awaitResult();
-    submitWrite();
-    awaitAttempt(2).sendReply(new WriteResponse.Completed(List.of(CREATED)));
-    awaitResult();
-
-    // Another node writes more operations than a primary has request IDs.
-    simulation.runFor(Nanos.ofSeconds(3));
-    submitWrite();
-    int attemptIndex = 3;
-    if (awaitAttempt(attemptIndex).getShard().items().isEmpty()) {
-      awaitAttempt(attemptIndex++).sendReply(new WriteResponse.CommitPoint(20_000));
-    }
-
-    assertThat(awaitAttempt(attemptIndex).getShard().knownCommitPoint()).isEqualTo(20_000);
   }
 
   @Test

@@ -17,6 +17,7 @@ public final class RequestTable {
   private static final long RETENTION_NANOS = Nanos.ofSeconds(60);
   private static final long EVICTION_STEP_NANOS = Nanos.ofSeconds(10);
   private static final int MIN_BUCKET_COUNT = 16;
+  private static final int EVICTED_CAPACITY_FACTOR = 4;
 
   /** An operation that a request has already caused. */
   public record Match(
@@ -41,6 +42,7 @@ public final class RequestTable {
   /** By sequence number, for the few operations that have any. Each counts toward the size. */
   private final NavigableMap<Long, List<UnwrittenItem>> unwrittenItems = new TreeMap<>();
 
+  private final EvictedRequests evictedRequests = new EvictedRequests();
   private final int capacity;
   private long unwrittenItemCount;
   private long horizonNanos;
@@ -53,6 +55,14 @@ public final class RequestTable {
   /** Returns the last sequence number that is not remembered, or -1. */
   public long getHorizon() {
     return requestIds.getStart() - 1;
+  }
+
+  /**
+   * Returns whether {@link #findMatches} has every operation of {@code requestId} after {@code
+   * afterSeqNo}.
+   */
+  public boolean coversRequest(long requestId, long afterSeqNo) {
+    return !evictedRequests.mayContain(requestId, afterSeqNo);
   }
 
   /** Returns a local time by which the operation at the horizon had been assigned. */
@@ -113,13 +123,20 @@ public final class RequestTable {
    * attempt, so a horizon that moved with every operation would refuse it forever.
    */
   void evictExpired(long nowNanos) {
+    evictOperations(nowNanos);
+    evictedRequests.removeExpired(capacity * EVICTED_CAPACITY_FACTOR, nowNanos - RETENTION_NANOS);
+  }
+
+  private void evictOperations(long nowNanos) {
     long start = requestIds.getStart();
     if (!exceedsLimits(start, capacity, nowNanos - RETENTION_NANOS - EVICTION_STEP_NANOS)) {
       return;
     }
     while (exceedsLimits(start, capacity - capacity / 8, nowNanos - RETENTION_NANOS)) {
       removeUnwrittenItems(unwrittenItems.headMap(start, true));
-      horizonNanos = arrivalNanos.getValue(start++);
+      horizonNanos = arrivalNanos.getValue(start);
+      evictedRequests.addOperation(requestIds.getValue(start), start, horizonNanos);
+      start++;
     }
     for (LongWindow column : columns) {
       column.removeBefore(start);
@@ -140,6 +157,7 @@ public final class RequestTable {
 
   void restartAt(long seqNo, long nowNanos) {
     columns.forEach(column -> column.restartAt(seqNo));
+    evictedRequests.restartAt(seqNo);
     removeUnwrittenItems(unwrittenItems);
     Arrays.fill(latestSeqNos, -1);
     horizonNanos = nowNanos;
