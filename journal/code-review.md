@@ -68,14 +68,12 @@ searcher verifies all checksums. And the simulated runtime kept stopped processe
 - The rewrite of a log whose store has failed is not bounded in size. Without it, that log would pin the WAL.
 - A retry of a mapping update has no request ID. After an election it can repeat over a concurrent change of the same
   parameter.
-- The parsed size of a body of at most 4 KiB is not reserved.
-- The sources that updates return with `_source` are bounded on each primary's node, but not in sum on the coordinator.
 - Differences from OpenSearch: `ids` inside `nested` matches nothing. `terms` on more than 1,024 IP addresses, and
   `_id` among the `fields` of `multi_match` or `query_string`, are a 400. A `missing` value is rounded to a `float` or
   `half_float` field's precision. A fractional number in a date range is truncated, where OpenSearch refuses it.
   `hard_bounds` applies to keys that include the `offset`.
 
-The second to fourth items come from reading, and were not reproduced.
+The second and third items come from reading, and were not reproduced.
 
 ## Style
 

@@ -1,9 +1,12 @@
 package wulan.replication;
 
+import org.jspecify.annotations.Nullable;
 import wulan.api.write.RefreshPolicy;
 import wulan.replication.protocol.WriteRequest;
+import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.ResponseBudget;
+import wulan.runtime.WulanException;
 
 /** What the shards of one {@link WriteRequest} share. It does not retain their items. */
 final class WriteCall {
@@ -26,6 +29,8 @@ final class WriteCall {
   /** Counts the sources that the updates return. */
   final ResponseBudget responseBudget = new ResponseBudget();
 
+  private final WriteRequest.@Nullable SourceLimit sourceLimit;
+
   /** The part of the node's in-flight bytes that this call holds. Data loop only. */
   long inFlightBytes;
 
@@ -45,5 +50,21 @@ final class WriteCall {
     this.requiredCopyCount = request.requiredCopyCount();
     this.deadlineNanos = deadlineNanos;
     this.lastPartNanos = deadlineNanos - Math.min(request.timeoutNanos() / 10, MAX_COMMIT_NANOS);
+    this.sourceLimit = request.sourceLimit();
+  }
+
+  /**
+   * Counts a returned source, or throws if this node or the coordinator has no room. Thread-safe.
+   */
+  synchronized void reserveSource(long byteCount) {
+    long heldBytes = responseBudget.getHeldBytes();
+    if (sourceLimit != null
+        && heldBytes + byteCount > sourceLimit.maxBytes()
+        && (heldBytes > 0 || !sourceLimit.admitsFirst())) {
+      throw WulanException.createRejection(
+          "the returned sources exceed %d bytes, this node's share of %s and %s; send the rejected items again"
+              .formatted(sourceLimit.maxBytes(), Limit.RESPONSE_SIZE, Limit.RESPONSE_MEMORY));
+    }
+    responseBudget.reserveBytes(byteCount);
   }
 }

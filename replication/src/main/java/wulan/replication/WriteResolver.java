@@ -492,7 +492,7 @@ final class WriteResolver {
         return result;
       }
       try {
-        write.call.responseBudget.reserveBytes(source.length);
+        write.call.reserveSource(source.length);
       } catch (WulanException failure) {
         throw WulanException.createRejection(failure.getFailure().reason());
       }

@@ -28,6 +28,11 @@ public final class MemoryPool {
     this.limit = limit;
   }
 
+  /** Returns the bytes below the limit of this pool; negative if it is exceeded. */
+  public long getFreeBytes() {
+    return limit.getValue() - pooledBytes.get();
+  }
+
   public Reservation createReservation() {
     return new Reservation();
   }

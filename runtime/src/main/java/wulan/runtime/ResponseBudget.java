@@ -45,6 +45,10 @@ public final class ResponseBudget implements AutoCloseable {
     reservation.reserveBytes(byteCount);
   }
 
+  public long getHeldBytes() {
+    return reservation.getHeldBytes();
+  }
+
   public void releaseBytes(long byteCount) {
     reservation.adjustBytes(-byteCount);
   }

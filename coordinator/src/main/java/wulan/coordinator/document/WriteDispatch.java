@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,9 @@ import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.MemoryPool;
 import wulan.runtime.Nanos;
+import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -55,6 +59,12 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private List<DocumentWrite> writes = List.of();
   private WriteOutcome[] outcomes = {};
 
+  /** Counts the sources that updates have returned. */
+  private final MemoryPool.Reservation sourceMemory = MemoryPool.RESPONSES.createReservation();
+
+  /** The indices of the routed items that return a source. */
+  private final BitSet sourceItems = new BitSet(0);
+
   WriteDispatch(
       DispatchContext context,
       long deadlineNanos,
@@ -64,7 +74,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     super(context, deadlineNanos);
     this.options = options;
     this.imported = imported;
-    this.callback = callback;
+    this.callback = callback.runBefore(sourceMemory::close);
     requestId = context.scheduler().getRandom().nextLong() | 1;
     startNanos = context.scheduler().getNanos();
     usesCommitPoints = context.clusterView().getState().formatVersion() >= 3;
@@ -82,6 +92,10 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         String id = write.id() != null ? write.id() : generateId();
         addItem(
             target, id, i, new WriteItem(id, target.routing(), write.action(), write.condition()));
+        if (write.action() instanceof WriteItem.Update update
+            && update.returnedSource().enabled()) {
+          sourceItems.set(i);
+        }
       } catch (WulanException failure) {
         outcomes[i] =
             new WriteOutcome(
@@ -189,7 +203,25 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         options.refresh(),
         options.requiredCopyCount(),
         imported,
-        shards);
+        shards,
+        sourceItems.isEmpty() ? null : computeSourceLimit(nodeBatches));
+  }
+
+  /** An executed update can no longer be rejected, so each node gets its share in advance. */
+  private WriteRequest.SourceLimit computeSourceLimit(List<ShardBatch<WriteItem>> nodeBatches) {
+    IntSummaryStatistics itemIndices =
+        nodeBatches.stream()
+            .flatMap(batch -> batch.itemIndices.stream())
+            .mapToInt(Integer::intValue)
+            .filter(sourceItems::get)
+            .summaryStatistics();
+    long freeBytes = MemoryPool.RESPONSES.getFreeBytes();
+    long maxBytes =
+        Math.min(
+            ResponseBudget.getMaxResponseBytes(), Math.max(freeBytes, MemoryPool.UNPOOLED_BYTES));
+    return new WriteRequest.SourceLimit(
+        maxBytes * itemIndices.getCount() / sourceItems.cardinality(),
+        freeBytes > 0 && itemIndices.getMin() == sourceItems.nextSetBit(0));
   }
 
   private boolean needsCommitPoint(ShardBatch<WriteItem> batch) {
@@ -269,6 +301,9 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   }
 
   private void recordResult(ShardBatch<WriteItem> batch, int batchIndex, WriteResult result) {
+    if (result instanceof WriteResult.Success success && success.source() != null) {
+      sourceMemory.adjustBytes(success.source().length);
+    }
     outcomes[batch.itemIndices.get(batchIndex)] =
         new WriteOutcome(batch.index.name(), batch.items.get(batchIndex).id(), result);
   }

@@ -8,6 +8,7 @@ import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -23,6 +24,7 @@ import wulan.runtime.codec.TypeId;
  *     it is waiting for the refresh of committed writes
  * @param requiredCopyCount a value of {@link WriteOptions#requiredCopyCount}
  * @param imported whether the client's request is an import, which yields to other requests
+ * @param sourceLimit null if only the limits of the receiving node apply
  */
 @TypeId(618)
 public record WriteRequest(
@@ -32,8 +34,29 @@ public record WriteRequest(
     RefreshPolicy refresh,
     int requiredCopyCount,
     boolean imported,
-    List<Shard> shards)
+    List<Shard> shards,
+    @Since(value = 3, droppable = true) @Nullable SourceLimit sourceLimit)
     implements Request<WriteResponse> {
+  /**
+   * A node's share of the sources that the updates of one client request can return.
+   *
+   * @param admitsFirst whether the first source can exceed {@code maxBytes}, so that a client that
+   *     repeats its rejected items makes progress
+   */
+  public record SourceLimit(long maxBytes, boolean admitsFirst) {}
+
+  /** Creates a request without a {@code sourceLimit}. */
+  public WriteRequest(
+      long requestId,
+      long stateVersion,
+      long timeoutNanos,
+      RefreshPolicy refresh,
+      int requiredCopyCount,
+      boolean imported,
+      List<Shard> shards) {
+    this(requestId, stateVersion, timeoutNanos, refresh, requiredCopyCount, imported, shards, null);
+  }
+
   /**
    * Returns the part of {@code importBytes} that does not count against small writes in a budget of
    * {@code limitBytes}, so that a quarter of it always remains for them.

@@ -32,9 +32,6 @@ final class HttpExchange {
   /** A larger body is parsed, and a larger response is rendered, off the event loops. */
   private static final int MAX_INLINE_BYTES = 64 * 1024;
 
-  /** A smaller body is not scanned for its parsed size. */
-  private static final int MAX_UNESTIMATED_BODY_BYTES = 4 * 1024;
-
   /** Health checks and metrics stay below this size, and are always answered. */
   private static final int MIN_REJECTED_RESPONSE_BYTES = 1 << 20;
 
@@ -217,7 +214,7 @@ final class HttpExchange {
     }
     byte[] content = body.takeBytes();
     RestHandler handler = requireNonNull(route).handler();
-    if (content.length > MAX_UNESTIMATED_BODY_BYTES) {
+    if (content.length > 0) {
       body.reserveHeap(BodyBudget.estimateParsedBytes(content, handler.parsesBodyByLine()));
     }
     RestRequest restRequest =

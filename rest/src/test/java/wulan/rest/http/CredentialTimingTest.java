@@ -210,6 +210,19 @@ class CredentialTimingTest {
   }
 
   @Test
+  void countsTheParsedSizeOfSmallBodies() {
+    Limit.REQUEST_MEMORY.setValue(1 << 20);
+    String body = "[" + "0,".repeat(1500) + "0]";
+    String request = formatHeaders("PUT /listings/_doc", "site", body.length()) + body;
+    List<EmbeddedChannel> senders =
+        List.of(openChannel(request), openChannel(request), openChannel(request));
+
+    completeActions();
+
+    assertThat(senders).flatMap(sender -> readStatuses(sender)).containsExactly(200, 200, 429);
+  }
+
+  @Test
   void servesOtherCredentialsWhileOneHoldsAllRequestMemory() {
     int bodyBytes = 1 << 20;
     Limit.REQUEST_MEMORY.setValue((long) bodyBytes * BodyBudget.HEAP_BYTES_PER_BODY_BYTE);
