@@ -10,7 +10,6 @@ Independent tests of jobs and of large clusters found these on real processes.
 
 **Cost.** On a small heap, a shard with many matches is searched more often.
 
-**Not fixed.** Each batch still logs the cursors of all streams that have written to its shard, so the volume of a reindex from
-thousands of shards is quadratic. One record for each stream would change the stored format. `JobCursorKnownIssuesTest` shows it.
+The size of the record of cursors has [its own entry](quadratic-job-cursors.md).
 
 **Tests.** `JobScenarioTest.listsOfMatchesStayWithinTheirBytes` and `LogIndexTest.sizeOfAnEntryIncludesItsRouting`.

@@ -93,8 +93,8 @@ final class RetryFilter {
    */
   void recordResults(PendingWrite write, WriteResolver.Resolved resolved, List<LogEntry> entries) {
     WriteResolver.CursorUpdate cursor = resolved.cursor();
-    if (cursor != null && cursor.entry() != null) {
-      entries.add(cursor.entry());
+    if (cursor != null) {
+      entries.addAll(cursor.entries());
     }
     int entryIndex = 0;
     for (WriteResult result : resolved.results()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import wulan.api.document.SourceFilter;
 import wulan.api.job.JobPosition;
 import wulan.api.write.WriteFilter;
 import wulan.replication.job.CursorRecord;
+import wulan.replication.job.CursorTable;
 import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.ScanRequest;
 import wulan.replication.protocol.ScanResponse;
@@ -43,7 +45,8 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
 
   void summarizeShard(long jobId, long deadlineNanos, Callback<SummaryRequest.Summary> callback) {
     long lastSeqNo = group.log.getLastSeqNo();
-    record Reading(@Nullable StoredDocument record, long documentCount) {}
+    record Reading(
+        @Nullable StoredDocument record, Map<String, StoredDocument> pages, long documentCount) {}
     // A cursor acknowledges the job's batches in place of a response that was lost.
     Callback<SummaryRequest.Summary> acknowledge =
         callback.onResult(
@@ -66,9 +69,8 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
                   context.batchingExecutor,
                   _ ->
                       new SummaryRequest.Summary(
-                          CursorRecord.readCursors(reading.record, terms, endSeqNo).stream()
-                              .filter(cursor -> cursor.jobId() == jobId)
-                              .toList(),
+                          new CursorTable(reading.record, terms, endSeqNo, reading.pages::get)
+                              .listCursors(jobId),
                           lastSeqNo,
                           reading.documentCount),
                   acknowledge);
@@ -79,10 +81,13 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
             _ ->
                 store.runTask(
                     context.writeExecutor,
-                    shardStore ->
-                        new Reading(
-                            shardStore.getDocument(CursorRecord.ID, false),
-                            shardStore.getStats().documentCount()),
+                    shardStore -> {
+                      StoredDocument root = shardStore.getDocument(CursorRecord.ID, false);
+                      return new Reading(
+                          root,
+                          CursorTable.readPages(root, id -> shardStore.getDocument(id, false)),
+                          shardStore.getStats().documentCount());
+                    },
                     summarize)));
   }
 
@@ -153,7 +158,7 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
         seqNo = next.isEmpty() ? reader.getLastSeqNo() : next.getLast().seqNo();
         for (Operation operation : next) {
           byteCount += operation.estimateBytes();
-          if (!operation.id().equals(CursorRecord.ID) && selector.test(operation)) {
+          if (!CursorTable.isRecordId(operation.id()) && selector.test(operation)) {
             operations.add(converter.apply(operation));
           }
         }

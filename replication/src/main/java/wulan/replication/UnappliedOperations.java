@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
+import wulan.replication.job.CursorTable;
 import wulan.runtime.MemoryPool;
 
 /** The operations of a primary that its store has not applied, and their memory. Data loop only. */
@@ -25,6 +26,10 @@ final class UnappliedOperations {
 
   private final Deque<Operation> operations = new ArrayDeque<>();
   private final Map<String, Operation> latestById = new HashMap<>();
+
+  /** The part of {@link #latestById} that a job reads without naming it in an item. */
+  private final Map<String, Operation> cursorRecordsById = new HashMap<>();
+
   private final Deque<HeldMemory> heldMemory = new ArrayDeque<>();
   private final Deque<BatchCost> batchCosts = new ArrayDeque<>();
   private long indexingBytes;
@@ -42,6 +47,9 @@ final class UnappliedOperations {
   void addOperation(Operation operation) {
     operations.add(operation);
     latestById.put(operation.id(), operation);
+    if (CursorTable.isRecordId(operation.id())) {
+      cursorRecordsById.put(operation.id(), operation);
+    }
   }
 
   /** Closes {@code reservation} once the operation {@code seqNo} is removed. */
@@ -53,12 +61,16 @@ final class UnappliedOperations {
     return latestById.get(id);
   }
 
-  /** Adds to {@code target} at least the latest operation of each ID in {@code items}. */
+  /**
+   * Adds to {@code target} at least the latest operation of each ID in {@code items} and of each
+   * cursor record.
+   */
   void copyLatest(List<WriteItem> items, Map<String, Operation> target) {
     if (latestById.size() < items.size()) {
       target.putAll(latestById);
       return;
     }
+    target.putAll(cursorRecordsById);
     for (WriteItem item : items) {
       Operation operation = latestById.get(item.id());
       if (operation != null) {
@@ -77,6 +89,7 @@ final class UnappliedOperations {
       Operation operation = operations.removeFirst();
       if (latestById.get(operation.id()) == operation) {
         latestById.remove(operation.id());
+        cursorRecordsById.remove(operation.id());
       }
     }
   }

@@ -220,9 +220,6 @@ final class WritePipeline {
       bytes += write.bytes;
       filtered |= write.request.filter() != null;
       unapplied.copyLatest(write.listRemainingItems(), latestOperations);
-      if (write.jobId != 0) {
-        unapplied.copyLatest(write.request.items().subList(0, 1), latestOperations);
-      }
     }
     IndexMetadata index = store.getIndex();
     ClusterState state = context.clusterView.getState();

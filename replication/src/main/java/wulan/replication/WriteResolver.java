@@ -20,7 +20,6 @@ import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.api.write.WriteResult.Kind;
-import wulan.replication.job.CursorRecord;
 import wulan.replication.job.JobBatchResolver;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.TermHistory;
@@ -75,8 +74,8 @@ final class WriteResolver {
   record Resolved(List<WriteResult> results, List<LogEntry> entries, @Nullable CursorUpdate cursor)
       implements Resolution {}
 
-  /** The entry that precedes those of a job's items, if any, and the result of its first item. */
-  record CursorUpdate(@Nullable LogEntry entry, WriteResult firstResult) {}
+  /** The entries that precede those of a job's items, and the result of its first item. */
+  record CursorUpdate(List<LogEntry> entries, WriteResult firstResult) {}
 
   /** Nothing is written until the mapping has the new fields, given by item index and combined. */
   record MappingNeeded(SortedMap<Integer, JsonNode> patches, JsonNode combinedPatch)
@@ -197,31 +196,36 @@ final class WriteResolver {
       return completeResolution(results, null);
     }
 
-    /** The record of cursors takes the first sequence number, before its content is known. */
+    /** The records of cursors take the first sequence numbers, before their content is known. */
     private Resolution resolveJobPart() throws IOException {
-      long recordSeqNo = nextSeqNo++;
+      long recordSeqNo = nextSeqNo;
       JobBatchResolver.Resolution part =
           new JobBatchResolver(shard.state(), index, this)
               .resolvePart(write.request.items(), write.nextItemIndex, terms, recordSeqNo - 1);
-      LogEntry entry = null;
-      if (part.recordRouting() == null || !patches.isEmpty()) {
-        nextSeqNo = recordSeqNo;
-      } else {
+      List<LogEntry> records = new ArrayList<>();
+      Map<String, String> routingsById = patches.isEmpty() ? part.routingsById() : Map.of();
+      nextSeqNo = recordSeqNo;
+      for (Map.Entry<String, String> routing : routingsById.entrySet()) {
         Operation record =
             new Operation(
                 shard.primaryTerm(),
-                recordSeqNo,
-                CursorRecord.ID,
-                part.recordRouting(),
+                nextSeqNo++,
+                routing.getKey(),
+                routing.getValue(),
                 1,
                 null,
                 index.mapping().version(),
                 Operation.NO_EXTERNAL_VERSION,
                 shard.elapsedMillis());
-        operations.put(CursorRecord.ID, record);
-        entry = new LogEntry(record, 0, 0, false);
+        operations.put(record.id(), record);
+        records.add(new LogEntry(record, 0, 0, false));
       }
-      return completeResolution(part.results(), new CursorUpdate(entry, part.firstResult()));
+      return completeResolution(part.results(), new CursorUpdate(records, part.firstResult()));
+    }
+
+    @Override
+    public void reserveSeqNos(int recordCount) {
+      nextSeqNo += recordCount;
     }
 
     @Override

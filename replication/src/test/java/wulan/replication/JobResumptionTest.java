@@ -49,14 +49,15 @@ class JobResumptionTest {
       log.put(id, new Operation(1, log.size(), id, null, 1, new byte[] {'{', '}'}, 0, -1, 0));
     }
     JobCursor cursor =
-        new JobCursor(JOB_ID, 0, JobPosition.START, JobPosition.START, JobCounts.ZERO, null);
+        new JobCursor(JOB_ID, 0, JobPosition.START, JobPosition.START, JobCounts.ZERO, null, null);
     CursorRecord record =
         new CursorRecord(
             List.of(cursor),
             Stream.of("a", "b")
                 .map(
                     id -> new CursorRecord.Step(JobPosition.ofId(id), CursorRecord.Outcome.DELETED))
-                .toList());
+                .toList(),
+            0);
     log.put(
         CursorRecord.ID,
         new Operation(
@@ -75,7 +76,7 @@ class JobResumptionTest {
             CursorRecord.ID,
             null,
             new WriteItem.Delete(),
-            new WriteItem.AdvanceCursor(JOB_ID, 0, JobPosition.START, new long[0]));
+            new WriteItem.AdvanceCursor(JOB_ID, 0, JobPosition.START, new long[0], null));
     WriteResolver.ShardView shard =
         new WriteResolver.ShardView(
             SHARD_ID,

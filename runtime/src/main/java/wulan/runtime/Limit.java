@@ -41,7 +41,12 @@ public final class Limit {
   public static final Limit CONNECTION_COUNT =
       defineCount("http.max_connections", 65_536, 16, 1 << 24);
   public static final Limit JSON_DEPTH = defineCount("http.max_json_depth", 100, 10, 200);
-  public static final Limit ID_BYTES = defineCount("document.max_id_bytes", 512, 1, 4096);
+  public static final Limit ID_BYTES =
+      defineCount("document.max_id_bytes", 512, 1, Limit.MAX_ID_BYTES);
+
+  /** Part of the stored format: longer IDs are those of internal records. */
+  public static final int MAX_ID_BYTES = 4096;
+
   public static final Limit MULTI_GET_COUNT =
       defineCount("document.max_multi_get_count", 65_536, 1, 1 << 20);
   public static final Limit CLAUSE_COUNT =

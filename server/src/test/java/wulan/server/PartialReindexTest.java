@@ -138,6 +138,32 @@ class PartialReindexTest {
     sendEvent(201, "limited", "unversioned", "external", 0);
   }
 
+  /** The destination shard moves cursors to pages, and reads them again for the markers. */
+  @Test
+  void countsEachDocumentOnceFromManySourceShards() {
+    cluster.sendExpecting(200, "PUT", "/wide", "{'settings':{'number_of_shards':24}}");
+    cluster.sendExpecting(200, "PUT", "/narrow", "{'settings':{'number_of_shards':1}}");
+    for (int id = 0; id < 100; id++) {
+      cluster.sendExpecting(
+          201,
+          "PUT",
+          "/wide/_doc/" + id + "?version_type=external&version=5",
+          "{'rank':" + id % 2 + "}");
+    }
+
+    JsonNode response =
+        cluster.sendExpecting(
+            200,
+            "POST",
+            "/_reindex",
+            "{'source':{'index':'wide','size':1,'query':{'term':{'rank':0}}},'dest':{'index':'narrow'}}");
+    cluster.sendOk("POST", "/narrow/_forcemerge?max_num_segments=1", null);
+
+    assertThat(response.path("created").asInt()).isEqualTo(50);
+    assertThat(cluster.sendOk("GET", "/narrow/_count", null).path("count").asInt()).isEqualTo(50);
+    sendEvent(409, "narrow", "1", "external", 4);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 10})
   void refusesTheLastEventOfAnEditedDocument(int version) {

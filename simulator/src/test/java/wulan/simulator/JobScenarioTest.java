@@ -183,7 +183,8 @@ class JobScenarioTest {
                 new JobWrite.Item(
                     DocumentRouting.computeShardNumber(destination, "a"), 0, outdated)),
             null,
-            1);
+            1,
+            null);
     Runnable sendBatch =
         () ->
             this.<JobWrite.Result>awaitResult(
@@ -338,6 +339,19 @@ class JobScenarioTest {
     assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(IDS.size() + 7));
   }
 
+  @Test
+  void newOwnerKeepsTheThrottledTimeOfTheFormerOne() {
+    Job job = startJob(new JobAction.Delete(), 0.2);
+    simulation.runFor(Nanos.ofSeconds(12));
+    getClient().node().getMachine().losePower();
+
+    simulation.runUntil(
+        () -> getState().jobs().findJob(job.getId()).startCount() > 1, TIMEOUT_NANOS);
+
+    simulation.runUntil(() -> getClient() != null, TIMEOUT_NANOS);
+    assertThat(resumeJob(job).throttledMillis()).isGreaterThan(9_000);
+  }
+
   /** The batch runs after the new owner has read the cursors, and leaves nothing for its search. */
   @Test
   void countsIncludeALateBatchOfTheFormerOwner() {
@@ -363,7 +377,8 @@ class JobScenarioTest {
             JobPosition.START,
             items,
             null,
-            1);
+            1,
+            null);
     NodeProcess worker = primary.getProcess();
     this.<JobWrite.Result>awaitResult(
         worker,

@@ -3,6 +3,7 @@ package wulan.api.write;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
+import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
@@ -129,7 +130,12 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    * @param seqNos the source sequence number of each later item; empty if they are ordered by ID
    */
   @TypeId(5)
-  public record AdvanceCursor(long jobId, int streamIndex, JobPosition confirmed, long[] seqNos)
+  public record AdvanceCursor(
+      long jobId,
+      int streamIndex,
+      JobPosition confirmed,
+      long[] seqNos,
+      @Since(value = 3, droppable = true) @Nullable JobDelays delays)
       implements Condition {}
 
   /** Which version in the destination makes a {@link Copied} write a conflict. */

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCursor;
+import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
@@ -23,7 +24,8 @@ public record JobWrite(
     JobPosition confirmed,
     List<Item> items,
     @Nullable WriteFilter filter,
-    int requiredCopyCount) {
+    int requiredCopyCount,
+    @Nullable JobDelays delays) {
   /** {@code seqNo} is the position of {@code write}, or -1 if its ID is. */
   public record Item(int shardNumber, long seqNo, WriteItem write) {}
 

@@ -233,7 +233,8 @@ final class BatchWorker {
                   request.after(),
                   items,
                   filter,
-                  job.parameters().requiredCopyCount()),
+                  job.parameters().requiredCopyCount(),
+                  request.delays()),
               JobContext.CALL_TIMEOUT_NANOS * 2 / 3,
               job.parameters().timeoutNanos(),
               callback.onResult(

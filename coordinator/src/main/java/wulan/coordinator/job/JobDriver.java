@@ -158,8 +158,8 @@ final class JobDriver {
             complete ? processedCount : Math.max(job.totalCount(), processedCount)),
         job.parameters().batchSize(),
         streams.ledger.listSliceCounts(),
-        streams.retrier.getRetryCount(),
-        Nanos.toMillis(streams.throttle.getThrottledNanos()),
+        streams.getDelays().retryCount(),
+        streams.getDelays().throttledMillis(),
         ended ? 0 : Nanos.toMillis(streams.throttle.getDelayNanos()),
         failures.stream()
             .limit(header.detached() ? MAX_DETACHED_FAILURE_COUNT : Long.MAX_VALUE)

@@ -2,8 +2,10 @@ package wulan.coordinator.job;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCursor;
+import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
 import wulan.runtime.Message;
 import wulan.runtime.Request;
@@ -36,7 +38,8 @@ final class JobMessages {
       int maxCount,
       long quota,
       boolean tombstones,
-      @Since(value = 3, droppable = true) boolean evictsUnrouted)
+      @Since(value = 3, droppable = true) boolean evictsUnrouted,
+      @Since(value = 3, droppable = true) @Nullable JobDelays delays)
       implements Request<BatchResult> {}
 
   /**

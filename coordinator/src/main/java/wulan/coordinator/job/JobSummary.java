@@ -13,8 +13,8 @@ import wulan.runtime.codec.TypeId;
  * What a {@link DocumentJob} has done so far, or its outcome.
  *
  * @param slices the counts of each slice
- * @param retryCount the batches that the current owner has repeated
- * @param throttledMillis the delays of the current owner
+ * @param retryCount the batches that have been repeated
+ * @param throttledMillis the time for which the throttle has delayed batches
  * @param delayMillis the time until the throttle permits the next batch
  * @param failures the writes that ended the job
  * @param abortCause any other failure that ended the job, or that kept it from starting

@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCounts;
+import wulan.api.job.JobCursor;
+import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
 import wulan.coordinator.job.JobMessages.BatchResult;
 import wulan.coordinator.search.SearchScope;
@@ -83,6 +85,11 @@ final class StreamScheduler {
   private final Map<IndexUuid, Long> historySums;
 
   private long checkedStateVersion;
+
+  /** The delays of the former owners, which the cursors have until this one sends a batch. */
+  private JobDelays inheritedDelays = JobDelays.ZERO;
+
+  private boolean hasSentBatch;
 
   StreamScheduler(JobContext context, Job record, DocumentJob job) {
     this.context = context;
@@ -173,6 +180,12 @@ final class StreamScheduler {
     retrier.stopRetries();
     timer.cancelTask();
     passCallback = null;
+  }
+
+  JobDelays getDelays() {
+    return new JobDelays(
+        inheritedDelays.retryCount() + retrier.getRetryCount(),
+        inheritedDelays.throttledMillis() + Nanos.toMillis(throttle.getThrottledNanos()));
   }
 
   boolean isCancelled() {
@@ -338,6 +351,7 @@ final class StreamScheduler {
     }
     int maxCount = (int) Math.min(job.parameters().batchSize(), remainingCount);
     int[] attemptCount = {0};
+    hasSentBatch = true;
     context
         .documents()
         .callPrimary(
@@ -356,7 +370,8 @@ final class StreamScheduler {
                   maxCount,
                   quota,
                   tombstones,
-                  hasCopiedRouting || hasLostBatch);
+                  hasCopiedRouting || hasLostBatch,
+                  getDelays());
             },
             Callback.createCallback(
                 callback::onSuccess,
@@ -397,9 +412,7 @@ final class StreamScheduler {
                 deadlineNanos - context.scheduler().getNanos(),
                 Callback.createCallback(
                     summary -> {
-                      summary
-                          .cursors()
-                          .forEach(cursor -> ledger.recordCursor(shardId.number(), cursor));
+                      summary.cursors().forEach(cursor -> recordCursor(shardId.number(), cursor));
                       reply.onSuccess(Optional.empty());
                     },
                     // An inline failure would nest the calls of all remaining shards.
@@ -414,6 +427,13 @@ final class StreamScheduler {
               ledgerStale = failure.isPresent();
               failure.ifPresentOrElse(callback::onFailure, () -> callback.onSuccess(Unit.INSTANCE));
             }));
+  }
+
+  private void recordCursor(int shardNumber, JobCursor cursor) {
+    ledger.recordCursor(shardNumber, cursor);
+    if (!hasSentBatch && cursor.delays() != null) {
+      inheritedDelays = inheritedDelays.computeMaximum(cursor.delays());
+    }
   }
 
   private void markBatchLost() {

@@ -14,6 +14,7 @@ import wulan.replication.StoredDocument;
 import wulan.replication.log.TermHistory;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -25,8 +26,9 @@ import wulan.runtime.codec.TypeId;
  * exactly the operations that the shard has.
  *
  * @param cursors as they were before the batch; the last is that of the batch's stream
+ * @param pageCount bounds the page numbers of the {@link CursorTable}
  */
-public record CursorRecord(List<JobCursor> cursors, List<Step> steps) {
+public record CursorRecord(List<JobCursor> cursors, List<Step> steps, @Since(3) int pageCount) {
   public static final String ID = "";
 
   private static final Codec<CursorRecord> CODEC = RecordCodec.getCodec(CursorRecord.class);
@@ -73,14 +75,15 @@ public record CursorRecord(List<JobCursor> cursors, List<Step> steps) {
    */
   public static List<JobCursor> readCursors(
       @Nullable StoredDocument stored, TermHistory terms, long lastSeqNo) throws IOException {
-    if (stored == null) {
-      return List.of();
-    }
-    CursorRecord record =
-        CODEC.decodeVersioned(
-            Base64.getDecoder().decode(requireNonNull(stored.routing())),
-            "the record of job cursors");
-    return record.applySteps(terms.findTermEnd(stored.seqNo(), lastSeqNo) - stored.seqNo());
+    return stored == null
+        ? List.of()
+        : decodeRecord(stored)
+            .applySteps(terms.findTermEnd(stored.seqNo(), lastSeqNo) - stored.seqNo());
+  }
+
+  static CursorRecord decodeRecord(StoredDocument stored) throws IOException {
+    return CODEC.decodeVersioned(
+        Base64.getDecoder().decode(requireNonNull(stored.routing())), "the record of job cursors");
   }
 
   /** Returns the cursors after the first {@code operationCount} operations of the batch. */
@@ -104,7 +107,8 @@ public record CursorRecord(List<JobCursor> cursors, List<Step> steps) {
             position,
             cursor.confirmed(),
             counts,
-            cursor.failure()));
+            cursor.failure(),
+            cursor.delays()));
     return advanced;
   }
 

@@ -6,7 +6,9 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.ItemFailure;
@@ -41,9 +43,9 @@ public final class JobBatchResolver {
       new WriteResult.Success(WriteResult.Kind.NOOP, 0, -1, 0, 0, 0, null);
 
   /** The resolution of the request that holds the batch. */
-  public interface ItemResolver {
-    /** Returns the document or the tombstone of {@code id} without its source, expired or not. */
-    @Nullable StoredDocument findRecord(String id) throws IOException;
+  public interface ItemResolver extends CursorTable.RecordReader {
+    /** Assigns the next sequence numbers to records whose content is not known yet. */
+    void reserveSeqNos(int recordCount);
 
     /** Returns null if the item has to wait for the next part. */
     @Nullable WriteResult resolveJobItem(WriteItem item, int itemIndex) throws IOException;
@@ -53,10 +55,10 @@ public final class JobBatchResolver {
    * The results of the next items, and the record to log before their operations.
    *
    * @param firstResult replaces the result of the request's first item, and holds the new cursor
-   * @param recordRouting null if these items change nothing
+   * @param routingsById the encoded records in log order; empty if these items change nothing
    */
   public record Resolution(
-      List<WriteResult> results, WriteResult firstResult, @Nullable String recordRouting) {}
+      List<WriteResult> results, WriteResult firstResult, Map<String, String> routingsById) {}
 
   private final ClusterState state;
   private final IndexMetadata index;
@@ -98,37 +100,41 @@ public final class JobBatchResolver {
           new WriteResult.Failed(
               new Failure(
                   404, "resource_not_found_exception", "job [" + advance.jobId() + "] has ended"));
-      return new Resolution(Collections.nCopies(items.size() - startIndex, ended), ended, null);
+      return new Resolution(Collections.nCopies(items.size() - startIndex, ended), ended, Map.of());
     }
-    List<JobCursor> cursors = new ArrayList<>();
+    CursorTable table =
+        new CursorTable(resolver.findRecord(CursorRecord.ID), terms, lastSeqNo, resolver);
     JobCursor cursor =
-        new JobCursor(
-            job.getId(),
-            advance.streamIndex(),
-            JobPosition.START,
-            JobPosition.START,
-            JobCounts.ZERO,
-            null);
-    for (JobCursor stored :
-        CursorRecord.readCursors(resolver.findRecord(CursorRecord.ID), terms, lastSeqNo)) {
-      if (stored.jobId() == job.getId() && stored.streamIndex() == advance.streamIndex()) {
-        cursor = stored;
-      } else if (state.jobs().running().containsKey(stored.jobId())) {
-        cursors.add(stored);
-      }
-    }
+        requireNonNullElse(
+            table.takeCursor(job.getId(), advance.streamIndex()),
+            new JobCursor(
+                job.getId(),
+                advance.streamIndex(),
+                JobPosition.START,
+                JobPosition.START,
+                JobCounts.ZERO,
+                null,
+                null));
+    Map<String, String> routingsById = new LinkedHashMap<>();
+    table
+        .evictCursors(state.jobs().running()::containsKey, state.formatVersion())
+        .forEach((id, page) -> routingsById.put(id, page.encodeRouting(state.formatVersion())));
+    resolver.reserveSeqNos(routingsById.size() + 1);
     firstFailure = cursor.failure();
     List<WriteResult> results =
         resolveItems(job, items, startIndex, advance.seqNos(), cursor.position());
-    cursors.add(
-        new JobCursor(
-            job.getId(),
-            advance.streamIndex(),
-            cursor.position(),
-            cursor.confirmed().advanceTo(advance.confirmed()),
-            cursor.counts(),
-            firstFailure));
-    CursorRecord record = new CursorRecord(cursors, steps);
+    CursorRecord record =
+        table.createRoot(
+            new JobCursor(
+                job.getId(),
+                advance.streamIndex(),
+                cursor.position(),
+                cursor.confirmed().advanceTo(advance.confirmed()),
+                cursor.counts(),
+                firstFailure,
+                advance.delays()),
+            steps);
+    routingsById.put(CursorRecord.ID, record.encodeRouting(state.formatVersion()));
     WriteResult firstResult =
         new WriteResult.Success(
             WriteResult.Kind.NOOP,
@@ -139,8 +145,7 @@ public final class JobBatchResolver {
             0,
             CURSOR_CODEC.encodeVersioned(
                 record.applySteps(Long.MAX_VALUE).getLast(), state.formatVersion()));
-    return new Resolution(
-        results, firstResult, steps.isEmpty() ? null : record.encodeRouting(state.formatVersion()));
+    return new Resolution(results, firstResult, steps.isEmpty() ? Map.of() : routingsById);
   }
 
   /** A retryable failure ends the batch, so that the cursor leaves no gap. */

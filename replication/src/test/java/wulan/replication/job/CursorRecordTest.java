@@ -28,7 +28,8 @@ class CursorRecordTest {
               new Step(JobPosition.ofId("c"), Outcome.NOOP),
               new Step(JobPosition.ofId("d"), Outcome.UPDATED),
               new Step(JobPosition.ofId("e"), Outcome.UPDATED),
-              new Step(JobPosition.ofId("f"), Outcome.CONFLICT)));
+              new Step(JobPosition.ofId("f"), Outcome.CONFLICT)),
+          0);
 
   @ParameterizedTest
   @CsvSource({"11,a,1,1", "12,c,2,3", "13,d,3,4", "14,f,4,6", "50,f,4,6"})
@@ -66,6 +67,7 @@ class CursorRecordTest {
         JobPosition.ofId(id),
         JobPosition.START,
         new JobCounts(0, updatedCount, 0, 0, 0, 0),
+        null,
         null);
   }
 }

@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.Operation;
-import wulan.replication.job.CursorRecord;
+import wulan.replication.job.CursorTable;
 import wulan.replication.testing.MemoryStore;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
@@ -77,7 +77,7 @@ public final class GuaranteeChecker implements ClusterObserver {
         && getHistory(shardId).addOperation(operation)) {
       checkDurability(shardId, operation.seqNo());
       // The documents of jobs have no token, and their client checks them.
-      String token = operation.id().equals(CursorRecord.ID) ? null : operation.routing();
+      String token = CursorTable.isRecordId(operation.id()) ? null : operation.routing();
       Operation earlier = token == null ? null : operationsByToken.put(token, operation);
       checkCondition(
           earlier == null,

@@ -18,7 +18,7 @@ import wulan.engine.store.file.BlockFileWriter;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.value.ValueAppender;
 import wulan.replication.Operation;
-import wulan.replication.job.CursorRecord;
+import wulan.replication.job.CursorTable;
 import wulan.runtime.codec.FormatVersions;
 
 /**
@@ -41,7 +41,7 @@ public final class SegmentWriter {
 
   /**
    * A tombstone can be dropped if it is before {@code elapsedMillis} and up to {@code seqNo},
-   * unless it is the record of job cursors.
+   * unless it is a record of job cursors.
    */
   public record TombstoneExpiry(long elapsedMillis, long seqNo) {
     public static final TombstoneExpiry NONE = new TombstoneExpiry(Long.MIN_VALUE, -1);
@@ -50,7 +50,7 @@ public final class SegmentWriter {
     boolean coversTombstone(Operation tombstone) {
       return tombstone.elapsedMillis() < elapsedMillis
           && tombstone.seqNo() <= seqNo
-          && !tombstone.id().equals(CursorRecord.ID);
+          && !CursorTable.isRecordId(tombstone.id());
     }
   }
 

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
@@ -27,14 +26,11 @@ import wulan.state.IndexMetadata;
 import wulan.state.Settings;
 import wulan.state.job.Job;
 
-/** The open bug of the records that hold the cursors of jobs. */
-class JobCursorKnownIssuesTest {
+/** The size of the records that hold the cursors of jobs. */
+class JobCursorScenarioTest {
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(90);
 
   @Test
-  @ExpectedToFail(
-      value = "Each batch of a reindex logs the cursors of all source shards, not only its own.",
-      withExceptions = AssertionError.class)
   void recordOfOneBatchDoesNotGrowWithTheSourceShards() {
     CheckedCluster checked = new CheckedCluster(new Simulation(1), ClusterShape.createShape(1, 1));
     checked.supervisor.superviseNodes();
