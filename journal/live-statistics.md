@@ -22,3 +22,11 @@ Lucene index of only their live documents. `keepsTermStatisticsAcrossTheMergeAft
 `DecodedLuceneIndexTest.excludesDeletedDocumentsFromStatistics` the segments of 0.1.0.
 
 **Cost.** A tail keeps 16 more bytes for each indexed field of a document, and a file up to about 2 for each scored field.
+The commits before and after the fix ran alternately on a 32-core AMD EPYC:
+
+    bin/bench-kernel --data DIR x=. --shards 3 --listings 50000 --updates 50000 --warm-up-seconds 12 --seconds 8 --runs 1
+
+| CPU µs for a search | before | after |
+|---|---|---|
+| keywords | 126, 121, 149 | 149, 171, 163 |
+| the mix | 104, 102, 124 | 113, 128, 124 |
