@@ -11,6 +11,7 @@ so that it stops writing to the local disk. The master repeats a cleanup that ha
 **Cost.** One read of an empty blob for each step of an upload, and one read every 30 s of a repository that has never had a snapshot. A node whose location
 is permanently empty fails its shards after ten minutes instead of 15 s.
 
-**Limit.** A snapshot that starts while the master lacks the mount creates a new repository in a writable mount point. The docs say to make the mount point read-only.
+A code review found that a snapshot which starts without the mount created a new repository on the local disk, and reported `SUCCESS`. From format version 3 on, the state
+records which repositories have had a snapshot (`RepositoryIdentityTest.startsNoRepositoryInABareMountPointUntilItIsRegisteredAgain`). An emptied repository must be registered again.
 
 **Test.** The four tests of a remount in `RepositoryFaultScenarioTest`.

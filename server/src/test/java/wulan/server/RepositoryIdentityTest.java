@@ -75,6 +75,25 @@ class RepositoryIdentityTest {
   }
 
   @Test
+  void startsNoRepositoryInABareMountPointUntilItIsRegisteredAgain() throws IOException {
+    Path location = backups.repositoryPath.resolve("backups");
+    Files.move(location, location.resolveSibling("unmounted"));
+
+    assertThat(
+            backups
+                .cluster
+                .sendRequest("PUT", "/_snapshot/backups/tuesday?wait_for_completion=true", null)
+                .body())
+        .contains("not mounted")
+        .doesNotContain("SUCCESS");
+    assertThat(location).doesNotExist();
+
+    backups.registerRepository("backups", "'location':'backups'");
+    assertThat(backups.takeSnapshot("backups/tuesday", "cars").path("state").asText())
+        .isEqualTo("SUCCESS");
+  }
+
+  @Test
   void deletesNoSnapshotThatIsRestoredThroughAnotherName() {
     backups.registerRepository("reader", "'location':'backups','readonly':true");
     backups.enableAllocation(false);

@@ -108,6 +108,7 @@ public final class BackupComponent implements MasterComponent {
         if (state.backups().runs().get(runId) instanceof BackupRun.Snapshot run
             && run.sequence() == 0) {
           applyChange(builder, new BackupChange.PutRun(run.withRegistration(sequence, parents)));
+          recordRoot(builder, run.repository());
         }
       }
       case EndSnapshot end -> {
@@ -149,6 +150,16 @@ public final class BackupComponent implements MasterComponent {
   }
 
   /** A pending deletion is abandoned with its definition, so it never reaches another location. */
+  /** From now on, a location without a root is a bare mount point and not a new repository. */
+  private static void recordRoot(StateBuilder builder, String name) {
+    ClusterState state = builder.getState();
+    if (state.formatVersion() >= BackupChange.PutRepository.MIN_ROOT_FORMAT_VERSION
+        && !state.backups().repositoriesWithRoot().contains(name)) {
+      applyChange(
+          builder, new BackupChange.PutRepository(name, state.backups().getRepository(name), true));
+    }
+  }
+
   private static List<StateChange> putRepository(ClusterState state, PutRepository put) {
     BackupState backups = state.backups();
     String name = put.name();
@@ -170,7 +181,7 @@ public final class BackupComponent implements MasterComponent {
                 .formatted(policy.name(), name));
       }
     }
-    changes.addAll(wrapChange(new BackupChange.PutRepository(name, put.definition())));
+    changes.addAll(wrapChange(new BackupChange.PutRepository(name, put.definition(), false)));
     return changes;
   }
 

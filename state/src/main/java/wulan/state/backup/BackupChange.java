@@ -10,8 +10,11 @@ import wulan.runtime.codec.TypeId;
 public sealed interface BackupChange {
   /** Registers or replaces a repository, or unregisters it if {@code definition} is null. */
   @TypeId(1)
-  record PutRepository(String name, @Nullable RepositoryDefinition definition)
-      implements BackupChange {}
+  record PutRepository(
+      String name, @Nullable RepositoryDefinition definition, @Since(3) boolean hasRoot)
+      implements BackupChange {
+    public static final int MIN_ROOT_FORMAT_VERSION = 3;
+  }
 
   /** Creates or replaces a policy, or deletes it if {@code policy} is null. */
   @TypeId(2)

@@ -7,8 +7,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
+import org.pcollections.PSortedSet;
 import org.pcollections.PVector;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
@@ -25,6 +27,7 @@ import wulan.state.backup.BackupChange.EndRun;
  * @param outcomes the finished shards of each run
  * @param endedRuns the latest ends, oldest first, for the requests that wait for them
  * @param droppedSnapshots the latest deletions, oldest first
+ * @param repositoriesWithRoot those that have had a snapshot since they were last registered
  */
 public record BackupState(
     PSortedMap<String, RepositoryDefinition> repositories,
@@ -32,7 +35,8 @@ public record BackupState(
     PSortedMap<Long, BackupRun> runs,
     PSortedMap<Long, PSortedMap<ShardId, ShardOutcome>> outcomes,
     PVector<EndRun> endedRuns,
-    PVector<BackupChange.DropSnapshot> droppedSnapshots) {
+    PVector<BackupChange.DropSnapshot> droppedSnapshots,
+    PSortedSet<String> repositoriesWithRoot) {
   public static final BackupState EMPTY =
       new BackupState(
           TreePMap.empty(),
@@ -40,7 +44,8 @@ public record BackupState(
           TreePMap.empty(),
           TreePMap.empty(),
           TreePVector.empty(),
-          TreePVector.empty());
+          TreePVector.empty(),
+          TreePSet.empty());
 
   private static final int MAX_ENDED_RUN_COUNT = 64;
 
@@ -49,14 +54,18 @@ public record BackupState(
 
   public BackupState applyChange(BackupChange change) {
     return switch (change) {
-      case BackupChange.PutRepository(String name, RepositoryDefinition definition) ->
+      case BackupChange.PutRepository(
+              String name,
+              RepositoryDefinition definition,
+              boolean hasRoot) ->
           new BackupState(
               replaceEntry(repositories, name, definition),
               policies,
               runs,
               outcomes,
               endedRuns,
-              droppedSnapshots);
+              droppedSnapshots,
+              hasRoot ? repositoriesWithRoot.plus(name) : repositoriesWithRoot.minus(name));
       case BackupChange.PutPolicy(String name, SnapshotPolicy policy) ->
           new BackupState(
               repositories,
@@ -64,7 +73,8 @@ public record BackupState(
               runs,
               outcomes,
               endedRuns,
-              droppedSnapshots);
+              droppedSnapshots,
+              repositoriesWithRoot);
       case BackupChange.PutRun(BackupRun run) ->
           new BackupState(
               repositories,
@@ -72,7 +82,8 @@ public record BackupState(
               runs.plus(run.id(), run),
               outcomes,
               endedRuns,
-              droppedSnapshots);
+              droppedSnapshots,
+              repositoriesWithRoot);
       case BackupChange.PutOutcome(long runId, ShardId shardId, ShardOutcome outcome) ->
           new BackupState(
               repositories,
@@ -80,7 +91,8 @@ public record BackupState(
               runs,
               outcomes.plus(runId, getOutcomes(runId).plus(shardId, outcome)),
               endedRuns,
-              droppedSnapshots);
+              droppedSnapshots,
+              repositoriesWithRoot);
       case EndRun end ->
           new BackupState(
               repositories,
@@ -88,7 +100,8 @@ public record BackupState(
               runs.minus(end.runId()),
               outcomes.minus(end.runId()),
               StateBuilder.appendBounded(endedRuns, end, MAX_ENDED_RUN_COUNT),
-              droppedSnapshots);
+              droppedSnapshots,
+              repositoriesWithRoot);
       case BackupChange.DropSnapshot drop ->
           new BackupState(
               repositories,
@@ -96,7 +109,8 @@ public record BackupState(
               runs,
               outcomes,
               endedRuns,
-              StateBuilder.appendBounded(removeDrop(drop), drop, MAX_DROPPED_COUNT));
+              StateBuilder.appendBounded(removeDrop(drop), drop, MAX_DROPPED_COUNT),
+              repositoriesWithRoot);
     };
   }
 
@@ -104,7 +118,10 @@ public record BackupState(
   public List<BackupChange> listChanges() {
     List<BackupChange> changes = new ArrayList<>(endedRuns);
     changes.addAll(droppedSnapshots);
-    repositories.forEach((name, value) -> changes.add(new BackupChange.PutRepository(name, value)));
+    repositories.forEach(
+        (name, value) ->
+            changes.add(
+                new BackupChange.PutRepository(name, value, repositoriesWithRoot.contains(name))));
     policies.forEach((name, policy) -> changes.add(new BackupChange.PutPolicy(name, policy)));
     for (BackupRun run : runs.values()) {
       changes.add(new BackupChange.PutRun(run));
