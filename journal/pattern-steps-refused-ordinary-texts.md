@@ -16,6 +16,7 @@ before indexing it only if its own field was added later; any other failure left
   until the upgrade was finalized.
 
 **Cost.** A request with a long pattern and a long text can take 500 million more steps, and a stored text of an earlier index 20 billion more. A copy of such an index
-analyzes a text twice if the index defines a pattern and the text's analyzer can fail. The time was not measured.
+analyzes a text twice if the index defines a pattern and the text's analyzer can fail. After an update of a document with 29 KB under a leading `.*`,
+the next search of its shard waited 11 s, and 2 s on 0.2.0, in one run on a loaded machine.
 
 **Tests.** `AnalysisLimitsTest`, `LaterMappingTest.skipsAStoredTextThatALaterCopyTargetRefuses` and `StoredValuesTest`.

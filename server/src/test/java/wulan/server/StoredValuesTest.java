@@ -3,6 +3,7 @@ package wulan.server;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -10,6 +11,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values are validated, indexed and returned as their source spells them. */
 class StoredValuesTest {
@@ -72,6 +75,30 @@ class StoredValuesTest {
   }
 
   @Test
+  void fetchesAStoredTextThatARequestCouldNotAnalyze() {
+    createIndexWithLaterCopies("quadratic", ".*@", "-".repeat(7000) + " sepeda");
+
+    JsonNode hit = searchCopies("quadratic", "unified");
+
+    assertThat(hit.at("/fields/code")).hasSize(2);
+    assertThat(hit.at("/highlight/description")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unified", "plain", "fvh"})
+  void fetchesTheTextsBesideOneThatIndexingHasSkipped(String highlighterType) {
+    createIndexWithLaterCopies(
+        highlighterType, "x" + "(|)".repeat(30) + "(?=y{9000000})", "x sepeda");
+
+    JsonNode hit = searchCopies(highlighterType, highlighterType);
+
+    assertThat(hit.at("/fields/code")).extracting(JsonNode::asText).containsExactly("sepeda");
+    assertThat(hit.at("/highlight/description"))
+        .extracting(JsonNode::asText)
+        .containsExactly("<em>sepeda</em>");
+  }
+
+  @Test
   void returnsANumberInAStoredKeywordAsItWasSent() {
     cluster.sendExpecting(
         200,
@@ -86,5 +113,42 @@ class StoredValuesTest {
                 .at("/fields/size/0")
                 .asText())
         .isEqualTo("1.50");
+  }
+
+  /**
+   * Stores {@code text} and one word, and then copies them to fields that apply {@code pattern}.
+   */
+  private static void createIndexWithLaterCopies(String index, String pattern, String text) {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/" + index,
+        """
+        {'settings': {'number_of_shards': 1, 'analysis': {
+           'char_filter': {'strip': {'type': 'pattern_replace', 'pattern': '%s'}},
+           'analyzer': {'stripped': {'tokenizer': 'standard', 'char_filter': ['strip']}},
+           'normalizer': {'stripped': {'char_filter': ['strip']}}}},
+         'mappings': {'properties': {'title': {'type': 'text'},
+           'code': {'type': 'keyword', 'normalizer': 'stripped'},
+           'description': {'type': 'text', 'analyzer': 'stripped', 'term_vector': 'with_positions_offsets'}}}}
+        """
+            .formatted(pattern));
+    String source = "{'title':['" + text + "','sepeda']}";
+    cluster.sendExpecting(201, "PUT", "/" + index + "/_doc/1", source);
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/" + index + "/_mapping",
+        "{'properties':{'title':{'type':'text','copy_to':['description','code']}}}");
+    cluster.sendExpecting(200, "PUT", "/" + index + "/_doc/1?refresh", source);
+  }
+
+  private static JsonNode searchCopies(String index, String highlighterType) {
+    String body =
+        """
+        {"query": {"match": {"description": "sepeda"}}, "fields": ["code"],
+         "highlight": {"type": "%s", "number_of_fragments": 0, "fields": {"description": {}}}}"""
+            .formatted(highlighterType);
+    return cluster.sendOk("POST", "/" + index + "/_search", body).requiredAt("/hits/hits/0");
   }
 }

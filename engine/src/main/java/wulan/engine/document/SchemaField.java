@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.apache.lucene.document.InetAddressPoint;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.Term;
@@ -228,6 +229,23 @@ public final class SchemaField {
 
   public NamedAnalyzer getIndexAnalyzer() {
     return indexAnalyzer;
+  }
+
+  /**
+   * Runs {@code task}, which analyzes committed texts, within the limits that indexing them has.
+   */
+  public <T> T analyzeStoredTexts(Supplier<T> task) {
+    return StepBudget.runInStoredScope(storedTextOrigin, task::get);
+  }
+
+  /** Returns whether indexing skips a committed {@code text}, because its analysis fails. */
+  public boolean skipsStoredText(String text) {
+    try {
+      analyzeStoredTexts(() -> TokenChecker.checkTokens(this, text, _ -> {}));
+      return false;
+    } catch (WulanException _) {
+      return true;
+    }
   }
 
   public NamedAnalyzer getSearchAnalyzer() {

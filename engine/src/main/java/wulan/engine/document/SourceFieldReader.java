@@ -83,7 +83,8 @@ public final class SourceFieldReader {
     }
     return switch (field.getType()) {
       case TEXT, BINARY -> TextNode.valueOf(text);
-      case KEYWORD, IP -> TextNode.valueOf(field.formatValue(field.toTerm(text)));
+      case KEYWORD, IP ->
+          TextNode.valueOf(field.formatValue(field.analyzeStoredTexts(() -> field.toTerm(text))));
       case DATE -> TextNode.valueOf(dateFormat.formatMillis(field.toSortableLong(text)));
       case BOOLEAN -> BooleanNode.valueOf(!text.isEmpty() && field.toSortableLong(text) == 1);
       case LONG, INTEGER, SHORT, BYTE -> {

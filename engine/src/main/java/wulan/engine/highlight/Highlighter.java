@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -102,7 +103,15 @@ public final class Highlighter {
                 + maxLength
                 + "], the maximum for highlighting; set [max_analyzer_offset] or raise [index.highlight.max_analyzed_offset]");
       }
-      return fragmentFinder.apply(values);
+      Supplier<List<String>> task = () -> fragmentFinder.apply(values);
+      try {
+        return field.analyzeStoredTexts(task);
+      } catch (WulanException failure) {
+        if (failure.getFailure().status() != 400 || !values.removeIf(field::skipsStoredText)) {
+          throw failure;
+        }
+        return field.analyzeStoredTexts(task);
+      }
     };
   }
 }
