@@ -43,6 +43,7 @@ import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
+import wulan.state.ConfirmStateRequest;
 import wulan.state.IndexValidator;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
@@ -191,6 +192,12 @@ public final class NodeServices {
             runtime,
             view,
             () -> cluster.getStats().masterAddress() != null,
+            callback ->
+                masterClient.submitRequest(
+                    new ConfirmStateRequest(),
+                    MasterClient.Completion.APPLIED_LOCALLY,
+                    SearchCoordinator.STATE_READ_TIMEOUT_NANOS,
+                    callback),
             dependencies.filterParser,
             dependencies.keyFormatter,
             replication == null ? _ -> {} : replication::recordSearchLatency);

@@ -287,6 +287,43 @@ class StateLeaseScenarioTest {
     assertThat(awaitSeqNo(startWrite(primary), Nanos.ofMillis(300))).isEqualTo(2);
   }
 
+  @Test
+  void inSyncCopyAnswersWhileItsNodeIsMarkedOffline() {
+    disconnectFromMasters(replica);
+    for (int second = 0; second < 10; second++) {
+      assertThat(searchCopy(otherNodes.getFirst(), replica)).containsExactly(0L);
+      simulation.runFor(Nanos.ofSeconds(1));
+    }
+  }
+
+  /** The coordinator holds a state lease, and neither it nor the replica learns of the removal. */
+  @Test
+  void offlineCopyIsNotSearchedAfterARemovalThatTheCoordinatorHasMissed() {
+    SimulatedNode coordinator = otherNodes.getFirst();
+    disconnectFromMasters(replica);
+    simulation.runFor(Nanos.ofSeconds(7));
+    assertThat(searchCopy(coordinator, replica)).containsExactly(0L);
+    isolateNodes(List.of(coordinator, replica));
+    assertThat(awaitSeqNo(startWrite(primary), Nanos.ofSeconds(1))).isOne();
+
+    sendSearch(coordinator, replica);
+    checked.waitUntilAnswered();
+
+    assertThat(checked.documents.takeFailures())
+        .singleElement()
+        .asString()
+        .contains("no active copy");
+  }
+
+  private void disconnectFromMasters(SimulatedNode node) {
+    network.partitionNetwork(
+        List.of(node.getAddress()),
+        cluster.listMasters().stream().map(SimulatedNode::getAddress).toList());
+    simulation.runUntil(
+        () -> getState().nodes().values().stream().anyMatch(each -> !each.online()),
+        Nanos.ofSeconds(15));
+  }
+
   /** With an interval, only refreshes wait for a removed copy. */
   private void setRefreshInterval() {
     checked.admin.updateIndexSetting(

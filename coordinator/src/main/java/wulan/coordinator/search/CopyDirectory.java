@@ -9,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.IndexState;
@@ -23,7 +26,7 @@ import wulan.state.ShardRouting;
  * The active copies of each shard, cached until the routing or the nodes change. Search loop only.
  */
 final class CopyDirectory {
-  /** An active copy. */
+  /** A copy that is in sync in the process of {@code peer}. */
   record Copy(SearchPeer peer, boolean primary) {}
 
   private record Layout(IndexState index, List<List<Copy>> copiesByShard) {}
@@ -37,10 +40,16 @@ final class CopyDirectory {
   /** The processes that have joined since the first search, and have had no active copy yet. */
   private final Set<NodeId> coldNodeIds = new HashSet<>();
 
+  /** When a search first waited for a copy of each restarted process. */
+  private final Map<NodeIdentity, Long> firstWaitNanosByProcess = new HashMap<>();
+
+  private final OfflinePeers offlinePeers;
   private final Scheduler scheduler;
   private ClusterState state = ClusterState.EMPTY;
 
-  CopyDirectory(NodeId localNodeId, ClusterView clusterView, Scheduler scheduler) {
+  CopyDirectory(
+      NodeId localNodeId, ClusterView clusterView, Scheduler scheduler, OfflinePeers offlinePeers) {
+    this.offlinePeers = offlinePeers;
     this.scheduler = scheduler;
     this.localNodeId = localNodeId;
     this.clusterView = clusterView;
@@ -69,6 +78,56 @@ final class CopyDirectory {
     return node != null && node.online() && node.identity().equals(peer.getNode().identity());
   }
 
+  /**
+   * Returns the copies of {@code shardId} that would be active if their nodes were online. It uses
+   * the state of the last {@link #getCopiesByShard}, so that no copy is missing from both lists.
+   *
+   * @param confirmedState the state whose in-sync set counts, or null for that state
+   */
+  List<Copy> listOfflineCopies(ShardId shardId, @Nullable ClusterState confirmedState) {
+    ShardRouting routing = getRouting(confirmedState == null ? state : confirmedState, shardId);
+    List<Copy> copies = new ArrayList<>(0);
+    for (ShardCopy copy : routing.copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (node != null && !node.online() && copy.isVerifiedIn(node.identity().bootId())) {
+        copies.add(
+            new Copy(
+                offlinePeers.getPeer(node), copy.allocationId() == routing.primaryAllocationId()));
+      }
+    }
+    return copies;
+  }
+
+  /**
+   * Returns whether all in-sync copies of {@code shardId} have restarted and are online, so that
+   * one is about to become active. That holds for {@code maxWaitNanos} after a search first asks,
+   * so a shard that stays red does not delay every search.
+   */
+  boolean checkActivating(ShardId shardId, long maxWaitNanos) {
+    List<NodeIdentity> processes = new ArrayList<>(2);
+    for (ShardCopy copy : getRouting(state, shardId).copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (!copy.isInSync() || copy.isOnOldDisk(state)) {
+        continue;
+      } else if (node == null || !node.online() || copy.isInSyncSince(node.identity().bootId())) {
+        return false;
+      }
+      processes.add(node.identity());
+    }
+    long nowNanos = scheduler.getNanos();
+    boolean activating = false;
+    for (NodeIdentity process : processes) {
+      activating |=
+          nowNanos - firstWaitNanosByProcess.computeIfAbsent(process, _ -> nowNanos) < maxWaitNanos;
+    }
+    return activating;
+  }
+
+  private static ShardRouting getRouting(ClusterState source, ShardId shardId) {
+    IndexState index = source.getIndex(shardId.index());
+    return index == null ? ShardRouting.UNASSIGNED : index.shards().get(shardId.number());
+  }
+
   private void dropOutdatedEntries() {
     ClusterState latest = clusterView.getState();
     if (latest.nodes() != state.nodes()) {
@@ -90,6 +149,7 @@ final class CopyDirectory {
         coldNodeIds.add(node.getId());
       }
     }
+    firstWaitNanosByProcess.keySet().removeIf(process -> latest.findProcess(process) == null);
     coldNodeIds.retainAll(latest.nodes().keySet());
     peers
         .values()

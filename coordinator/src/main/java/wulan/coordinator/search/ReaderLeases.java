@@ -92,7 +92,7 @@ final class ReaderLeases {
         .callNode(
             lease.peer.getNode().getAddress(),
             new ShardsRequest(
-                List.of(lease.shard), contextId, 0, RENEWAL_TIMEOUT_NANOS, operation, 0),
+                List.of(lease.shard), contextId, 0, RENEWAL_TIMEOUT_NANOS, operation, 0, null),
             RENEWAL_TIMEOUT_NANOS,
             Callback.createCallback(
                 _ -> {

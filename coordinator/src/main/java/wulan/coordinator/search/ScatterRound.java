@@ -22,10 +22,13 @@ import wulan.coordinator.search.SearchMessages.ShardsResult;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.IndexMetadata;
 
 /**
  * Runs one operation on one copy of each of a list of shards, with one request a node. A shard that
@@ -134,6 +137,17 @@ final class ScatterRound {
 
   /** The shards that failed with a 400, and the state version of the node that refused each. */
   private final Map<ShardState, Long> versionsByRefusedShard = new LinkedHashMap<>();
+
+  /** The shards that wait for {@link #confirmedState}. */
+  private final List<ShardState> unconfirmedStates = new ArrayList<>(0);
+
+  /**
+   * Was read from the master after this round began. A write is acknowledged without a copy only
+   * after that copy's removal has committed, so its in-sync copies have every earlier write.
+   */
+  private @Nullable ClusterState confirmedState;
+
+  private boolean confirmationEnded;
 
   private long maxStateVersion;
   private long minStateVersion;
@@ -303,13 +317,41 @@ final class ScatterRound {
     } else if (copiesByShard.isEmpty()) {
       return List.of();
     }
+    List<SearchPeer> peers =
+        selectBestPeers(state, copiesByShard.get(state.shard.number()), nowNanos);
+    return peers.isEmpty() && confirmedState != null
+        ? selectBestPeers(state, listOfflineCopies(state, OfflinePeers.Status.REACHABLE), nowNanos)
+        : peers;
+  }
+
+  /** Returns the untried in-sync copies on offline nodes that have {@code status}. */
+  private List<CopyDirectory.Copy> listOfflineCopies(ShardState state, OfflinePeers.Status status) {
+    return services.directory().listOfflineCopies(state.shard.getId(), confirmedState).stream()
+        .filter(
+            copy ->
+                isEligible(state, copy)
+                    && services.offlinePeers().checkStatus(copy.peer()) == status)
+        .toList();
+  }
+
+  private boolean isEligible(ShardState state, CopyDirectory.Copy copy) {
+    return !state.triedPeers.contains(copy.peer())
+        && (!targets.preference().isExclusive() || isPreferred(copy));
+  }
+
+  private boolean isPreferred(CopyDirectory.Copy copy) {
+    return targets
+        .preference()
+        .matchesNode(copy.peer().getNode(), copy.peer().isLocal(), copy.primary());
+  }
+
+  private List<SearchPeer> selectBestPeers(
+      ShardState state, List<CopyDirectory.Copy> copies, long nowNanos) {
     List<SearchPeer> peers = new ArrayList<>(2);
     int bestPenalty = Integer.MAX_VALUE;
-    for (CopyDirectory.Copy copy : copiesByShard.get(state.shard.number())) {
+    for (CopyDirectory.Copy copy : copies) {
       SearchPeer peer = copy.peer();
-      boolean preferred =
-          targets.preference().matchesNode(peer.getNode(), peer.isLocal(), copy.primary());
-      if (state.triedPeers.contains(peer) || (!preferred && targets.preference().isExclusive())) {
+      if (!isEligible(state, copy)) {
         continue;
       }
       int penalty =
@@ -317,7 +359,7 @@ final class ScatterRound {
                   ? 4
                   : 0)
               + (peer == preferredPeer ? 0 : 8)
-              + (preferred ? 0 : 2)
+              + (isPreferred(copy) ? 0 : 2)
               + (peer.getTrafficShare(nowNanos) <= trafficFraction ? 1 : 0);
       if (penalty < bestPenalty) {
         bestPenalty = penalty;
@@ -339,24 +381,98 @@ final class ScatterRound {
           state.shard.toFailure(
               state.triedPeers.isEmpty() ? null : state.triedPeers.getLast(),
               SearchFailures.createTimeout()));
-    } else if (failure == null) {
-      failShard(
-          state,
-          state.shard.toFailure(
-              null,
-              SearchFailures.createNoCopy(
-                  targets.preference().isExclusive()
-                      ? "no active copy of the shard matches [preference]"
-                      : "the shard has no active copy")));
-    } else if ((!state.secondPass && failure.reason().status() == 503)
-        || (state.copyUnreadable && mayRetryUnreadable(nowNanos))) {
+    } else if (failure != null
+        && ((!state.secondPass && failure.reason().status() == 503)
+            || (state.copyUnreadable && mayRetryUnreadable(nowNanos)))) {
       state.copyUnreadable = false;
       state.secondPass = true;
       state.triedPeers.clear();
       secondPassStates.add(state);
-    } else {
-      failShard(state, failure);
+    } else if (targets.contextId() != 0
+        || !tryAwaitInactiveCopy(state, nowNanos, secondPassStates)) {
+      failShard(
+          state,
+          failure != null
+              ? failure
+              : state.shard.toFailure(
+                  null,
+                  SearchFailures.createNoCopy(
+                      targets.preference().isExclusive()
+                          ? "no active copy of the shard matches [preference]"
+                          : "the shard has no active copy")));
     }
+  }
+
+  /**
+   * Returns whether the shard will be dispatched again, because an in-sync copy runs on a node that
+   * is marked offline or has restarted.
+   */
+  private boolean tryAwaitInactiveCopy(
+      ShardState state, long nowNanos, List<ShardState> delayedStates) {
+    if (nowNanos >= unreadableRetryEndNanos) {
+      return false;
+    }
+    boolean mayConfirm =
+        !confirmationEnded
+            && (services.masterKnown().getAsBoolean()
+                || !services.stateConfirmer().hasLastReadFailed());
+    if (mayConfirm && !listOfflineCopies(state, OfflinePeers.Status.REACHABLE).isEmpty()) {
+      unconfirmedStates.add(state);
+      if (unconfirmedStates.size() == 1) {
+        Cancellable timer =
+            lane.scheduler()
+                .scheduleTask(unreadableRetryEndNanos - nowNanos, () -> endConfirmation(null));
+        services
+            .stateConfirmer()
+            .confirmState(
+                latest -> {
+                  timer.cancelTask();
+                  endConfirmation(latest);
+                });
+      }
+      return true;
+    } else if (!listOfflineCopies(state, OfflinePeers.Status.UNKNOWN).isEmpty()
+        || (mayRetryUnreadable(nowNanos)
+            && services
+                .directory()
+                .checkActivating(state.shard.getId(), MAX_UNREADABLE_RETRY_NANOS))) {
+      delayedStates.add(state);
+      return true;
+    }
+    return false;
+  }
+
+  private void endConfirmation(@Nullable ClusterState latest) {
+    if (!confirmationEnded && !completed) {
+      confirmationEnded = true;
+      confirmedState = latest;
+      unconfirmedStates.sort(Comparator.comparingInt(state -> state.shard.getOrdinal()));
+      dispatchShards(unconfirmedStates);
+    }
+  }
+
+  /** Returns null unless {@code peer} is from {@link #listOfflineCopies}. */
+  private SearchMessages.@Nullable InSyncProof createProof(
+      SearchPeer peer, List<ShardState> states) {
+    if (confirmedState == null || !services.offlinePeers().containsPeer(peer)) {
+      return null;
+    }
+    Map<IndexUuid, SearchMessages.IndexDefinition> definitions = new LinkedHashMap<>();
+    for (ShardState state : states) {
+      IndexMetadata index =
+          requireNonNull(confirmedState.getIndex(state.shard.getId().index())).metadata();
+      definitions.put(
+          index.uuid(),
+          new SearchMessages.IndexDefinition(index.mapping().version(), index.settings()));
+    }
+    return new SearchMessages.InSyncProof(peer.getNode().identity().bootId(), definitions);
+  }
+
+  /** A request with a proof, or for the readers of a context, needs no state lease on its node. */
+  private boolean canAnswer(SearchPeer peer) {
+    return services.directory().isOnline(peer)
+        || ((targets.contextId() != 0 || confirmedState != null)
+            && services.offlinePeers().checkStatus(peer) != OfflinePeers.Status.UNREACHABLE);
   }
 
   private boolean mayRetryUnreadable(long nowNanos) {
@@ -395,7 +511,8 @@ final class ScatterRound {
             readWaitNanos,
             timeoutNanos,
             attempt.operation,
-            minStateVersion);
+            minStateVersion,
+            createProof(peer, states));
     peer.callPeer(
         lane,
         task,
@@ -413,7 +530,9 @@ final class ScatterRound {
               maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
               maxStateVersion = Math.max(maxStateVersion, response.stateVersion());
               attempt.stateVersion = response.stateVersion();
-              markUnreadableCopies(states, response.failures());
+              if (request.inSyncProof() == null) {
+                markUnreadableCopies(states, response.failures());
+              }
               completeAttempt(attempt, response.result(), response.failures());
             },
             failure -> failAttempt(attempt, failure)));
@@ -573,7 +692,7 @@ final class ScatterRound {
   private void hedgeStalledShards() {
     long nowNanos = lane.scheduler().getNanos();
     for (Attempt attempt : List.copyOf(attempts)) {
-      if (!services.directory().isOnline(attempt.peer)) {
+      if (!canAnswer(attempt.peer)) {
         failAttempt(
             attempt, SearchFailures.createNoCopy("the node left the cluster").toException());
       } else if (!attempt.stalled

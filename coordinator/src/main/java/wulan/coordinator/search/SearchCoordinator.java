@@ -40,6 +40,9 @@ import wulan.state.NodeInfo;
  */
 public final class SearchCoordinator {
 
+  /** The timeout of a read of the cluster state from the master, which covers an election. */
+  public static final long STATE_READ_TIMEOUT_NANOS = Nanos.ofSeconds(3);
+
   private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
   private static final long SELECT_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
@@ -62,13 +65,15 @@ public final class SearchCoordinator {
   private final SlowQueryLog slowQueryLog;
 
   /**
-   * {@code filterParser} converts the JSON of an alias filter. {@code latencyListener} receives the
+   * {@code stateReader} is a linearizable read of the cluster state, on the data loop. {@code
+   * filterParser} converts the JSON of an alias filter. {@code latencyListener} receives the
    * nanoseconds of each request to a node, the network included.
    */
   public SearchCoordinator(
       NodeRuntime runtime,
       ClusterView clusterView,
       BooleanSupplier masterKnown,
+      Consumer<Callback<ClusterState>> stateReader,
       Function<JsonNode, Query> filterParser,
       KeyFormatter keyFormatter,
       LongConsumer latencyListener) {
@@ -76,10 +81,14 @@ public final class SearchCoordinator {
     this.callbackLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.clusterView = new SearchLoopView(clusterView, runtime);
     this.filterParser = filterParser;
+    OfflinePeers offlinePeers = new OfflinePeers(runtime, clusterView);
     this.services =
         new SearchServices(
             lane,
-            new CopyDirectory(runtime.getIdentity().id(), clusterView, lane.scheduler()),
+            new CopyDirectory(
+                runtime.getIdentity().id(), clusterView, lane.scheduler(), offlinePeers),
+            offlinePeers,
+            new StateConfirmer(this.clusterView, stateReader),
             new SearchAdmission(lane.scheduler()),
             new SearchTasks(lane.scheduler(), runtime.getIdentity().bootId()),
             new SearchRetries(lane.scheduler()),

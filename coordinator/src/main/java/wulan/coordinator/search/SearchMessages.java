@@ -10,9 +10,11 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Message;
 import wulan.runtime.Request;
+import wulan.runtime.Unit;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.state.Settings;
 
 /** The messages between a coordinating node and the nodes that hold shards. */
 public final class SearchMessages {
@@ -29,6 +31,7 @@ public final class SearchMessages {
    * @param readWaitNanos how long to wait for the state lease, and for a copy that is not readable
    * @param minStateVersion if positive, the search is compiled with the mappings of a cluster state
    *     that has at least this version
+   * @param inSyncProof null unless the receiving node is marked offline
    */
   @TypeId(711)
   public record ShardsRequest(
@@ -37,8 +40,25 @@ public final class SearchMessages {
       long readWaitNanos,
       long timeoutNanos,
       ShardsOperation operation,
-      @Since(value = 3, droppable = true) long minStateVersion)
+      @Since(value = 3, droppable = true) long minStateVersion,
+      @Since(3) @Nullable InSyncProof inSyncProof)
       implements Request<ShardsResponse> {}
+
+  /**
+   * Replaces the state lease of an offline node. After the search began, the master has confirmed
+   * that the requested copies are in sync in the process {@code bootId}.
+   *
+   * @param definitions what the confirmed state has for each index, since the node may have missed
+   *     changes
+   */
+  public record InSyncProof(long bootId, Map<IndexUuid, IndexDefinition> definitions) {}
+
+  public record IndexDefinition(long mappingVersion, Settings settings) {}
+
+  /** Succeeds if the receiver is the process {@code bootId}, and its loops run. */
+  @TypeId(796)
+  @Since(3)
+  public record ProbeRequest(long bootId) implements Request<Unit> {}
 
   public sealed interface ShardsOperation {}
 

@@ -11,6 +11,8 @@ import wulan.runtime.NodeFormat;
 record SearchServices(
     Lane lane,
     CopyDirectory directory,
+    OfflinePeers offlinePeers,
+    StateConfirmer stateConfirmer,
     SearchAdmission admission,
     SearchTasks tasks,
     SearchRetries retries,

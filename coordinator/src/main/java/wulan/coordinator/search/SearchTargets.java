@@ -12,6 +12,7 @@ import wulan.api.query.Query;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.ShardFailure;
 import wulan.runtime.Failure;
+import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.DocumentRouting;
@@ -37,6 +38,10 @@ record SearchTargets(
   record Shard(Index index, int number) {
     int getOrdinal() {
       return index.firstOrdinal() + number;
+    }
+
+    ShardId getId() {
+      return new ShardId(index.metadata().uuid(), number);
     }
 
     ShardFailure toFailure(@Nullable SearchPeer peer, Failure reason) {

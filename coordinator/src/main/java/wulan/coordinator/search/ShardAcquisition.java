@@ -23,7 +23,8 @@ import wulan.state.IndexState;
 /**
  * Acquires the latest readers of one request's shards, once they are {@linkplain ReadableCopies
  * readable}. A node without the state lease may have missed the removal of its copies, so it does
- * not search them. Only the shards that may have to wait involve the data loop.
+ * not search them without an {@link SearchMessages.InSyncProof}. Only the shards that may have to
+ * wait involve the data loop.
  */
 final class ShardAcquisition {
   /**
@@ -111,7 +112,30 @@ final class ShardAcquisition {
     return true;
   }
 
+  private void acquireWithProof(Target target, SearchMessages.InSyncProof proof) {
+    IndexState index = services.clusterView().getState().getIndex(target.id().index());
+    SearchMessages.IndexDefinition expected = proof.definitions().get(target.id().index());
+    if (index != null
+        && expected != null
+        && index.metadata().mapping().version() >= expected.mappingVersion()
+        && index.metadata().settings().equals(expected.settings())) {
+      acquireWhenReadable(target);
+    } else {
+      failures.put(
+          target.getOrdinal(),
+          SearchFailures.createNoCopy(
+              "the offline node has not applied the latest mapping or settings"));
+    }
+  }
+
   private void awaitLease() {
+    SearchMessages.InSyncProof proof = request.inSyncProof();
+    if (proof != null && !services.clusterView().hasLease()) {
+      removeWait();
+      deferredTargets.forEach(target -> acquireWithProof(target, proof));
+      completeStep();
+      return;
+    }
     Callback<ClusterState> callback =
         Callback.createCallback(
             _ -> {

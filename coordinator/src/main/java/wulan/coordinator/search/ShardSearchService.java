@@ -112,6 +112,15 @@ public final class ShardSearchService {
                 new Execution(sender, request, isAborted, reply).startExecution());
     lane.rpc().registerAbortableHandler(FetchRequest.class, this::fetchHits);
     lane.rpc().registerAbortableHandler(FetchTopHits.class, this::fetchTopHits);
+    lane.rpc()
+        .registerHandler(
+            SearchMessages.ProbeRequest.class,
+            (_, request, reply) -> {
+              checkBootId(request.bootId());
+              acquisitionServices
+                  .dataLoop()
+                  .executeTask(() -> reply.dispatchOn(scheduler).onSuccess(Unit.INSTANCE));
+            });
     lane.network()
         .registerHandler(
             RenewContext.class,
@@ -149,6 +158,12 @@ public final class ShardSearchService {
         documentCount += shards.get(end).reader().getDocumentCount();
       }
       counter.addSearches(index, new SearchLoadReport.Work(end - start, documentCount));
+    }
+  }
+
+  private void checkBootId(long bootId) {
+    if (bootId != identity.bootId()) {
+      throw SearchFailures.createNoCopy("the node has restarted").toException();
     }
   }
 
@@ -262,6 +277,9 @@ public final class ShardSearchService {
         return;
       }
       queue.checkCapacity(firstIndex);
+      if (request.inSyncProof() != null) {
+        checkBootId(request.inSyncProof().bootId());
+      }
       if (request.minStateVersion() == 0) {
         acquireShards();
         return;

@@ -133,6 +133,7 @@ final class SimulatedSearchCluster {
 
     Runnable acquisitionListener = () -> {};
     boolean readersPinMemory;
+    boolean leaseExpired;
 
     Node(SimulatedMachine machine) {
       this.machine = machine;
@@ -142,6 +143,7 @@ final class SimulatedSearchCluster {
               runtime,
               this,
               () -> masterKnown,
+              callback -> callback.onSuccess(state),
               _ -> new Query.MatchAll(),
               KeyFormatter.RAW,
               _ -> {});
@@ -309,12 +311,17 @@ final class SimulatedSearchCluster {
 
     @Override
     public boolean hasLease() {
-      return true;
+      return !leaseExpired;
     }
 
     @Override
     public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
-      callback.onSuccess(state);
+      if (leaseExpired) {
+        callback.onFailure(
+            new WulanException(503, "cluster_block_exception", "the state lease has expired"));
+      } else {
+        callback.onSuccess(state);
+      }
     }
 
     <T> T callCoordinator(BiConsumer<SearchCoordinator, Callback<T>> action) {
@@ -367,7 +374,7 @@ final class SimulatedSearchCluster {
                 false)));
   }
 
-  private void putShards() {
+  void putShards() {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       List<ShardCopy> copies = new ArrayList<>();
       for (Node node : listHolders(shard)) {
@@ -402,11 +409,17 @@ final class SimulatedSearchCluster {
 
   /** Replaces the process of {@code node}, which keeps its copies. */
   Node restartNode(Node node) {
+    Node restarted = restartProcess(node);
+    putShards();
+    return restarted;
+  }
+
+  /** As {@link #restartNode}, but the copies stay inactive until {@link #putShards}. */
+  Node restartProcess(Node node) {
     node.machine.killProcess();
     Node restarted = new Node(node.machine);
     nodes.set(nodes.indexOf(node), restarted);
     putNode(restarted, state.getNode(node.runtime.getIdentity().id()).name());
-    putShards();
     return restarted;
   }
 

@@ -12,6 +12,7 @@ import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
+import wulan.state.ConfirmStateRequest;
 import wulan.state.CreateIndexRequest;
 import wulan.state.ExcludeNodeRequest;
 import wulan.state.FinalizeUpgradeRequest;
@@ -42,6 +43,7 @@ public final class MasterCalls {
   public static final List<Class<? extends MasterRequest>> REQUEST_TYPES =
       List.of(
           BackupRequest.class,
+          ConfirmStateRequest.class,
           CreateIndexRequest.class,
           ExcludeNodeRequest.class,
           FinalizeUpgradeRequest.class,

@@ -31,6 +31,7 @@ import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.MessageTypes;
 import wulan.state.ClusterState;
+import wulan.state.ConfirmStateRequest;
 import wulan.state.MasterRequest;
 import wulan.state.NodeInfo;
 import wulan.state.NodeReport;
@@ -343,7 +344,9 @@ final class MasterTerm implements MasterContext {
         MasterCalls.Submit.class,
         () -> {
           MasterRequest request = RequestCodec.decodeRequest(submit.request());
-          if (request.isConditional()) {
+          if (request instanceof ConfirmStateRequest) {
+            return;
+          } else if (request.isConditional()) {
             components.executeRequest(builder, sender, request);
           } else if (!earlierRequests.hasTakenEffect(sender, submit)
               && executeWithinLimits(builder, sender, request)) {
