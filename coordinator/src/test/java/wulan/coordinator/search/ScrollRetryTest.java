@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
 import wulan.runtime.Callback;
@@ -52,6 +53,16 @@ class ScrollRetryTest {
     ContextId id = openScroll();
     readPageAfter(id, 0);
     assertConflict(id, ContextId.parsePageNumber(readPageAfter(id, 0).contextId()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A retry with the first scroll ID equals the next request of a client that keeps it.",
+      withExceptions = AssertionError.class)
+  void repeatsTheSecondPageAfterItsResponseWasLostOutsideTheCluster() {
+    ContextId id = openScroll();
+    readPageAfter(id, 0);
+    assertPage(readPageAfter(id, 0), 1);
   }
 
   @ParameterizedTest
