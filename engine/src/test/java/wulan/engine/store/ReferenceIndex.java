@@ -28,6 +28,7 @@ import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.NoMergePolicy;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SlowCodecReaderWrapper;
@@ -45,7 +46,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSortField;
-import org.apache.lucene.search.SortedSetSelector;
+import org.apache.lucene.search.SortedSetSortField;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.search.TopFieldCollectorManager;
@@ -84,6 +85,7 @@ final class ReferenceIndex {
         .hasSize(latest.size())
         .hasSameElementsAs(latest.keySet());
 
+    SortedSet<Long> presentSeqNos = new TreeSet<>();
     for (LeafReaderContext leaf : snapshot.getReader().leaves()) {
       CheckIndex.testLiveDocs(SlowCodecReaderWrapper.wrap(leaf.reader()), null, true);
       // CheckIndex expects statistics that include deleted documents.
@@ -93,6 +95,7 @@ final class ReferenceIndex {
       for (int doc = seqNos.nextDoc();
           doc != NumericDocValues.NO_MORE_DOCS;
           doc = seqNos.nextDoc()) {
+        presentSeqNos.add(seqNos.longValue());
         if (roots == null || roots.get(doc)) {
           Operation expected = history.get((int) seqNos.longValue());
           assertThat(snapshot.readDocument(leaf.docBase + doc, ValueSelector.ALL).source())
@@ -106,14 +109,23 @@ final class ReferenceIndex {
         }
       }
     }
-    try (DirectoryReader reference = buildReference(latest)) {
+    try (DirectoryReader reference = buildReference(presentSeqNos)) {
+      IndexReader[] leaves =
+          snapshot.getReader().leaves().stream()
+              .map(SegmentReader::openWithDeletedDocs)
+              .toArray(IndexReader[]::new);
+      compareStatistics(new MultiReader(leaves, false), reference);
+    }
+    SortedSet<Long> liveSeqNos = new TreeSet<>();
+    latest.values().forEach(operation -> liveSeqNos.add(operation.seqNo()));
+    try (DirectoryReader reference = buildReference(liveSeqNos)) {
       compareStatistics(snapshot.getReader(), reference);
       for (int count = 0; count < 60; count++) {
         Query query = createQuery(2);
         Sort sort =
             new Sort(createSortField(), new SortField(MetaFields.SEQ_NO, SortField.Type.LONG));
         int size = random.nextBoolean() ? 3 : 1000;
-        assertThat(searchReader(snapshot.getReader(), query, sort, size))
+        assertThat(searchReader(snapshot.getReader(), query, toSnapshotSort(sort), size))
             .as("%s sorted by %s", query, sort)
             .isEqualTo(searchReader(reference, query, sort, size));
       }
@@ -128,9 +140,7 @@ final class ReferenceIndex {
     CheckIndex.testDocValues(reader, null, true);
   }
 
-  private DirectoryReader buildReference(Map<String, Operation> latest) throws IOException {
-    SortedSet<Long> seqNos = new TreeSet<>();
-    latest.values().forEach(operation -> seqNos.add(operation.seqNo()));
+  private DirectoryReader buildReference(SortedSet<Long> seqNos) throws IOException {
     ByteBuffersDirectory directory = new ByteBuffersDirectory();
     IndexWriterConfig config =
         new IndexWriterConfig(schema.getIndexAnalyzer()).setMergePolicy(NoMergePolicy.INSTANCE);
@@ -155,6 +165,9 @@ final class ReferenceIndex {
       assertThat(readStatistics(actual, term, actual.hasDeletions()))
           .as("%s", term)
           .isEqualTo(readStatistics(expected, term, actual.hasDeletions()));
+      assertThat(actual.totalTermFreq(term)).isGreaterThanOrEqualTo(expected.totalTermFreq(term));
+      assertThat(actual.getSumDocFreq(field))
+          .isBetween(expected.getSumDocFreq(field), expected.getSumTotalTermFreq(field));
     }
   }
 
@@ -181,15 +194,26 @@ final class ReferenceIndex {
     return result;
   }
 
+  /** Replaces the keyword keys of the reference's {@code sort} by those that searches use. */
+  private static Sort toSnapshotSort(Sort sort) {
+    return new Sort(
+        Arrays.stream(sort.getSort())
+            .map(
+                key ->
+                    key instanceof SortedSetSortField keyword
+                        ? new TermSortField(
+                            key.getField(), key.getReverse(), keyword.getSelector(), false)
+                        : key)
+            .toArray(SortField[]::new));
+  }
+
   private SortField createSortField() {
     boolean reverse = random.nextBoolean();
     return switch (random.nextInt(8)) {
       case 0 -> new SortedNumericSortField("price", SortField.Type.LONG, reverse);
       case 1 -> new SortedNumericSortField("posted", SortField.Type.LONG, reverse);
       case 2 -> new SortedNumericSortField("area", SortField.Type.DOUBLE, reverse);
-      case 3 ->
-          new TermSortField(
-              reverse ? "tags" : "city", random.nextBoolean(), SortedSetSelector.Type.MIN, false);
+      case 3 -> new SortedSetSortField(reverse ? "tags" : "city", random.nextBoolean());
       case 4 -> LatLonDocValuesField.newDistanceSort("location", -7, 107);
       default -> SortField.FIELD_SCORE;
     };
