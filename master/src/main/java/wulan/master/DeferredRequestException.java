@@ -1,5 +1,7 @@
 package wulan.master;
 
+import java.lang.ref.Reference;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,22 @@ public final class DeferredRequestException extends RuntimeException {
   public DeferredRequestException(@Nullable Supplier<?> preparation) {
     super(null, null, false, false);
     this.preparation = preparation;
+  }
+
+  /**
+   * Returns the result of {@code task}, and runs on this thread each preparation that it requires.
+   */
+  public static <T> T runWithPreparations(Supplier<T> task) {
+    try {
+      return task.get();
+    } catch (DeferredRequestException deferral) {
+      Object prepared = Objects.requireNonNull(deferral.preparation).get();
+      try {
+        return runWithPreparations(task);
+      } finally {
+        Reference.reachabilityFence(prepared);
+      }
+    }
   }
 
   public @Nullable Supplier<?> getPreparation() {

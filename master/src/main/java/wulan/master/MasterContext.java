@@ -1,5 +1,7 @@
 package wulan.master;
 
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Message;
 import wulan.runtime.NodeId;
@@ -14,6 +16,16 @@ public interface MasterContext {
 
   /** Returns the latest heartbeat report of a data node in this term, or null. */
   @Nullable NodeReport getNodeReport(NodeId nodeId);
+
+  /**
+   * Returns the results of {@code function} for {@code inputs}, which are compared by identity. It
+   * can throw a {@link DeferredRequestException} to compute them on another thread. A handler may
+   * call it once in each execution of a request, and each result must depend only on its input and
+   * the request.
+   */
+  default <K, V> List<V> computeInBackground(List<K> inputs, Function<K, V> function) {
+    return inputs.stream().map(function).toList();
+  }
 
   /** Serves a {@code MasterClient.query} type for the rest of this term. */
   <R extends Message, Q extends Request<R>> void registerQueryHandler(

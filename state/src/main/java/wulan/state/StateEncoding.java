@@ -15,6 +15,9 @@ import wulan.runtime.codec.UnsupportedFormatException;
  * Repeated values are written once; see {@link SharedValueWriter}.
  */
 public final class StateEncoding {
+  /** The first format version that encodes a repeated value once. */
+  public static final int SHARING_FORMAT_VERSION = SharedValueWriter.FORMAT_VERSION;
+
   private StateEncoding() {}
 
   static <T> byte[] encodeValue(Codec<T> codec, T value, int formatVersion) {

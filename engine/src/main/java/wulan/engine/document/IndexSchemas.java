@@ -44,7 +44,8 @@ public final class IndexSchemas {
     return !settings.definitions().isEmpty() && analyzers.getIfPresent(settings) == null;
   }
 
-  private IndexSchema createSchema(IndexMetadata index) {
+  /** Returns a schema that is not cached. */
+  IndexSchema createSchema(IndexMetadata index) {
     return new IndexSchema(index.mapping(), index.settings(), getAnalyzers(index));
   }
 }

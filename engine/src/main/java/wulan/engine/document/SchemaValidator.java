@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.engine.analysis.AnalysisSettings;
 import wulan.engine.analysis.DefinitionLimits;
+import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
@@ -22,6 +23,13 @@ import wulan.state.mapping.MappingErrors;
 public final class SchemaValidator implements IndexValidator {
   private final IndexSchemas schemas;
   private final Function<JsonNode, Query> filterParser;
+
+  /** The latest analysis that has passed the limits. One request can give it to many indices. */
+  private volatile @Nullable AnalysisSettings checkedSettings;
+
+  /** Keeps the latest analyzers in their weak cache, also on a master that holds no shard. */
+  @SuppressWarnings("UnusedVariable")
+  private volatile @Nullable IndexAnalyzers latestAnalyzers;
 
   public SchemaValidator(IndexSchemas schemas, Function<JsonNode, Query> filterParser) {
     this.schemas = schemas;
@@ -40,7 +48,10 @@ public final class SchemaValidator implements IndexValidator {
               + "]");
     }
     MappingLimits.checkLimits(index.mapping(), index.settings());
-    schemas.getSchema(index).findFields("*").forEach(SchemaValidator::checkField);
+    // Cached schemas of all indices of a request would be reachable at once.
+    IndexSchema schema = schemas.createSchema(index);
+    latestAnalyzers = schema.getAnalyzers();
+    schema.findFields("*").forEach(SchemaValidator::checkField);
   }
 
   @Override
@@ -58,8 +69,9 @@ public final class SchemaValidator implements IndexValidator {
   public @Nullable Supplier<?> findPreparation(IndexMetadata index, boolean newAnalysis) {
     AnalysisSettings settings =
         AnalysisSettings.parseSettings(index.settings(), index.analysisVersion());
-    if (newAnalysis) {
+    if (newAnalysis && !settings.equals(checkedSettings)) {
       DefinitionLimits.checkSettings(settings);
+      checkedSettings = settings;
     }
     if (!schemas.needsBuild(settings)) {
       return null;

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import wulan.master.MasterContext;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Wildcards;
@@ -47,10 +48,13 @@ final class AliasUpdate {
   }
 
   static List<StateChange> computeChanges(
-      ClusterState state, List<AliasAction> actions, IndexValidator validator) {
+      ClusterState state,
+      List<AliasAction> actions,
+      MasterContext context,
+      IndexValidator validator) {
     AliasUpdate update = new AliasUpdate(state);
     actions.forEach(update::applyAction);
-    return update.buildChanges(validator);
+    return update.buildChanges(context, validator);
   }
 
   /** Throws a 400 unless each of {@code aliasNames} is a valid alias in {@code state}. */
@@ -144,12 +148,13 @@ final class AliasUpdate {
     }
   }
 
-  private List<StateChange> buildChanges(IndexValidator validator) {
+  private List<StateChange> buildChanges(MasterContext context, IndexValidator validator) {
     if (!hasEffect && !missingAliasPatterns.isEmpty()) {
       throw createAliasesNotFound(missingAliasPatterns);
     }
     StateBuilder trial = new StateBuilder(state);
     removedIndices.forEach(uuid -> trial.applyChange(new StateChange.RemoveIndex(uuid)));
+    List<IndexMetadata> changedIndices = new ArrayList<>();
     aliasesByIndex.forEach(
         (uuid, aliases) -> {
           IndexMetadata metadata = requireNonNull(state.getIndex(uuid)).metadata();
@@ -157,12 +162,20 @@ final class AliasUpdate {
             return;
           }
           if (!removedIndices.contains(uuid)) {
-            IndexMetadata updated = metadata.withAliases(aliases);
-            validator.validateIndex(updated);
-            trial.applyChange(new StateChange.PutIndex(updated));
+            changedIndices.add(metadata);
+            trial.applyChange(new StateChange.PutIndex(metadata.withAliases(aliases)));
           } else if (!metadata.aliases().keySet().containsAll(aliases.keySet())) {
             throw IndexResolver.createIndexNotFound(metadata.name());
           }
+        });
+    IndexValidation.computeForEach(
+        context,
+        changedIndices,
+        metadata -> {
+          IndexMetadata updated =
+              metadata.withAliases(requireNonNull(aliasesByIndex.get(metadata.uuid())));
+          IndexValidation.validateChange(validator, metadata, updated);
+          return updated;
         });
     validateAliases(
         trial.getState(), new TreeSet<>(addedAliases.stream().map(AddedAlias::name).toList()));

@@ -1,16 +1,30 @@
 package wulan.master.metadata;
 
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.master.DeferredRequestException;
+import wulan.master.MasterContext;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
 import wulan.state.IndexValidator;
 
 /** Validates the index of a request, and keeps the building of its analyzers off the state loop. */
 final class IndexValidation {
+  /** Lets the swap of an alias take one batch. */
+  static final int MAX_INLINE_INDEX_COUNT = 2;
+
   private IndexValidation() {}
+
+  /** As {@link MasterContext#computeInBackground}, but inline for few {@code indices}. */
+  static <T> List<T> computeForEach(
+      MasterContext context, List<IndexMetadata> indices, Function<IndexMetadata, T> function) {
+    return indices.size() <= MAX_INLINE_INDEX_COUNT
+        ? indices.stream().map(function).toList()
+        : context.computeInBackground(indices, function);
+  }
 
   /**
    * Throws a 400 or a {@link DeferredRequestException}. The limits of analysis apply only if it

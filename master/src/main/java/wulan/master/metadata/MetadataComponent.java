@@ -1,5 +1,7 @@
 package wulan.master.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -28,14 +30,23 @@ import wulan.state.Setting;
 import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.StateEncoding;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.backup.StagedIndex;
+import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 
 /**
  * Executes changes of indices, mappings, aliases, templates and settings. Each is all or nothing.
  */
 public final class MetadataComponent implements MasterComponent {
+  /** Beyond this many repeated fields, an entry holds a shared mapping once instead. */
+  private static final int MAX_REPEATED_FIELD_COUNT = 10_000;
+
+  private record IndexUpdate(IndexMetadata previous, IndexMetadata updated) {}
+
+  private record MappingUpdate(Mapping merged, List<FieldMapping> changedFields) {}
+
   private final MasterContext context;
   private final IndexValidator validator;
 
@@ -67,11 +78,7 @@ public final class MetadataComponent implements MasterComponent {
       case MetadataRequest.UpdateAliases update ->
           builder.applyOnce(
               update.requestId(),
-              () ->
-                  AliasUpdate.computeChanges(
-                      state,
-                      update.actions(),
-                      index -> IndexValidation.validateChange(validator, index, index)));
+              () -> AliasUpdate.computeChanges(state, update.actions(), context, validator));
       case MetadataRequest.PutTemplate put ->
           builder.applyOnce(put.requestId(), () -> putTemplate(state, put));
       case MetadataRequest.DeleteTemplates delete ->
@@ -103,7 +110,10 @@ public final class MetadataComponent implements MasterComponent {
   private List<StateChange> putTemplate(ClusterState state, MetadataRequest.PutTemplate request) {
     FieldBudget budget = new FieldBudget("use the component in fewer index templates");
     return TemplateUpdate.putTemplate(
-        state, request, create -> budget.addMapping(buildMetadata(state, create).mapping()));
+        state,
+        request,
+        context,
+        create -> budget.addMapping(buildMetadata(state, create).mapping()));
   }
 
   /** Returns the index that {@code request} defines, or throws a 400. */
@@ -154,34 +164,79 @@ public final class MetadataComponent implements MasterComponent {
   }
 
   private List<StateChange> putMapping(ClusterState state, PutMappingRequest request) {
+    List<IndexMetadata> indices = requireMetadata(state, request.indices());
+    List<MappingUpdate> updates = mergeMappings(indices, request);
+    IdentityHashMap<MappingUpdate, Integer> useCounts = new IdentityHashMap<>();
+    updates.forEach(update -> useCounts.merge(update, 1, Integer::sum));
     List<StateChange> changes = new ArrayList<>();
-    FieldBudget budget = new FieldBudget("change fewer indices at once");
-    IdentityHashMap<Mapping, Mapping> mergedMappings = new IdentityHashMap<>();
-    for (IndexUuid uuid : request.indices()) {
-      IndexMetadata metadata = requireMetadata(state, uuid);
-      Mapping merged = mergedMappings.computeIfAbsent(metadata.mapping(), request::applyPatch);
-      if (!merged.equals(metadata.mapping())) {
-        IndexBlock.READ_ONLY.checkNotSet(metadata);
-        budget.addMapping(merged);
-        IndexValidation.validateChange(validator, metadata, metadata.withMapping(merged));
-        changes.add(StateChange.PutFields.createChange(metadata, merged));
+    for (int i = 0; i < indices.size(); i++) {
+      IndexMetadata metadata = indices.get(i);
+      MappingUpdate update = updates.get(i);
+      long repeatedCount =
+          (requireNonNull(useCounts.get(update)) - 1L) * update.changedFields.size();
+      if (repeatedCount > Math.max(MAX_REPEATED_FIELD_COUNT, update.merged.fields().size())
+          && state.formatVersion() >= StateEncoding.SHARING_FORMAT_VERSION) {
+        changes.add(new StateChange.PutIndex(metadata.withMapping(update.merged)));
+      } else if (update.merged.version() != metadata.mapping().version()) {
+        changes.add(
+            new StateChange.PutFields(
+                metadata.uuid(), update.merged.version(), update.changedFields));
       }
     }
     return changes;
   }
 
+  /**
+   * Returns the validated update of each of {@code indices}. Those that share a mapping share it.
+   */
+  private List<MappingUpdate> mergeMappings(
+      List<IndexMetadata> indices, PutMappingRequest request) {
+    FieldBudget budget = new FieldBudget("change fewer indices at once");
+    IdentityHashMap<Mapping, MappingUpdate> updates = new IdentityHashMap<>();
+    return IndexValidation.computeForEach(
+        context,
+        indices,
+        metadata -> {
+          MappingUpdate update =
+              updates.computeIfAbsent(
+                  metadata.mapping(),
+                  mapping -> {
+                    Mapping merged = request.applyPatch(mapping);
+                    List<FieldMapping> changedFields = merged.listChangedFields(mapping);
+                    budget.addChangedFields(changedFields.size());
+                    return new MappingUpdate(merged, changedFields);
+                  });
+          if (update.merged.version() != metadata.mapping().version()) {
+            IndexBlock.READ_ONLY.checkNotSet(metadata);
+            IndexValidation.validateChange(
+                validator, metadata, metadata.withMapping(update.merged));
+            budget.addMapping(update.merged);
+          }
+          return update;
+        });
+  }
+
   private List<StateChange> updateIndexSettings(
       ClusterState state, MetadataRequest.UpdateIndexSettings request) {
+    List<IndexUpdate> updates =
+        IndexValidation.computeForEach(
+            context,
+            requireMetadata(state, request.indices()),
+            metadata -> {
+              IndexMetadata updated =
+                  IndexSettingsUpdate.applyChanges(
+                      metadata, request.changes(), request.preserveExisting());
+              if (!updated.equals(metadata)) {
+                IndexValidation.validateChange(validator, metadata, updated);
+              }
+              return new IndexUpdate(metadata, updated);
+            });
     List<StateChange> changes = new ArrayList<>();
     long addedCopyCount = 0;
-    for (IndexUuid uuid : request.indices()) {
-      IndexMetadata metadata = requireMetadata(state, uuid);
-      IndexMetadata updated =
-          IndexSettingsUpdate.applyChanges(metadata, request.changes(), request.preserveExisting());
-      if (!updated.equals(metadata)) {
-        IndexValidation.validateChange(validator, metadata, updated);
-        addedCopyCount += updated.getCopyCount() - metadata.getCopyCount();
-        changes.add(new StateChange.PutIndex(updated));
+    for (IndexUpdate update : updates) {
+      if (!update.updated.equals(update.previous)) {
+        addedCopyCount += update.updated.getCopyCount() - update.previous.getCopyCount();
+        changes.add(new StateChange.PutIndex(update.updated));
       }
     }
     IndexCreation.checkShardLimit(state, addedCopyCount);
@@ -196,6 +251,10 @@ public final class MetadataComponent implements MasterComponent {
         new StateChange.PutSettings(
             state.persistentSettings().applyChanges(request.persistentChanges()),
             state.transientSettings().applyChanges(request.transientChanges())));
+  }
+
+  private static List<IndexMetadata> requireMetadata(ClusterState state, List<IndexUuid> uuids) {
+    return uuids.stream().map(uuid -> requireMetadata(state, uuid)).toList();
   }
 
   private static IndexMetadata requireMetadata(ClusterState state, IndexUuid uuid) {

@@ -3,8 +3,12 @@ package wulan.master.metadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import wulan.master.DeferredRequestException;
+import wulan.master.MasterContext;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
+import wulan.runtime.Unit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -30,6 +34,7 @@ public final class TemplateUpdate {
   static List<StateChange> putTemplate(
       ClusterState state,
       MetadataRequest.PutTemplate request,
+      MasterContext context,
       Consumer<CreateIndexRequest> validator) {
     Template template = request.template();
     boolean exists = state.templates().containsKey(template.getKey());
@@ -45,19 +50,37 @@ public final class TemplateUpdate {
     trial.applyChange(new StateChange.PutTemplate(template.getKey(), template));
     // A component can use the analyzers of another, so it is checked as a part of its index
     // templates.
-    for (Template affected :
+    List<Template> affected =
         template.kind() == Template.Kind.COMPONENT
             ? listDependents(state, template)
-            : List.of(template)) {
-      validator.accept(
-          IndexTemplates.applyLayers(
-              IndexTemplates.listLayers(trial.getState(), affected),
-              new CreateIndexRequest(
-                  new IndexUuid(request.requestId()),
-                  affected.name(),
-                  Settings.EMPTY,
-                  Json.createObject(),
-                  List.of())));
+            : List.of(template);
+    ClusterState updated = trial.getState();
+    Function<Template, Unit> validation =
+        dependent -> {
+          validator.accept(
+              IndexTemplates.applyLayers(
+                  IndexTemplates.listLayers(updated, dependent),
+                  new CreateIndexRequest(
+                      new IndexUuid(request.requestId()),
+                      dependent.name(),
+                      Settings.EMPTY,
+                      Json.createObject(),
+                      List.of())));
+          return Unit.INSTANCE;
+        };
+    if (affected.size() <= IndexValidation.MAX_INLINE_INDEX_COUNT) {
+      List<Unit> _ = affected.stream().map(validation).toList();
+    } else {
+      // A change of any template can change the outcome.
+      context.computeInBackground(
+          List.of(state.templates()),
+          _ ->
+              affected.stream()
+                  .map(
+                      dependent ->
+                          DeferredRequestException.runWithPreparations(
+                              () -> validation.apply(dependent)))
+                  .toList());
     }
     if (template.kind() == Template.Kind.INDEX) {
       checkPriority(state, template);

@@ -154,6 +154,11 @@ final class MasterTerm implements MasterContext {
                     concreteType, (Rpc.Handler<Message, Message>) (Rpc.Handler<?, ?>) handler));
   }
 
+  @Override
+  public <K, V> List<V> computeInBackground(List<K> inputs, Function<K, V> function) {
+    return requests.getCurrentResults().computeResults(inputs, function);
+  }
+
   void handleSubmit(
       NodeIdentity sender, MasterCalls.Submit submit, Callback<MasterCalls.Outcome> reply) {
     // Another term can have answered the request since an attempt for an earlier term was sent.

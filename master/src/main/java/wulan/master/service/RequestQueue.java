@@ -44,6 +44,7 @@ final class RequestQueue {
     /** The results of its preparations, which a cache holds only while they are reachable. */
     final List<Object> preparedResults = new ArrayList<>(0);
 
+    @Nullable BackgroundResults backgroundResults;
     @Nullable Supplier<?> preparation;
     @Nullable Failure refusal;
 
@@ -61,6 +62,7 @@ final class RequestQueue {
   private final LinkedHashMap<Key, PendingRequest> queued = new LinkedHashMap<>();
   private final Map<Key, PendingRequest> executed = new LinkedHashMap<>();
   private long queuedBytes;
+  private @Nullable PendingRequest executing;
 
   /** The requests that wait for a preparation. That of the first one is running. */
   private final LinkedHashMap<Key, PendingRequest> deferred = new LinkedHashMap<>();
@@ -77,6 +79,15 @@ final class RequestQueue {
 
   int getQueuedCount() {
     return queued.size() + deferred.size();
+  }
+
+  /** Returns the results that belong to the request that is being executed. */
+  BackgroundResults getCurrentResults() {
+    PendingRequest pending = requireNonNull(executing);
+    if (pending.backgroundResults == null) {
+      pending.backgroundResults = new BackgroundResults();
+    }
+    return pending.backgroundResults;
   }
 
   void addRequest(
@@ -115,6 +126,7 @@ final class RequestQueue {
     while (!queued.isEmpty() && hasCapacity.getAsBoolean()) {
       Map.Entry<Key, PendingRequest> entry = queued.pollFirstEntry();
       PendingRequest pending = entry.getValue();
+      executing = pending;
       try {
         if (pending.refusal == null) {
           pending.refusal = executor.executeRequest(entry.getKey().sender(), pending.submit);
@@ -133,6 +145,7 @@ final class RequestQueue {
         }
       }
     }
+    executing = null;
     queued.putAll(postponed);
     return !executed.isEmpty();
   }

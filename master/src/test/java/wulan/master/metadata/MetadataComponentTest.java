@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -176,16 +177,41 @@ class MetadataComponentTest {
   }
 
   @Test
+  void refusesOver200000ChangedFieldsOnlyInDistinctMappings() {
+    Settings settings = Settings.EMPTY.withSetting("index.mapping.total_fields.limit", 50_000);
+    List<IndexUuid> equalIndices = new ArrayList<>();
+    List<IndexUuid> distinctIndices = new ArrayList<>();
+    for (int number = 0; number < 11; number++) {
+      equalIndices.add(master.createIndex("equal-" + number, settings, "{}"));
+      distinctIndices.add(
+          master.createIndex(
+              "distinct-" + number, settings, "{\"_meta\": {\"number\": %d}}".formatted(number)));
+    }
+    ObjectNode patch = createLargePatch();
+
+    master.executeRequest(new PutMappingRequest(equalIndices, patch));
+
+    assertThat(getMetadata(equalIndices.getLast()).mapping().fields()).hasSize(20_000);
+    assertThatThrownBy(() -> master.executeRequest(new PutMappingRequest(distinctIndices, patch)))
+        .hasMessageContaining("at most 200000 fields");
+  }
+
+  private static ObjectNode createLargePatch() {
+    ObjectNode patch = Json.createObject();
+    ObjectNode properties = patch.putObject("properties");
+    IntStream.range(0, 20_000)
+        .forEach(number -> properties.putObject("field" + number).put("type", "long"));
+    return patch;
+  }
+
+  @Test
   void refusesAMappingChangeOfOverAMillionFieldsInAllIndices() {
     Settings settings = Settings.EMPTY.withSetting("index.mapping.total_fields.limit", 50_000);
     List<IndexUuid> indices =
         IntStream.range(0, 51)
             .mapToObj(number -> master.createIndex("index-" + number, settings, "{}"))
             .toList();
-    ObjectNode patch = Json.createObject();
-    ObjectNode properties = patch.putObject("properties");
-    IntStream.range(0, 20_000)
-        .forEach(number -> properties.putObject("field" + number).put("type", "long"));
+    ObjectNode patch = createLargePatch();
 
     assertThatThrownBy(() -> master.executeRequest(new PutMappingRequest(indices, patch)))
         .hasMessageContaining("at most 1000000 fields");
