@@ -39,7 +39,7 @@ online with a flag, and only copies with an active partner leave the in-sync set
 - A hand-over drains the primary's writes within 1 s, which a node with a 1 s fsync never does. The master promotes directly.
 - It does not remove the slow copy in the same step, because the promoted node could have died unnoticed. The new primary does.
 - A node without copies does no fsync and would seem to have recovered, so it syncs a file of its own once a second.
-- Nodes report their own delay. That misses a lossy link, which only peers see.
+- Nodes report their own delay. For lossy links and for more slow nodes, see `more-slow-nodes.md`.
 
 ## Reports that outlived their partition
 

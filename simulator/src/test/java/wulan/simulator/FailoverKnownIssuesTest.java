@@ -2,8 +2,6 @@ package wulan.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -47,30 +45,6 @@ class FailoverKnownIssuesTest {
     assertThat(state.getShard(new ShardId(request.uuid(), 0)).findActivePrimary(state))
         .as("the primary")
         .isNotNull();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "Only 1% of the data nodes, or one, can be marked as slow, so writes wait for a second slow node.",
-      withExceptions = AssertionError.class)
-  void writesRecoverFromTwoSlowNodes() {
-    startCluster(12);
-    List<IndexMetadata> indices = new ArrayList<>();
-    createIndex(24, 1, indices::add);
-    checked.waitUntilGreen(_ -> true);
-    List<SimulatedNode> nodes = checked.cluster.listDataNodes();
-    SteadyLoad load = new SteadyLoad(checked, indices.getFirst(), nodes, 50);
-
-    nodes.stream()
-        .filter(node -> node.getZone().equals("zone-0"))
-        .limit(2)
-        .forEach(node -> node.getMachine().setSyncNanos(Nanos.ofSeconds(1)));
-    checked.simulation.runFor(Nanos.ofSeconds(60));
-    load.takeMaxWriteMillis();
-    checked.simulation.runFor(Nanos.ofSeconds(10));
-
-    assertThat(load.takeMaxWriteMillis()).as("the longest write in virtual ms").isLessThan(100);
   }
 
   private void startCluster(int dataNodeCount) {

@@ -125,6 +125,71 @@ class SlowNodeScenarioTest {
   }
 
   @Test
+  void writesRecoverFromTwoSlowNodes() {
+    startLoad(dataNodes, 50);
+    dataNodes.stream()
+        .filter(node -> node.getZone().equals("zone-0"))
+        .limit(2)
+        .forEach(node -> node.getMachine().setSyncNanos(Nanos.ofSeconds(1)));
+    runSeconds(60);
+    load.takeMaxWriteMillis();
+
+    runSeconds(10);
+
+    assertThat(load.takeMaxWriteMillis()).isLessThan(100);
+  }
+
+  @Test
+  void atMostAThirdOfTheNodesAreMarkedAsSlow() {
+    startLoad(dataNodes, 30);
+    dataNodes.subList(0, 5).forEach(node -> node.getMachine().setSyncNanos(Nanos.ofSeconds(1)));
+
+    runSeconds(150);
+
+    assertThat(listSlowNodes()).hasSize(4);
+    assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
+  }
+
+  @Test
+  void nodeWithALossyLinkLosesItsCopies() {
+    SimulatedNode slowNode = dataNodes.getLast();
+    startLoad(dataNodes.subList(0, 11), 50);
+    Cancellable delays = addRetransmissions(slowNode, cluster.listNodes());
+
+    assertThatWritesRecoverWithout(slowNode);
+
+    delays.cancelTask();
+    runSeconds(45);
+    assertThat(listSlowNodes()).isEmpty();
+  }
+
+  @Test
+  void nodeWhoseLinkLosesOnlyPacketsOfTheMastersIsNotSlow() {
+    startLoad(dataNodes, 10);
+    Cancellable delays = addRetransmissions(dataNodes.getLast(), cluster.listMasters());
+
+    runSeconds(30);
+
+    assertThat(listSlowNodes()).isEmpty();
+    delays.cancelTask();
+  }
+
+  /**
+   * Delays a tenth of the messages between {@code node} and {@code peers}, as TCP does after a
+   * loss.
+   */
+  private Cancellable addRetransmissions(SimulatedNode node, List<SimulatedNode> peers) {
+    List<NodeAddress> addresses = listAddresses(peers);
+    return network.addDelayRule(
+        (source, destination, _) ->
+            source.equals(node.getAddress()) != destination.equals(node.getAddress())
+                    && (addresses.contains(source) || addresses.contains(destination))
+                    && simulation.getRandom().nextInt(10) == 0
+                ? Nanos.ofMillis(210)
+                : 0);
+  }
+
+  @Test
   void slowNodeKeepsServingTheShardsOfWhichItHasTheLastCopy() {
     SimulatedNode slowNode = dataNodes.getLast();
     SimulatedNode partner = findPartner(slowNode);

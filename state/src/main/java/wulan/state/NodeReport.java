@@ -9,8 +9,8 @@ import wulan.runtime.NodeIdentity;
  *
  * @param walPosition the durable end of the WAL, which only grows on a sound disk
  * @param oldestPendingSyncNanos how long the oldest unfinished fsync has waited, or 0
- * @param delayNanos the longest recent wait of a timer for the data loop, or of an fsync for the
- *     disk
+ * @param delayNanos the longest recent wait of a timer for the data loop, of an fsync for the disk,
+ *     or of a message for the node's link
  * @param stalledNanos how long the data loop has started no task while the control loop was running
  * @param unreachablePeers the processes of silent replicas that do not answer pings either
  */

@@ -7,6 +7,7 @@ import wulan.master.protocol.Leases;
 import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Scheduler;
+import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.NodeReport;
 
@@ -25,6 +26,7 @@ final class DelayMonitor {
   private final Scheduler dataLoop;
   private final Supplier<NodeReport> reportSupplier;
   private final DiskProbe diskProbe;
+  private final LinkProbe linkProbe;
 
   /** The latest samples, oldest first. */
   private volatile List<Sample> samples;
@@ -38,6 +40,7 @@ final class DelayMonitor {
     this.dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.reportSupplier = reportSupplier;
     this.diskProbe = new DiskProbe(runtime, view);
+    this.linkProbe = new LinkProbe(runtime);
     this.samples = List.of(new Sample(reportSupplier.get(), dataLoop.getNanos(), 0, 0));
   }
 
@@ -56,6 +59,11 @@ final class DelayMonitor {
     observedTaskCount = taskCount;
   }
 
+  /** Takes the round-trip time of a heartbeat. Control loop only. */
+  void recordRoundTrip(long nanos, ClusterState state) {
+    linkProbe.recordHeartbeat(nanos, state);
+  }
+
   /** Returns the latest report of the node's services, with the delays. */
   NodeReport createReport() {
     NodeReport report = samples.getLast().report();
@@ -63,7 +71,7 @@ final class DelayMonitor {
         report.walPosition(),
         report.oldestPendingSyncNanos(),
         report.diskUsage(),
-        getDelayNanos(),
+        Math.max(getDelayNanos(), linkProbe.getDelayNanos()),
         stalledTickCount * Leases.HEARTBEAT_INTERVAL_NANOS,
         // A late data loop has an outdated list.
         getLoopDelayNanos() < Leases.HEARTBEAT_INTERVAL_NANOS

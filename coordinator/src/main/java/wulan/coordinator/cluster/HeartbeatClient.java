@@ -259,6 +259,9 @@ final class HeartbeatClient {
       caller.setMaster(sender.address(), reply.term());
     }
     highestTerm = reply.term();
+    if (monitor != null) {
+      monitor.recordRoundTrip(lane.scheduler().getNanos() - reply.sentNanos(), state);
+    }
     previousMasterVersion = previous == null ? Long.MAX_VALUE : previous.reply().version();
     poller.renewLease(
         reply.version(), reply.sentNanos() - Nanos.addClockDrift(reply.confirmationAgeNanos()));

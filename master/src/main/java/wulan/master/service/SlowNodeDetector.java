@@ -38,15 +38,24 @@ final class SlowNodeDetector implements MasterComponent {
 
   private static final int NODES_PER_SLOW_NODE = 100;
 
+  /**
+   * Beyond that share, one more mark is allowed this long after the last, once its effect shows.
+   */
+  private static final long EXTRA_MARK_INTERVAL_NANOS = Nanos.ofSeconds(30);
+
+  private static final int MIN_NODES_PER_SLOW_NODE = 3;
+
   private final MasterContext context;
 
   /** For each process, the time in which it has contradicted its mark, less that in which not. */
   private Map<NodeIdentity, Long> evidenceNanos = Map.of();
 
   private long checkNanos;
+  private long lastMarkNanos;
 
   SlowNodeDetector(MasterContext context) {
     this.context = context;
+    lastMarkNanos = context.getScheduler().getNanos();
   }
 
   @Override
@@ -68,9 +77,7 @@ final class SlowNodeDetector implements MasterComponent {
             .filter(node -> node.online() && node.dataNode())
             .toList();
     long thresholdNanos = computeThresholdNanos(builder.getState(), nodes);
-    long freeMarkCount =
-        Math.max(1, nodes.size() / NODES_PER_SLOW_NODE)
-            - nodes.stream().filter(NodeInfo::slow).count();
+    long freeMarkCount = countFreeMarks(nodes);
     Map<NodeIdentity, Long> previousNanos = evidenceNanos;
     evidenceNanos = new HashMap<>();
     // The latest nodes get the marks first.
@@ -92,6 +99,15 @@ final class SlowNodeDetector implements MasterComponent {
     }
   }
 
+  private long countFreeMarks(List<NodeInfo> nodes) {
+    long markCount = nodes.stream().filter(NodeInfo::slow).count();
+    boolean allowsExtraMark =
+        markCount < nodes.size() / MIN_NODES_PER_SLOW_NODE
+            && checkNanos - lastMarkNanos >= EXTRA_MARK_INTERVAL_NANOS;
+    return Math.max(
+        Math.max(1, nodes.size() / NODES_PER_SLOW_NODE) - markCount, allowsExtraMark ? 1 : 0);
+  }
+
   /** Returns the delay from which a node is late. If most nodes have it, none is an outlier. */
   private long computeThresholdNanos(ClusterState state, List<NodeInfo> nodes) {
     long minimumNanos = ClusterSettings.SLOW_NODE_THRESHOLD.getValue(state);
@@ -111,8 +127,9 @@ final class SlowNodeDetector implements MasterComponent {
     if (node.slow()) {
       LOGGER.info("node {} ({}) is no longer slow", node.name(), node.getId());
     } else {
+      lastMarkNanos = checkNanos;
       LOGGER.warn(
-          "marking node {} ({}) as slow: its data loop or its disk has been late for {} s, now by {}"
+          "marking node {} ({}) as slow: its data loop, disk or link has been late for {} s, now by {}"
               + " ms; other copies take over its shards",
           node.name(),
           node.getId(),

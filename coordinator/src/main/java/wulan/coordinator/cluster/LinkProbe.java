@@ -1,0 +1,103 @@
+package wulan.coordinator.cluster;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import wulan.runtime.Callback;
+import wulan.runtime.Lane;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.state.ClusterSettings;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.state.Ping;
+
+/**
+ * Measures the delay of a data node's own link, as that of retransmissions. A late heartbeat can be
+ * the master's fault, so the node then pings two data nodes, and takes the best of the three paths.
+ * It sends nothing while heartbeats are on time. Control loop only.
+ */
+final class LinkProbe {
+  private static final int PEER_COUNT = 2;
+  private static final long PING_TIMEOUT_NANOS = Nanos.ofSeconds(3);
+
+  /** The latest round-trip times of one path. */
+  private static final class Window {
+    private static final int MAX_SAMPLE_COUNT = 20;
+
+    private final Deque<Long> samples = new ArrayDeque<>();
+
+    void addSample(long nanos) {
+      if (samples.size() == MAX_SAMPLE_COUNT) {
+        samples.removeFirst();
+      }
+      samples.add(nanos);
+    }
+
+    long getMaxNanos() {
+      return samples.stream().reduce(0L, Math::max);
+    }
+  }
+
+  private final Lane lane;
+  private final NodeIdentity identity;
+  private final Window heartbeatWindow = new Window();
+  private final Map<NodeIdentity, Window> peerWindows = new LinkedHashMap<>();
+
+  LinkProbe(NodeRuntime runtime) {
+    lane = runtime.getLane(Lane.Kind.CONTROL);
+    identity = runtime.getIdentity();
+  }
+
+  /** Returns 0 if no peer is being pinged. */
+  long getDelayNanos() {
+    return Math.min(
+        heartbeatWindow.getMaxNanos(),
+        peerWindows.values().stream().mapToLong(Window::getMaxNanos).min().orElse(0));
+  }
+
+  void recordHeartbeat(long roundTripNanos, ClusterState state) {
+    heartbeatWindow.addSample(roundTripNanos);
+    long thresholdNanos = ClusterSettings.SLOW_NODE_THRESHOLD.getValue(state);
+    List<NodeIdentity> peers =
+        thresholdNanos >= 0 && heartbeatWindow.getMaxNanos() >= thresholdNanos
+            ? selectPeers(state)
+            : List.of();
+    peerWindows.keySet().retainAll(peers);
+    peers.forEach(this::sendPing);
+  }
+
+  /**
+   * Returns the online data nodes that follow this one in the ring of node IDs, or none if it holds
+   * no data.
+   */
+  private List<NodeIdentity> selectPeers(ClusterState state) {
+    NodeInfo localNode = state.findProcess(identity);
+    if (localNode == null || !localNode.dataNode()) {
+      return List.of();
+    }
+    return state.nodes().values().stream()
+        .filter(node -> node.online() && node.dataNode() && !node.getId().equals(identity.id()))
+        .sorted(Comparator.comparing(node -> node.getId().compareTo(identity.id()) < 0))
+        .limit(PEER_COUNT)
+        .map(NodeInfo::identity)
+        .toList();
+  }
+
+  /** A peer that does not answer gives no sample; the failure detector handles it. */
+  private void sendPing(NodeIdentity peer) {
+    Window window = peerWindows.computeIfAbsent(peer, _ -> new Window());
+    long sentNanos = lane.scheduler().getNanos();
+    lane.rpc()
+        .callNode(
+            peer.address(),
+            new Ping(),
+            PING_TIMEOUT_NANOS,
+            Callback.createCallback(
+                _ -> window.addSample(lane.scheduler().getNanos() - sentNanos), _ -> {}));
+  }
+}
