@@ -64,6 +64,9 @@ final class InSyncTracker {
    */
   private boolean lastRemovalPending;
 
+  /** See {@link ShardCopy#unconfirmed}. */
+  private boolean unconfirmed;
+
   /** {@code onRequestCompleted} runs after the outcome of a request to the master is applied. */
   InSyncTracker(ReplicationContext context, TermState term, Runnable onRequestCompleted) {
     this.context = context;
@@ -84,7 +87,7 @@ final class InSyncTracker {
    * requests.
    */
   long computeCommitLimit(@Nullable ReplicaProgress excluded) {
-    if (!areAllCopiesKnown()) {
+    if (unconfirmed || !areAllCopiesKnown()) {
       return term.log.getCommitPoint();
     }
     long seqNo =
@@ -163,6 +166,7 @@ final class InSyncTracker {
     replicas = currentReplicas;
     lastRemovalPending &= newRouting.epoch() == routing.epoch();
     routing = newRouting;
+    unconfirmed = routing.copies().stream().anyMatch(ShardCopy::unconfirmed);
     checkInSyncCopiesRequired();
   }
 
@@ -217,8 +221,8 @@ final class InSyncTracker {
         removals.add(copy.allocationId());
       }
     }
-    // A request without changes starts a new epoch, which voids a pending removal.
-    if (!additions.isEmpty() || !removals.isEmpty() || lastRemovalPending) {
+    // A request without changes confirms the assignment, and its new epoch voids a pending removal.
+    if (!additions.isEmpty() || !removals.isEmpty() || lastRemovalPending || unconfirmed) {
       submitChanges(additions, removals);
     } else if (!unreportedReplicas.isEmpty()) {
       reportSilentReplicas(unreportedReplicas);

@@ -13,13 +13,16 @@ import wulan.state.witness.WalWitnesses;
  *     #getInSyncBootId} (its magnitude). Only this class interprets it
  * @param replacedAllocationId the copy to retire once this one is in sync (a relocation), or 0
  * @param retiring whether the primary must remove this in-sync copy, which is then dropped
+ * @param unconfirmed whether this first and only primary of a shard has yet to confirm its
+ *     assignment, before which it commits nothing
  */
 public record ShardCopy(
     long allocationId,
     NodeId nodeId,
     long inSyncBootId,
     long replacedAllocationId,
-    @Since(3) boolean retiring) {
+    @Since(3) boolean retiring,
+    @Since(3) boolean unconfirmed) {
   /** A copy's membership in the in-sync set. */
   public enum SyncState {
     /** The copy can lack acknowledged writes. */
@@ -30,9 +33,9 @@ public record ShardCopy(
     STORE_FAILED
   }
 
-  /** Describes a copy that is not retiring. */
+  /** Describes a copy that is neither retiring nor unconfirmed. */
   public ShardCopy(long allocationId, NodeId nodeId, long inSyncBootId, long replacedAllocationId) {
-    this(allocationId, nodeId, inSyncBootId, replacedAllocationId, false);
+    this(allocationId, nodeId, inSyncBootId, replacedAllocationId, false, false);
   }
 
   public SyncState getSyncState() {
@@ -102,15 +105,22 @@ public record ShardCopy(
 
   /** Returns this in-sync copy as {@link SyncState#STORE_FAILED}. */
   public ShardCopy markStoreFailed() {
-    return new ShardCopy(allocationId, nodeId, -getInSyncBootId(), replacedAllocationId, retiring);
+    return new ShardCopy(
+        allocationId, nodeId, -getInSyncBootId(), replacedAllocationId, retiring, unconfirmed);
   }
 
   public ShardCopy withRetiring(boolean newRetiring) {
-    return new ShardCopy(allocationId, nodeId, inSyncBootId, replacedAllocationId, newRetiring);
+    return new ShardCopy(
+        allocationId, nodeId, inSyncBootId, replacedAllocationId, newRetiring, unconfirmed);
+  }
+
+  public ShardCopy withUnconfirmed(boolean newUnconfirmed) {
+    return new ShardCopy(
+        allocationId, nodeId, inSyncBootId, replacedAllocationId, retiring, newUnconfirmed);
   }
 
   /** Returns this copy as one that replaces no other. */
   public ShardCopy endRelocation() {
-    return new ShardCopy(allocationId, nodeId, inSyncBootId, 0, retiring);
+    return new ShardCopy(allocationId, nodeId, inSyncBootId, 0, retiring, unconfirmed);
   }
 }

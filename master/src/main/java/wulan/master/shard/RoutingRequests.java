@@ -28,7 +28,9 @@ final class RoutingRequests {
     if (routing.epoch() != request.expectedEpoch()) {
       return;
     }
-    ShardRouting updated = RoutingChanges.replaceCopies(routing, routing.copies());
+    ShardRouting updated =
+        RoutingChanges.replaceCopies(
+            routing, routing.copies().stream().map(copy -> copy.withUnconfirmed(false)).toList());
     for (long allocationId : request.removedAllocationIds()) {
       ShardCopy copy = routing.findAllocation(allocationId);
       if (copy != null && copy.retiring()) {

@@ -279,6 +279,16 @@ public final class ShardSupervisor implements MasterComponent {
           ? routing
           : startShard(state, shardId, routing);
     }
+    ShardCopy soleCopy = routing.findSoleInSyncCopy();
+    // A rollback of the masters, which can lose the confirmation, raises the term.
+    if (soleCopy != null
+        && soleCopy.unconfirmed()
+        && routing.primaryTerm() == 1
+        && soleCopy.isOnOldDisk(state)) {
+      long bootId = requireNonNull(state.getNode(soleCopy.nodeId())).identity().bootId();
+      return RoutingChanges.promoteCopy(
+          RoutingChanges.updateCopy(routing, soleCopy.markInSync(bootId)), soleCopy.allocationId());
+    }
     ShardCopy successor = findSuccessor(state, routing, 0);
     RestartElection election = elections.get(shardId);
     ShardRouting updated = routing;
@@ -349,6 +359,12 @@ public final class ShardSupervisor implements MasterComponent {
       return routing;
     } else if (DataLossOverride.mayHaveLostStart(state, shardId)) {
       updated = RoutingChanges.updateCopy(routing, primary);
+    }
+    if (state.formatVersion() >= WalWitnesses.MIN_FORMAT_VERSION
+        && updated.findSoleInSyncCopy() != null
+        && !primary.nodeId().equals(state.masterId())) {
+      // Any other process than this one can have died unnoticed.
+      updated = RoutingChanges.updateCopy(updated, primary.withUnconfirmed(true));
     }
     return RoutingChanges.promoteCopy(updated, primary.allocationId());
   }
