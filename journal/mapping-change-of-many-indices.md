@@ -9,7 +9,7 @@ until the master's heap of 768 MB was exhausted. A component with those fields i
 
 **Cost.** A larger change is a 400, and must be split.
 
-**Left.** Analysis has no such sum. 100,000 synonym rules for 500 indices took 19 s, and for 999 templates 24 s. Neither caused an election or
+**Left** for `validation-blocked-the-state-loop.md`. Analysis has no such sum. 100,000 synonym rules for 500 indices took 19 s, and for 999 templates 24 s. Neither caused an election or
 an eviction, because heartbeats use the control loop, but a failover waits for the state loop.
 Adding 50,000 fields to 19 indices is still accepted and took 15 s. In that one run, on a loaded machine, the data node missed its heartbeats and was evicted.
 

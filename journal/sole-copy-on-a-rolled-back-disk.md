@@ -28,9 +28,7 @@ The first must recover without an operator, so the second does. The only remedy 
 machine or with no other node online, and which contradicts writes without masters if the cluster has one data node. If the witness that stored
 the position is rolled back too, the disks are again equal, hence the assumption of one bad disk.
 
-**What remains.** The master can drop the last other copy on its own: after a move, a lower replica count, a failed store or a `forget`. The remaining copy
-stores its first mark as soon as it applies that state. If it crashes before that, only heartbeats cover its earlier writes. Closing this needs either the dropped
-copy's report at the restart, or the consent of the remaining copy to each such drop; neither was built. `OldDiskKnownIssuesTest` shows it.
+The removal of the last other copy needed a further fix; see `last-replica-dropped-without-evidence.md`.
 
 **Cost.**
 

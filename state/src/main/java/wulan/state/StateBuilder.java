@@ -42,6 +42,11 @@ public final class StateBuilder {
   /** The shards of the indices whose routing is newer than in {@link #indices}. */
   private final Map<IndexUuid, List<ShardRouting>> changedShards = new LinkedHashMap<>();
 
+  /** Saves a comparison of all fields for each further index that has one decoded mapping. */
+  private Mapping lastMapping = Mapping.EMPTY;
+
+  private @Nullable Mapping lastSharedMapping;
+
   private long clusterUuid;
   private @Nullable NodeId masterId;
   private PSortedMap<NodeId, NodeInfo> nodes;
@@ -232,7 +237,7 @@ public final class StateBuilder {
       long createdVersion,
       SortedMap<String, Long> aliasVersions) {
     IndexUuid uuid = metadata.uuid();
-    Mapping mapping = mappingPool.getSharedInstance(metadata.mapping());
+    Mapping mapping = getSharedMapping(metadata.mapping());
     IndexState existing = indices.get(uuid);
     if (existing != null) {
       removeIndex(existing.metadata());
@@ -248,6 +253,15 @@ public final class StateBuilder {
           aliasIndices.plus(
               aliasName, aliasIndices.getOrDefault(aliasName, TreePSet.empty()).plus(uuid));
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Mapping getSharedMapping(Mapping mapping) {
+    if (lastSharedMapping == null || mapping != lastMapping) {
+      lastMapping = mapping;
+      lastSharedMapping = mappingPool.getSharedInstance(mapping);
+    }
+    return lastSharedMapping;
   }
 
   private void putIndex(IndexMetadata metadata) {
