@@ -2,6 +2,7 @@ package wulan.replication;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.WulanException;
@@ -12,7 +13,7 @@ final class StoreFailures {
   static final String CORRUPT_STORE = "corrupt_store_exception";
 
   /** One document is corrupt, and the store can serve the others. */
-  static final String CORRUPT_RECORD = "corrupt_index_exception";
+  static final String CORRUPT_RECORD = ShardFailures.CORRUPT_RECORD;
 
   /** A read of a store file has failed, and a later one can succeed. */
   static final String READ_FAILED = "read_failed_exception";

@@ -203,6 +203,15 @@ class CorruptStoreTest {
     assertThat(items.at("/0/update/error/type").asText()).isEqualTo("corrupt_index_exception");
     assertThat(items.at("/1/index/_shards/successful").asInt()).isEqualTo(2);
     assertThat(cluster.sendRequest("GET", "/ads/_doc/42", null).status()).isEqualTo(500);
+    String ids =
+        IntStream.range(0, DOCUMENT_COUNT)
+            .mapToObj("\"%d\""::formatted)
+            .collect(Collectors.joining(",", "{\"ids\":[", "]}"));
+    JsonNode documents = cluster.sendOk("POST", "/ads/_mget", ids).path("docs");
+    for (int id = 0; id < DOCUMENT_COUNT; id++) {
+      assertThat(documents.get(id).at(id == 42 ? "/error/type" : "/_source/title").asText())
+          .isEqualTo(id == 42 ? "corrupt_index_exception" : "motor " + id);
+    }
     JsonNode overwrite = cluster.sendOk("PUT", "/ads/_doc/42", createSource(42));
     assertThat(overwrite.path("_version").asInt()).isEqualTo(2);
     assertThat(overwrite.path("_primary_term").asInt())

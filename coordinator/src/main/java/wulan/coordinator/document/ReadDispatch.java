@@ -2,8 +2,10 @@ package wulan.coordinator.document;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentRead;
@@ -15,6 +17,7 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.ResponseBudget;
+import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexBlock;
@@ -30,6 +33,9 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
   private final Callback<List<ReadOutcome>> callback;
   private final ResponseBudget budget = new ResponseBudget();
   private ReadOutcome[] outcomes = {};
+
+  /** For each shard with a corrupt document, how many of its first items an attempt carries. */
+  private final Map<ShardId, Integer> maxItemCounts = new HashMap<>();
 
   ReadDispatch(DispatchContext context, long deadlineNanos, Callback<List<ReadOutcome>> callback) {
     super(context, deadlineNanos);
@@ -60,7 +66,7 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
     for (ShardBatch<DocumentRead> batch : nodeBatches) {
       List<String> ids = new ArrayList<>(batch.items.size());
       Set<SourceFilter> filters = new LinkedHashSet<>();
-      for (DocumentRead read : batch.items) {
+      for (DocumentRead read : batch.items.subList(0, countSentItems(batch))) {
         ids.add(read.id());
         if (read.sourceFilter().enabled()) {
           filters.add(read.sourceFilter());
@@ -95,21 +101,54 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
           failBatch(batch, failure.getFailure());
           return;
         }
-        for (int i = 0; i < batch.items.size(); i++) {
+        for (int i = 0; i < completed.documents().size(); i++) {
           outcomes[batch.itemIndices.get(i)] =
               new ReadOutcome(index, completed.documents().get(i), null);
         }
-        finishBatch(batch);
+        removeSentItems(batch);
       }
+      case GetResponse.Failed(Failure failure)
+          when failure.type().equals(ShardFailures.CORRUPT_RECORD) ->
+          isolateCorruptItem(batch, failure);
       case GetResponse.Failed(Failure failure) -> handleRefusal(batch, failure);
     }
+  }
+
+  private int countSentItems(ShardBatch<DocumentRead> batch) {
+    return Math.min(
+        batch.items.size(), maxItemCounts.getOrDefault(batch.shardId, batch.items.size()));
+  }
+
+  /** One corrupt document fails a whole attempt, so attempts are halved until it is alone. */
+  private void isolateCorruptItem(ShardBatch<DocumentRead> batch, Failure failure) {
+    int sentCount = countSentItems(batch);
+    if (sentCount > 1) {
+      maxItemCounts.put(batch.shardId, sentCount / 2);
+      batch.prepared = true;
+    } else {
+      outcomes[batch.itemIndices.getFirst()] = new ReadOutcome(batch.index, null, failure);
+      removeSentItems(batch);
+    }
+  }
+
+  /** Called once the sent items have their outcomes. Any others are sent at once. */
+  private void removeSentItems(ShardBatch<DocumentRead> batch) {
+    int sentCount = countSentItems(batch);
+    if (sentCount == batch.items.size()) {
+      finishBatch(batch);
+      return;
+    }
+    batch.items.subList(0, sentCount).clear();
+    batch.itemIndices.subList(0, sentCount).clear();
+    maxItemCounts.put(batch.shardId, 2 * sentCount);
+    batch.prepared = true;
   }
 
   /** Returns metadata with every mapping version that {@code batch} needs, or null if none has. */
   private @Nullable IndexMetadata findCoveringMetadata(
       ShardBatch<DocumentRead> batch, GetResponse.Completed completed) {
     long requiredVersion = 0;
-    for (int i = 0; i < batch.items.size(); i++) {
+    for (int i = 0; i < completed.documents().size(); i++) {
       StoredDocument document = completed.documents().get(i);
       if (document != null && batch.items.get(i).needsMapping()) {
         requiredVersion = Math.max(requiredVersion, document.mappingVersion());

@@ -1,5 +1,7 @@
 package wulan.engine.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +107,9 @@ final class StoreOperationReader implements ShardStore.OperationReader {
 
   /** Advances by one record or one view. Returns null unless that gives a live record. */
   private @Nullable Operation readNextRecord() throws IOException {
+    if (scanner == null && remainingViews.size() == checkpoint.views().size()) {
+      skipOlderViews();
+    }
     SegmentView view = remainingViews.getFirst();
     if (scanner == null) {
       scanner = view.segment().openScanner();
@@ -142,6 +147,15 @@ final class StoreOperationReader implements ShardStore.OperationReader {
     return header.withSource(stored.readValuesAfter(checkpoint.segments().getValues(), afterSeqNo));
   }
 
+  /** Skips the views before the last one that has a record up to {@code afterSeqNo}. */
+  private void skipOlderViews() throws IOException {
+    int firstIndex = remainingViews.size() - 1;
+    while (firstIndex > 0 && findFirstRecord(remainingViews.get(firstIndex)) == 0) {
+      firstIndex--;
+    }
+    remainingViews = remainingViews.subList(firstIndex, remainingViews.size());
+  }
+
   /** Reads no deleted record, whose corruption must not fail a catch-up or a scan. */
   private int findFirstRecord(SegmentView view) throws IOException {
     int low = 0;
@@ -162,14 +176,19 @@ final class StoreOperationReader implements ShardStore.OperationReader {
     return low;
   }
 
-  /** Returns -1 for a deleted or corrupt record. A corrupt one fails only a range that has it. */
+  /**
+   * Returns -1 for a deleted write or a corrupt tombstone. The index has that of a corrupt write.
+   */
   private static long findLiveSeqNo(SegmentView view, int record) throws IOException {
     try {
       return view.isRecordLive(record)
           ? view.segment().readRecord(record, false).getHeader().seqNo()
           : -1;
     } catch (CorruptRecordException _) {
-      return -1;
+      int doc = view.segment().getDoc(record);
+      return doc == Segment.NONE
+          ? -1
+          : requireNonNull(view.getIndex().findColumn(MetaFields.SEQ_NO)).readValue(doc);
     }
   }
 }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.LostDocumentException;
 import wulan.replication.Operation;
@@ -141,6 +142,29 @@ class LostDocumentTest {
     }
     try (ShardStore.OperationReader reader = store.openOperations(1)) {
       assertThat(reader.readOperations(1 << 20)).hasSize(3);
+    }
+  }
+
+  /** A replica has the intact record, which a file copy instead of the catch-up would delete. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCatchUpSkipsTheCorruptLastRecordOfAnOlderSegment(boolean isTombstone) throws IOException {
+    store.applyOperations(
+        INDEX,
+        List.of(history.addSource("id1", "{}"), history.addSource(ID, isTombstone ? null : "{}")));
+    corruptDocument(Part.HEADER);
+    store.applyOperations(
+        INDEX, List.of(history.addSource("id2", "{}"), history.addSource("id3", "{}")));
+
+    // Only the next intact record bounds the sequence number of a corrupt tombstone.
+    for (int afterSeqNo = isTombstone ? 2 : 1; afterSeqNo <= 3; afterSeqNo++) {
+      try (ShardStore.OperationReader reader = store.openOperations(afterSeqNo)) {
+        assertThat(reader.readOperations(1 << 20)).hasSize(3 - afterSeqNo);
+      }
+    }
+    try (ShardStore.OperationReader reader = store.openOperations(0)) {
+      assertThatThrownBy(() -> reader.readOperations(1 << 20))
+          .isInstanceOf(StoreRefusedException.class);
     }
   }
 

@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
+import org.apache.lucene.codecs.CodecUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,6 +158,13 @@ class SegmentCorruptionTest {
 
     history.verifyDocuments(store, history.getLastSeqNo());
     assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.UNREADABLE_RECORDS);
+  }
+
+  @Test
+  void servesASegmentWhoseCorruptHeaderNamesLayout2() throws IOException {
+    flipBit(segmentFile, CodecUtil.headerLength("WulanSegment") - 1);
+
+    history.verifyDocuments(provider.openStore(SHARD_ID, INDEX), history.getLastSeqNo());
   }
 
   /** Each open must restore both files, or the next corruption would leave no intact one. */

@@ -20,6 +20,9 @@ public final class ShardFailures {
 
   private static final String QUEUE_DELAY_DETAIL = "queue_delay_millis";
 
+  /** One document is corrupt, and the copy can serve the others. */
+  public static final String CORRUPT_RECORD = "corrupt_index_exception";
+
   private ShardFailures() {}
 
   /** Returns the 429 of a write that has waited {@code delayMillis} on an overloaded primary. */

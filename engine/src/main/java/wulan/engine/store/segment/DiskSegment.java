@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.PostingsEnum;
@@ -81,18 +82,18 @@ public final class DiskSegment extends Segment {
     boolean unreadable = file.hasUnreadableRange();
     try {
       sizeBytes = file.readLength();
-      layout2 = hasLayout2(file);
+      Layout2Format.Contents contents = readLayout2Contents(file, unreadable).orElse(null);
+      layout2 = contents != null;
       boolean indexIntact = true;
       List<SectionEntry> sections;
-      if (layout2) {
-        Layout2Format.Contents contents = Layout2Format.readContents(file, unreadable);
+      if (contents != null) {
         layout = contents.layout();
         sections = contents.sections();
         indexIntact = contents.indexIntact();
       } else {
-        BlockFile.Contents contents = BlockFile.readContents(file);
-        layout = SegmentLayout.CODEC.decodeVersioned(contents.metadata(), file.toString());
-        sections = contents.sections();
+        BlockFile.Contents current = BlockFile.readContents(file);
+        layout = SegmentLayout.CODEC.decodeVersioned(current.metadata(), file.toString());
+        sections = current.sections();
       }
       blocks =
           new BlockFile(
@@ -138,13 +139,20 @@ public final class DiskSegment extends Segment {
     return segment;
   }
 
-  /** Without its header, a file of the current layout is recognized by its table of contents. */
-  private static boolean hasLayout2(ReadableFile file) throws IOException {
+  /**
+   * Returns nothing for a file of the current layout. No checksum covers the header, so its table
+   * of contents identifies such a file if the header is invalid or wrongly names layout 2.
+   */
+  private static Optional<Layout2Format.Contents> readLayout2Contents(
+      ReadableFile file, boolean unreadable) throws IOException {
     return RedundantRead.readWithFallback(
-        () -> SegmentLayout.FORMAT.readVersion(file) == Layout2Format.VERSION,
+        () ->
+            SegmentLayout.FORMAT.readVersion(file) == Layout2Format.VERSION
+                ? Optional.of(Layout2Format.readContents(file, unreadable))
+                : Optional.empty(),
         () -> {
           BlockFile.readContents(file);
-          return false;
+          return Optional.empty();
         });
   }
 
