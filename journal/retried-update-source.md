@@ -8,6 +8,12 @@ An independent test of client histories found this.
 
 **Fix.** It reads the operation from the log, and its unchanged large values from the current version. That costs one read of the WAL for each such item.
 
-**Not fixed.** A large value that a later write has replaced can be gone from the store. `WriteKnownIssuesTest` shows that.
+**Replaced large values.** A logged patch omitted the unchanged large values, which are gone from the store once a later write replaces them.
+An update now logs the large values that it returns. Each copy then receives and stores them again, as for a write of the whole document.
+An update that returns no large value is logged as before.
 
-**Test.** `RetriedBulkTest.retriedUpdatesReturnTheirOwnSourcesAfterLaterWrites`.
+**Not fixed.** A no-op logs nothing. If a later item of its bulk replaces a large value that the log omits, a retry has no source for the no-op;
+`WriteKnownIssuesTest` shows that. Keeping the source in `UnwrittenItem` was rejected, because every copy holds those in its heap.
+A retry also has no source if the document has changed and the WAL has released the operation.
+
+**Tests.** `RetriedBulkTest.retriedUpdatesReturnTheirOwnSourcesAfterLaterWrites` and `retriedUpdateReturnsASourceWhoseLargeValueWasReplaced`.

@@ -525,14 +525,18 @@ final class WriteResolver {
       }
     }
 
-    /** The logged operation omits the values of {@code source} that {@code previousHead} omits. */
+    /**
+     * The logged operation omits the values of {@code source} that {@code previousHead} omits,
+     * except those that {@code item} returns, which a retry reads from the log.
+     */
     private WriteResult resolveWrite(
         WriteItem item,
         int itemIndex,
         @Nullable StoredDocument latest,
         @Nullable String routing,
         @Nullable PartialSource source,
-        @Nullable Operation previousHead) {
+        @Nullable Operation previousHead)
+        throws IOException {
       boolean validEdit =
           source != null
               && previousHead != null
@@ -575,7 +579,11 @@ final class WriteResolver {
         patches.put(itemIndex, patch);
       }
       if (source != null && previousHead != null && previousHead.isPatch()) {
-        operation = operation.withSource(source.omitValuesOf(previousHead.getPartialSource()));
+        operation =
+            operation.withSource(
+                source
+                    .omitValuesOf(previousHead.getPartialSource())
+                    .restoreValuesFrom(selectReturnedValues(item), source));
       }
       indexingBytes +=
           Math.min(
@@ -644,6 +652,11 @@ final class WriteResolver {
     return item.action() instanceof WriteItem.Update update
         ? update.returnedSource()
         : SourceFilter.NONE;
+  }
+
+  private static ValueSelector selectReturnedValues(WriteItem item) {
+    SourceFilter returned = getReturnedSource(item);
+    return returned.enabled() ? returned::maySelectValue : ValueSelector.NONE;
   }
 
   /** The copy counts are filled in at the acknowledgement. */

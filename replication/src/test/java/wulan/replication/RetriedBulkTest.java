@@ -86,6 +86,23 @@ final class RetriedBulkTest extends WriteTestBase {
   }
 
   @Test
+  void retriedUpdateReturnsASourceWhoseLargeValueWasReplaced() {
+    fixture.nodes.forEach(node -> node.stores.separateValues());
+    String text = "x".repeat(10_000);
+    writeItems(createItem("a", new WriteItem.Index(toBytes("{'text':'" + text + "'}"))));
+    fixture.refreshShard();
+    WriteItem update = createItem("a", new WriteItem.Update(toSource("1"), null, true, true));
+    awaitResults(startAttempt(primary, requestId, 1, update));
+    fixture.putDocument("a", "2");
+    fixture.refreshShard();
+    primary.crashNode();
+
+    assertThat(getResults(fixture.awaitReply(startAttempt(replica, requestId, 2, update))))
+        .extracting(result -> ((WriteResult.Success) result).source())
+        .containsExactly(toBytes("{'text':'%s','value':'1'}".formatted(text)));
+  }
+
+  @Test
   void retriedUpdatesReturnTheirOwnSourcesAfterLaterWrites() {
     fixture.nodes.forEach(node -> node.stores.separateValues());
     String text = "x".repeat(10_000);
