@@ -381,6 +381,15 @@ final class ReplicaProgress {
   }
 
   /**
+   * Returns whether the copy has not applied a committed operation from before {@code window}. What
+   * it had to replay when it joined does not count until a whole window has followed it.
+   */
+  boolean isBehindWindow(IndexingCostWindow window, long commitPoint) {
+    long requiredSeqNo = Math.min(window.getRequiredSeqNo(), Math.min(durableSeqNo, commitPoint));
+    return requiredSeqNo > Math.max(appliedSeqNo, joinSeqNo);
+  }
+
+  /**
    * Returns whether the copy has not replied, or not advanced its log, for long enough to ping its
    * node.
    */

@@ -75,7 +75,8 @@ final class ReplicaStream {
     boolean storeAwaited =
         progress.isCongested(log.getCommitPoint())
             || (required
-                && (progress.getVisibleSeqNo() < committedSeqNo
+                && (progress.isBehindWindow(term.indexingCosts, log.getCommitPoint())
+                    || progress.getVisibleSeqNo() < committedSeqNo
                     || progress.getRefreshedSeqNo()
                         < Math.min(targets.forcedSeqNo(), committedSeqNo)));
     boolean replyAwaited =

@@ -109,11 +109,17 @@ final class ReplicationGroup {
         callback.onResult(_ -> awaitFencing(deadlineNanos, callback)));
   }
 
+  /** Records the estimated cost of the batch that was appended last. */
+  void addIndexingCost(long indexingBytes) {
+    term.indexingCosts.addBatch(log.getLastSeqNo(), indexingBytes);
+  }
+
   /** Returns whether a required or a recovering copy is too far behind for more writes. */
   boolean hasCongestedReplica() {
     for (ReplicaProgress replica : inSync.getReplicas()) {
       if (replica.isRequiredForCommit()
           ? replica.isCongested(log.getCommitPoint())
+              || replica.isBehindWindow(term.indexingCosts, log.getCommitPoint())
           : replica.backpressure.delaysWrites(log.getLastSeqNo())) {
         return true;
       }

@@ -23,6 +23,8 @@ final class TermState {
   /** The end of the log that this term inherited. The primary commits it before it serves. */
   final long inheritedSeqNo;
 
+  final IndexingCostWindow indexingCosts = new IndexingCostWindow();
+
   private final Scheduler scheduler;
   private long lastSendTime;
   private long barrierSendTime;

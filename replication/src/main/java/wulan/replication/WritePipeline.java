@@ -270,6 +270,7 @@ final class WritePipeline {
               if (result.indexingBytes() > 0 && store.getAppliedSeqNo() < log.getLastSeqNo()) {
                 unapplied.addIndexingCost(log.getLastSeqNo(), result.indexingBytes());
               }
+              group.addIndexingCost(result.indexingBytes());
               holdUntilApplied(rewrittenBytes);
               continueAfterBatch(result.memoryExhausted());
             },
