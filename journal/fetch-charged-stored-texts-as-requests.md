@@ -10,3 +10,6 @@ But `fields` and `stored_fields` omitted it from a keyword with that normalizer,
 **Cost.** Fetching such a hit can take several times as long as indexing it, and a search checks its timeout only between hits.
 
 **Tests.** `StoredValuesTest.fetchesAStoredTextThatARequestCouldNotAnalyze` and `fetchesTheTextsBesideOneThatIndexingHasSkipped`.
+
+**Still open.** `more_like_this` of such a document is a 400. The coordinator replaces the ID by the source, so a data node cannot tell it from a document in the request,
+and the larger budget would apply to every query. `StoredValuesTest.searchesLikeAStoredTextThatARequestCouldNotAnalyze` is expected to fail.

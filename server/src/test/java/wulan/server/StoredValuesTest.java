@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values are validated, indexed and returned as their source spells them. */
 class StoredValuesTest {
@@ -96,6 +97,20 @@ class StoredValuesTest {
     assertThat(hit.at("/highlight/description"))
         .extracting(JsonNode::asText)
         .containsExactly("<em>sepeda</em>");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "more_like_this analyzes a stored document with the steps of a request.",
+      withExceptions = AssertionError.class)
+  void searchesLikeAStoredTextThatARequestCouldNotAnalyze() {
+    createIndexWithLaterCopies("similar", ".*@", "-".repeat(7000) + " sepeda");
+
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/similar/_search",
+        "{'query':{'more_like_this':{'fields':['description'],'like':[{'_id':'1'}]}}}");
   }
 
   @Test
