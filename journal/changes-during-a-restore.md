@@ -8,4 +8,7 @@ duplicates. A closed index that had become `read_only` was deleted.
 **Fix.** The run records the aliases at its start. At its end, it repeats the later changes on the restored index, omits aliases that another index has got,
 and fails if the closed index is read-only. `BackupRun.Replacement` has two more components.
 
-**Test.** The three `keeps...DuringTheRestore` tests of `ClosedIndexRestoreTest`.
+An independent test of the fix found two regressions with several indices, both fixed: an index lost an alias that it still had when a third index joined it,
+and one read-only index failed the others.
+
+**Test.** `replacesTheOtherIndicesIfOneBecomesReadOnly` and the `keeps...DuringTheRestore` tests of `ClosedIndexRestoreTest`.

@@ -183,6 +183,48 @@ class ClosedIndexRestoreTest {
   }
 
   @Test
+  void keepsItsOwnAliasIfAThirdIndexJoinsItDuringTheRestore() throws Exception {
+    closeSecondIndexAfterASnapshotOfBoth();
+    backups.send(200, "DELETE", "/cars-2", null);
+    backups.enableAllocation(false);
+    backups.send(200, "POST", "/_snapshot/backups/both/_restore", null);
+    backups.send(200, "PUT", "/cars-3?wait_for_active_shards=0", "{'aliases':{'cars':{}}}");
+
+    finishHeldRestoreOfBoth();
+
+    assertThat(backups.send(200, "GET", "/_alias/cars", null).fieldNames())
+        .toIterable()
+        .containsExactlyInAnyOrder("cars-1", "cars-2", "cars-3");
+  }
+
+  @Test
+  void replacesTheOtherIndicesIfOneBecomesReadOnly() throws Exception {
+    closeSecondIndexAfterASnapshotOfBoth();
+    backups.enableAllocation(false);
+    backups.send(200, "POST", "/_snapshot/backups/both/_restore", null);
+    backups.send(200, "PUT", "/cars-2/_settings", "{'index.blocks.read_only':true}");
+
+    finishHeldRestoreOfBoth();
+
+    assertThat(backups.listIds("cars-1")).containsExactly("first", "second");
+    backups.send(400, "GET", "/cars-2/_search", null);
+  }
+
+  /** An index is replaced only when the shards of the other one have ended too. */
+  private void finishHeldRestoreOfBoth() throws Exception {
+    finishHeldRestore();
+    TestCluster.waitUntil(
+        () -> backups.cluster.sendRequest("GET", "/cars-1/_count", null).status() == 200);
+  }
+
+  private void closeSecondIndexAfterASnapshotOfBoth() {
+    backups.send(200, "POST", "/cars-1/_open", null);
+    backups.createIndex("cars-2", "'cars':{}");
+    backups.takeSnapshot("backups/both", "cars-*");
+    backups.send(200, "POST", "/cars-1,cars-2/_close", null);
+  }
+
+  @Test
   void sharesAnAliasOnRequest() {
     backups.createIndex("standby", "'cars':{}");
 

@@ -101,7 +101,12 @@ final class IndexReplacement {
       if (closed == null || !IndexBlock.CLOSED.isSet(closed.metadata())) {
         builder.applyChange(new StateChange.RemoveIndex(staged.getUuid()));
       } else if (state.backups().isFinished(run) && !staged.hasFailed(state.backups())) {
-        whole.add(staged);
+        try {
+          IndexBlock.READ_ONLY.checkNotSet(closed.metadata());
+          whole.add(staged);
+        } catch (WulanException block) {
+          failReplacement(builder, staged, block);
+        }
       }
     }
     if (whole.isEmpty() || !whole.stream().allMatch(staged -> canInstall(state, staged))) {
@@ -110,15 +115,19 @@ final class IndexReplacement {
     try {
       installIndices(builder.getState(), run, whole).forEach(builder::applyChange);
     } catch (WulanException conflict) {
-      String reason = "cannot replace the closed index: " + conflict.getFailure().reason();
-      LOG.warn("restore of [{}:{}]: {}", run.repository(), run.snapshotName(), reason);
-      for (StagedIndex staged : whole) {
-        for (ShardId shardId : run.listShardIds(staged.getUuid())) {
-          BackupComponent.applyChange(
-              builder,
-              new BackupChange.PutOutcome(run.id(), shardId, ShardOutcome.createFailure(reason)));
-        }
-      }
+      whole.forEach(staged -> failReplacement(builder, staged, conflict));
+    }
+  }
+
+  private static void failReplacement(
+      StateBuilder builder, StagedIndex staged, WulanException conflict) {
+    BackupRun.Restore run = staged.run();
+    String reason = "cannot replace the closed index: " + conflict.getFailure().reason();
+    LOG.warn("restore of [{}:{}]: {}", run.repository(), run.snapshotName(), reason);
+    for (ShardId shardId : run.listShardIds(staged.getUuid())) {
+      BackupComponent.applyChange(
+          builder,
+          new BackupChange.PutOutcome(run.id(), shardId, ShardOutcome.createFailure(reason)));
     }
   }
 
@@ -144,7 +153,6 @@ final class IndexReplacement {
     StateBuilder trial = new StateBuilder(state);
     for (IndexMetadata index : installed) {
       IndexMetadata closed = requireNonNull(state.getIndex(index.name())).metadata();
-      IndexBlock.READ_ONLY.checkNotSet(closed);
       BackupRun.Replacement replacement =
           requireNonNull(requireNonNull(run.indices().get(index.uuid())).replacement());
       trial.applyChange(new StateChange.RemoveIndex(closed.uuid()));
@@ -185,10 +193,13 @@ final class IndexReplacement {
         .toList();
   }
 
-  /** The result lacks the aliases that another index has got since the restore started. */
+  /** The result lacks the aliases that have moved to another index since the restore started. */
   private static IndexMetadata unstageIndex(ClusterState state, StagedIndex staged) {
     SortedMap<String, Alias> aliases = new TreeMap<>(staged.replacement().aliases());
+    IndexMetadata closed =
+        requireNonNull(state.getIndex(staged.replacement().closedIndex())).metadata();
     listSharedAliasNames(state, staged.run(), aliases.keySet()).stream()
+        .filter(name -> !closed.aliases().containsKey(name))
         .filter(name -> !staged.replacement().sharedAliasNames().contains(name))
         .forEach(aliases.keySet()::remove);
     IndexMetadata metadata = staged.index().metadata();
