@@ -447,19 +447,22 @@ final class VoterAdmission {
    * its marks with a corrupt or replaced disk.
    */
   private boolean mayHoldUnreadMark(Member holder) {
-    Set<NodeId> witnessIds =
-        startTargets.stream()
-            .flatMap(targets -> targets.witnesses().stream())
+    List<Member> witnesses =
+        startTargets.stream().flatMap(targets -> targets.witnesses().stream()).toList();
+    // Such a witness can have exchanged addresses with the holder.
+    Set<NodeId> idsAtOtherAddresses =
+        witnesses.stream()
+            .filter(witness -> !witness.address().equals(holder.address()))
             .map(Member::id)
             .collect(Collectors.toSet());
-    return witnessIds.contains(holder.id())
+    return witnesses.stream().anyMatch(witness -> witness.id().equals(holder.id()))
         && !holdersWithLostMarks.contains(holder.address())
         && marks.keySet().stream()
             .noneMatch(
                 responder ->
                     responder.id().equals(holder.id())
                         || (responder.address().equals(holder.address())
-                            && !witnessIds.contains(responder.id())));
+                            && !idsAtOtherAddresses.contains(responder.id())));
   }
 
   /**

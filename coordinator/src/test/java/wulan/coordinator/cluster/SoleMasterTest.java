@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedDisk;
 import wulan.state.BootSummary;
 import wulan.state.ClusterState;
@@ -75,6 +76,25 @@ class SoleMasterTest {
     master.startNode();
     moved.startNode();
     second.restartWithDisk(new SimulatedDisk());
+
+    cluster.awaitConvergence();
+  }
+
+  /**
+   * The log's last record names the wiped witness as a previous one, and its successor as the new
+   * one.
+   */
+  @Test
+  void restartsWhileItReplacesAWipedWitness() {
+    second.machine.killProcess();
+    cluster.runSeconds(2);
+    master.machine.killProcess();
+    first.restartWithDisk(new SimulatedDisk());
+    master.startNode();
+    cluster.runUntil(() -> master.seesOnline(first));
+    cluster.simulation.runFor(Nanos.ofMillis(50));
+
+    master.restartNode();
 
     cluster.awaitConvergence();
   }
