@@ -7,8 +7,8 @@ whose state was 300 ms late then returned the old index's document, in 20 of 20 
 
 **Cause.** `NewIndexGate` held writes only until the creation of their index was acknowledged.
 
-**Fix.** The state records the version that added or changed each alias of an index, and a write through that alias waits for its acknowledgement. A removal needs no wait, because a
-late node then searches more indices, not fewer. Tracking the versions only in each node's memory would make a restarted node wait for the latest state. One version for each index would stall all
+**Fix.** The state records the version that added or changed each alias of an index, and a write through that alias waits for its acknowledgement. A second independent test showed that a write by query must wait too, and that
+a removal from one index counts as a change for the others, because a late node still returns that index's documents. Tracking the versions only in each node's memory would make a restarted node wait for the latest state. One version for each index would stall all
 of its writes whenever any alias is added.
 
 **Cost.** If a node fails during the change, writes through that alias wait for its state lease; if all masters fail just then, until one returns. The versions need format version 3.

@@ -156,6 +156,7 @@ public final class StateBuilder {
           IndexMetadata metadata = requireIndex(uuid).metadata();
           removeIndex(metadata);
           exposeNamesake(metadata.name());
+          metadata.aliases().keySet().forEach(this::recordAliasRemoval);
         }
         deletedIndices = appendBounded(deletedIndices, uuid, MAX_DELETED_INDEX_COUNT);
       }
@@ -274,6 +275,31 @@ public final class StateBuilder {
             : Collections.nCopies(metadata.shardCount(), ShardRouting.UNASSIGNED),
         existing != null ? existing.createdVersion() : baseState.version() + 1,
         computeAliasVersions(existing, metadata));
+    if (existing != null) {
+      existing.metadata().aliases().keySet().stream()
+          .filter(name -> !metadata.aliases().containsKey(name))
+          .forEach(this::recordAliasRemoval);
+    }
+  }
+
+  /** An alias that leaves one index changes for its remaining indices too. */
+  private void recordAliasRemoval(String name) {
+    if (formatVersion < 3) {
+      return;
+    }
+    for (IndexUuid uuid : aliasIndices.getOrDefault(name, TreePSet.empty())) {
+      IndexState index = requireIndex(uuid);
+      SortedMap<String, Long> versions = new TreeMap<>(index.aliasVersions());
+      versions.put(name, baseState.version() + 1);
+      indices =
+          indices.plus(
+              uuid,
+              new IndexState(
+                  index.metadata(),
+                  index.shards(),
+                  index.createdVersion(),
+                  Collections.unmodifiableSortedMap(versions)));
+    }
   }
 
   /** A snapshot of format version 2 has none of them, and every node must have the same state. */

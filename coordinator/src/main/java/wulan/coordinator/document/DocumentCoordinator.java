@@ -144,8 +144,18 @@ public final class DocumentCoordinator {
                     creationFailures ->
                         newIndexGate.awaitKnownIndices(
                             writes,
+                            DocumentWrite::index,
                             deadlineNanos,
                             callback.onResult(_ -> callback.onSuccess(creationFailures))))));
+  }
+
+  /** Calls back once the last change of each of {@code aliases} is acknowledged. */
+  public void awaitKnownAliases(List<String> aliases, Callback<Unit> callback) {
+    newIndexGate.awaitKnownIndices(
+        aliases,
+        alias -> alias,
+        context.scheduler().getNanos() + WriteOptions.DEFAULT.timeoutNanos(),
+        callback);
   }
 
   /** Reads the latest acknowledged value of each document. */

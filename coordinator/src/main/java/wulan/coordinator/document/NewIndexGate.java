@@ -3,7 +3,7 @@ package wulan.coordinator.document;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import wulan.api.document.DocumentWrite;
+import java.util.function.Function;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -51,19 +51,21 @@ final class NewIndexGate {
   /**
    * Calls back once none of {@code writes} addresses an unacknowledged name; inline if none does.
    */
-  void awaitKnownIndices(List<DocumentWrite> writes, long deadlineNanos, Callback<Unit> callback) {
-    DocumentWrite blocked =
+  <W> void awaitKnownIndices(
+      List<W> writes, Function<W, String> getName, long deadlineNanos, Callback<Unit> callback) {
+    String blocked =
         acknowledgedVersion.isCurrent()
             ? null
             : writes.stream()
-                .filter(write -> !acknowledgedVersion.isAcknowledged(findNameVersion(write)))
+                .map(getName)
+                .filter(name -> !acknowledgedVersion.isAcknowledged(findNameVersion(name)))
                 .findFirst()
                 .orElse(null);
     if (blocked == null) {
       callback.onSuccess(Unit.INSTANCE);
       return;
     }
-    Runnable check = () -> awaitKnownIndices(writes, deadlineNanos, callback);
+    Runnable check = () -> awaitKnownIndices(writes, getName, deadlineNanos, callback);
     waiters.put(
         check,
         scheduler.scheduleTask(
@@ -75,19 +77,19 @@ final class NewIndexGate {
                       503,
                       "cluster_block_exception",
                       "the creation or change of the index or alias ["
-                          + blocked.index()
+                          + blocked
                           + "] was not acknowledged within the timeout; nothing was written"));
             }));
     // A restarted node knows of no acknowledgement, and that of a newer index can be far off.
     acknowledgedVersion.requestEarlierVersion(findNameVersion(blocked));
   }
 
-  /** Returns the state version since which the name in {@code write} covers its indices, or 0. */
-  private long findNameVersion(DocumentWrite write) {
+  /** Returns the state version since which {@code name} covers its indices, or 0. */
+  private long findNameVersion(String name) {
     ClusterState state = clusterView.getState();
-    IndexState index = state.getIndex(write.index());
-    return (index != null ? List.of(index) : state.getAliasedIndices(write.index()))
-        .stream().mapToLong(named -> named.getNameVersion(write.index())).max().orElse(0);
+    IndexState index = state.getIndex(name);
+    return (index != null ? List.of(index) : state.getAliasedIndices(name))
+        .stream().mapToLong(named -> named.getNameVersion(name)).max().orElse(0);
   }
 
   private void checkWaiters() {

@@ -25,6 +25,7 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
+import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.DocumentRouting;
@@ -156,7 +157,15 @@ final class JobPlanner {
   /** A missing destination is created only if there is a document or a tombstone to copy. */
   private void planDestination() {
     if (!(parameters.action() instanceof JobAction.Copy copy)) {
-      completePlan(null, matchCount > 0);
+      List<String> aliases =
+          sources.values().stream()
+              .flatMap(index -> index.aliases().keySet().stream())
+              .distinct()
+              .filter(alias -> Wildcards.matchesExpression(parameters.scope().indices(), alias))
+              .toList();
+      context
+          .documents()
+          .awaitKnownAliases(aliases, continueWith(_ -> completePlan(null, matchCount > 0)));
     } else if (matchCount > 0 || findDestination(copy.destination(), null) != null) {
       resolveDestination(copy);
     } else {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
@@ -455,6 +456,43 @@ class DocumentCoordinatorTest {
     simulation.runFor(Nanos.ofMillis(5));
 
     assertThat(mappingVersions).containsExactly(0L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsWritesAndJobsAfterTheirAliasHasLeftAnotherIndex(boolean deletesIndex) {
+    view.applyChange(new StateChange.SetFormatVersion(3));
+    putAliases(new Alias("cars", null, null, null, null, null));
+    IndexMetadata former =
+        new IndexMetadata(
+            new IndexUuid(2),
+            "former",
+            1,
+            1,
+            Settings.EMPTY,
+            Mapping.EMPTY,
+            view.getState().getIndex(SHARD_ID.index()).metadata().aliases());
+    view.applyChange(new StateChange.PutIndex(former));
+    promoteCopy(0, 1);
+    master.holdsAcknowledgements = true;
+    view.startNextVersion();
+    view.applyChange(
+        deletesIndex
+            ? new StateChange.RemoveIndex(former.uuid())
+            : new StateChange.PutIndex(former.withAliases(new TreeMap<>())));
+    List<Object> jobResults = new ArrayList<>();
+
+    submitWrites("cars", 1);
+    coordinator.awaitKnownAliases(
+        List.of("cars"),
+        Callback.createCallback(jobResults::add, failure -> refusals.add(failure.getFailure())));
+    assertThat(attempts).isEmpty();
+    assertThat(jobResults).isEmpty();
+
+    master.callbacks.getLast().onSuccess(view.getState());
+    simulation.runFor(Nanos.ofMillis(5));
+    assertThat(attempts).hasSize(1);
+    assertThat(jobResults).hasSize(1);
   }
 
   @Test
