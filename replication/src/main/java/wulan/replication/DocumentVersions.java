@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.VersionMarker;
 import wulan.api.write.WriteItem;
+import wulan.runtime.ShardId;
 
 /**
  * The rules for a document's two versions. Every write can raise {@code _version}, which never
@@ -45,9 +46,9 @@ final class DocumentVersions {
    * this one.
    */
   static @Nullable String findConflict(
-      WriteItem item, @Nullable StoredDocument latest, boolean fromJob) {
+      WriteItem item, @Nullable StoredDocument latest, boolean fromJob, @Nullable ShardId source) {
     WriteItem.Condition condition = item.condition();
-    if (fromJob && replacesCopiedDelete(item, latest)) {
+    if (source != null && replacesCopiedDelete(item, latest, source)) {
       return null;
     }
     VersionMarker marker = findActiveMarker(latest);
@@ -135,7 +136,11 @@ final class DocumentVersions {
    * Returns {@code operation}, which has its two versions, with the components of format version 3.
    */
   static Operation completeOperation(
-      Operation operation, WriteItem item, @Nullable StoredDocument latest, boolean fromJob) {
+      Operation operation,
+      WriteItem item,
+      @Nullable StoredDocument latest,
+      boolean fromJob,
+      @Nullable ShardId source) {
     boolean externalWrite =
         addsOnlyMarker(item, latest)
             ? latest != null && latest.externalWrite()
@@ -144,7 +149,7 @@ final class DocumentVersions {
         externalWrite && operation.version() > operation.externalVersion()
             ? operation.markExternalWrite()
             : operation;
-    VersionMarker marker = fromJob ? computeMarker(item, latest) : null;
+    VersionMarker marker = fromJob ? computeMarker(item, latest, source) : null;
     boolean obsolete =
         !operation.isDelete()
             && VersionMarker.computeLastRefusedVersion(operation.externalVersion(), marker)
@@ -154,7 +159,7 @@ final class DocumentVersions {
 
   /** Returns the marker after a job's write that has no conflict, or null. */
   private static @Nullable VersionMarker computeMarker(
-      WriteItem item, @Nullable StoredDocument latest) {
+      WriteItem item, @Nullable StoredDocument latest, @Nullable ShardId source) {
     VersionMarker marker = latest == null ? null : latest.marker();
     if (latest != null && latest.externalVersion() >= 0 && replacesOtherRouting(item, latest)) {
       marker = VersionMarker.selectNewer(marker, new VersionMarker(latest.externalVersion(), true));
@@ -165,19 +170,19 @@ final class DocumentVersions {
       return null;
     }
     marker = VersionMarker.selectNewer(marker, copied.marker());
-    boolean onCopiedDelete = false;
+    ShardId deleteOrigin = null;
     if (copied.mode().isExact()) {
-      onCopiedDelete = isOnCopiedDelete(copied.marker());
+      deleteOrigin = findDeleteOrigin(copied.marker());
     } else if (addsOnlyMarker(item, latest)) {
-      onCopiedDelete = isOnCopiedDelete(findActiveMarker(latest));
+      deleteOrigin = findDeleteOrigin(findActiveMarker(latest));
     } else if (item.action() instanceof WriteItem.Delete && copied.externalVersion() >= 0) {
-      onCopiedDelete = true;
+      deleteOrigin = source;
       marker =
           VersionMarker.selectNewer(marker, new VersionMarker(copied.externalVersion(), false));
     }
     return marker == null
         ? null
-        : new VersionMarker(marker.externalVersion(), marker.superseded(), onCopiedDelete);
+        : new VersionMarker(marker.externalVersion(), marker.superseded(), deleteOrigin);
   }
 
   /** Returns whether a copied tombstone has a marker, but no delete that follows {@code latest}. */
@@ -195,11 +200,17 @@ final class DocumentVersions {
   }
 
   /**
-   * Returns whether {@code item} is a document that meets the copied delete of another routing. The
-   * source can hold both, in different shards, and their order of arrival must not matter.
+   * Returns whether {@code item} is a document that meets the copied delete of another shard of its
+   * index. The source can hold both, in different shards, and their order of arrival must not
+   * matter.
    */
-  private static boolean replacesCopiedDelete(WriteItem item, @Nullable StoredDocument latest) {
-    return isOnCopiedDelete(findActiveMarker(latest)) && replacesOtherRouting(item, latest);
+  private static boolean replacesCopiedDelete(
+      WriteItem item, @Nullable StoredDocument latest, ShardId source) {
+    ShardId origin = findDeleteOrigin(findActiveMarker(latest));
+    return origin != null
+        && origin.index().equals(source.index())
+        && origin.number() != source.number()
+        && !(item.action() instanceof WriteItem.Delete);
   }
 
   private static boolean replacesOtherRouting(WriteItem item, @Nullable StoredDocument latest) {
@@ -209,8 +220,8 @@ final class DocumentVersions {
         && !Objects.equals(item.routing(), latest.routing());
   }
 
-  private static boolean isOnCopiedDelete(@Nullable VersionMarker marker) {
-    return marker != null && marker.onCopiedDelete();
+  private static @Nullable ShardId findDeleteOrigin(@Nullable VersionMarker marker) {
+    return marker == null ? null : marker.deleteOrigin();
   }
 
   private static boolean hasNewerMarker(WriteItem.Copied copied, StoredDocument latest) {

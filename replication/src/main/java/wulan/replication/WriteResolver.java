@@ -565,7 +565,9 @@ final class WriteResolver {
               DocumentVersions.computeExternalVersion(item, latest),
               shard.elapsedMillis());
       if (shard.state().formatVersion() >= 3) {
-        operation = DocumentVersions.completeOperation(operation, item, latest, write.jobId != 0);
+        operation =
+            DocumentVersions.completeOperation(
+                operation, item, latest, write.jobId != 0, findJobSource());
       }
       boolean existed = latest != null && !latest.deleted();
       WriteResult result =
@@ -594,8 +596,15 @@ final class WriteResolver {
       return result;
     }
 
+    private @Nullable ShardId findJobSource() {
+      return write.request.items().getFirst().condition() instanceof WriteItem.AdvanceCursor advance
+          ? advance.source()
+          : null;
+    }
+
     private void checkCondition(WriteItem item, @Nullable StoredDocument latest) {
-      String conflict = DocumentVersions.findConflict(item, latest, write.jobId != 0);
+      String conflict =
+          DocumentVersions.findConflict(item, latest, write.jobId != 0, findJobSource());
       if (conflict != null) {
         throw createConflict(item, conflict);
       }

@@ -76,7 +76,13 @@ class ReroutedReindexTest {
   @CsvSource(
       delimiter = ';',
       quoteCharacter = '"',
-      value = {"3;\"\"", "2;,'version_type':'external'", "4;,'op_type':'create'"})
+      value = {
+        "3;\"\"",
+        "2;,'version_type':'external'",
+        "4;,'op_type':'create'",
+        "5;,'routing':'discard'",
+        "6;,'routing':'=x'"
+      })
   void copiesADocumentAfterTheDeleteOfItsFormerRouting(int deleteVersion, String options) {
     String alias = "moved-" + deleteVersion;
     createIndices(alias);
@@ -99,6 +105,18 @@ class ReroutedReindexTest {
     sendReindex(200, "fed", ",'query':{'match_none':{}}", "");
 
     sendReindex(409, "fed", "", "");
+  }
+
+  @Test
+  void copiedDeleteRefusesAFormerRoutingFromAnotherIndex() {
+    createIndices("current");
+    createIndices("backup");
+    sendEvent(201, "PUT", "backup", 0, 1);
+    sendEvent(404, "DELETE", "current", 1, 4);
+    sendReindex(200, "current", "", "");
+
+    cluster.sendExpecting(
+        409, "POST", "/_reindex", "{'source':{'index':'backup'},'dest':{'index':'current-2'}}");
   }
 
   private static void createIndices(String alias) {

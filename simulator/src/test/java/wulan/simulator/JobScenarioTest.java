@@ -184,6 +184,7 @@ class JobScenarioTest {
                     DocumentRouting.computeShardNumber(destination, "a"), 0, outdated)),
             null,
             1,
+            null,
             null);
     Runnable sendBatch =
         () ->
@@ -378,6 +379,7 @@ class JobScenarioTest {
             items,
             null,
             1,
+            null,
             null);
     NodeProcess worker = primary.getProcess();
     this.<JobWrite.Result>awaitResult(

@@ -1,6 +1,7 @@
 package wulan.api.write;
 
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.ShardId;
 
 /**
  * A version that a reindex has seen in its source, but has not applied: that of an excluded
@@ -9,11 +10,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param superseded whether {@code externalVersion} itself is refused too, because it is that of a
  *     delete, or a write without a version had followed it
- * @param onCopiedDelete whether the delete of the marker's tombstone came from a reindex
+ * @param deleteOrigin the shard from which a reindex has copied the delete of the marker's
+ *     tombstone, or null
  */
-public record VersionMarker(long externalVersion, boolean superseded, boolean onCopiedDelete) {
+public record VersionMarker(
+    long externalVersion, boolean superseded, @Nullable ShardId deleteOrigin) {
   public VersionMarker(long externalVersion, boolean superseded) {
-    this(externalVersion, superseded, false);
+    this(externalVersion, superseded, null);
   }
 
   /** Returns the highest external version that a tombstone with these components refuses, or -1. */

@@ -5,6 +5,7 @@ import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
+import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
@@ -128,6 +129,7 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    *
    * @param confirmed see {@link JobCursor#confirmed}
    * @param seqNos the source sequence number of each later item; empty if they are ordered by ID
+   * @param source the shard that the stream reads
    */
   @TypeId(5)
   public record AdvanceCursor(
@@ -135,7 +137,8 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       int streamIndex,
       JobPosition confirmed,
       long[] seqNos,
-      @Since(value = 3, droppable = true) @Nullable JobDelays delays)
+      @Since(value = 3, droppable = true) @Nullable JobDelays delays,
+      @Since(value = 3, droppable = true) @Nullable ShardId source)
       implements Condition {}
 
   /** Which version in the destination makes a {@link Copied} write a conflict. */

@@ -9,6 +9,7 @@ import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
+import wulan.runtime.ShardId;
 import wulan.state.IndexMetadata;
 
 /**
@@ -25,7 +26,8 @@ public record JobWrite(
     List<Item> items,
     @Nullable WriteFilter filter,
     int requiredCopyCount,
-    @Nullable JobDelays delays) {
+    @Nullable JobDelays delays,
+    @Nullable ShardId source) {
   /** {@code seqNo} is the position of {@code write}, or -1 if its ID is. */
   public record Item(int shardNumber, long seqNo, WriteItem write) {}
 

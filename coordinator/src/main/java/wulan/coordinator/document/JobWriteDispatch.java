@@ -71,7 +71,12 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
               null,
               new WriteItem.Delete(),
               new WriteItem.AdvanceCursor(
-                  write.jobId(), write.streamIndex(), write.confirmed(), seqNos, write.delays())));
+                  write.jobId(),
+                  write.streamIndex(),
+                  write.confirmed(),
+                  seqNos,
+                  write.delays(),
+                  write.source())));
       batch.items.forEach(item -> items.add(item.write()));
       shards.add(
           new WriteRequest.Shard(

@@ -234,7 +234,8 @@ final class BatchWorker {
                   items,
                   filter,
                   job.parameters().requiredCopyCount(),
-                  request.delays()),
+                  request.delays(),
+                  stream.shardId()),
               JobContext.CALL_TIMEOUT_NANOS * 2 / 3,
               job.parameters().timeoutNanos(),
               callback.onResult(

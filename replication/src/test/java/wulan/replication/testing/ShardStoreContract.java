@@ -298,7 +298,11 @@ public abstract class ShardStoreContract {
     operation = seqNo % 3 == 1 ? operation.markExternalWrite() : operation;
     operation =
         seqNo % 5 < 2
-            ? operation.withMarker(new VersionMarker(seqNo + 3, seqNo % 2 == 0, seqNo % 5 == 0))
+            ? operation.withMarker(
+                new VersionMarker(
+                    seqNo + 3,
+                    seqNo % 2 == 0,
+                    seqNo % 5 == 0 ? new ShardId(INDEX.uuid(), 2) : null))
             : operation;
     source.applyOperations(INDEX, List.of(operation));
     latestOperations.put(id, operation);

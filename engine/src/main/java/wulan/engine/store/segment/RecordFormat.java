@@ -20,6 +20,8 @@ import wulan.replication.Operation;
 import wulan.replication.source.OmittedValue;
 import wulan.replication.source.ValueDigest;
 import wulan.runtime.CorruptDataException;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
 
 /**
  * Encodes a record as the length and the checksum of its header, the header and the head. The
@@ -34,7 +36,7 @@ final class RecordFormat {
   static final long FORMAT_1_WALL_MILLIS = 1;
 
   private static final int PREFIX_LENGTH = 2 * Integer.BYTES;
-  private static final int MAX_FIXED_HEADER_LENGTH = 96;
+  private static final int MAX_FIXED_HEADER_LENGTH = 112;
   private static final int MAX_VALUE_ENTRY_LENGTH = 56;
 
   private RecordFormat() {}
@@ -90,7 +92,11 @@ final class RecordFormat {
     if (marker != null) {
       fields.writeVLong(marker.externalVersion());
       fields.writeByte((byte) (marker.superseded() ? 1 : 0));
-      fields.writeByte((byte) (marker.onCopiedDelete() ? 1 : 0));
+      ShardId origin = marker.deleteOrigin();
+      fields.writeVInt(origin == null ? 0 : origin.number() + 1);
+      if (origin != null) {
+        fields.writeLong(origin.index().value());
+      }
     }
     output.writeInt(fields.getPosition());
     output.writeInt(ReadableFile.computeChecksum(header, 0, fields.getPosition()));
@@ -129,7 +135,8 @@ final class RecordFormat {
     }
     VersionMarker marker =
         fields.getPosition() < PREFIX_LENGTH + readHeaderLength(bytes)
-            ? new VersionMarker(fields.readVLong(), fields.readByte() != 0, fields.readByte() != 0)
+            ? new VersionMarker(
+                fields.readVLong(), fields.readByte() != 0, readDeleteOrigin(fields))
             : null;
     Operation header =
         new Operation(
@@ -204,6 +211,11 @@ final class RecordFormat {
     String text = new String(bytes, fields.getPosition(), length, UTF_8);
     fields.skipBytes(length);
     return text;
+  }
+
+  private static @Nullable ShardId readDeleteOrigin(ByteArrayDataInput fields) {
+    int shardNumber = fields.readVInt() - 1;
+    return shardNumber < 0 ? null : new ShardId(new IndexUuid(fields.readLong()), shardNumber);
   }
 
   private static int readHeaderLength(byte[] bytes) {
