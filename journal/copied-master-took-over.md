@@ -15,6 +15,9 @@ each mark records its sender's address. A leader probes an offline master only i
 | refuse every unlisted address | Data nodes get a longer list only after the new masters run, and can spell an address differently. |
 | no exception for a clean shutdown | After the move of a sole master, the data nodes would be offline until each had restarted. |
 
+An independent test of the fix found that a refused copy keeps retrying, and was accepted at the original's next clean shutdown. A process that has been refused now
+stays refused; see `refusedCopyStaysRefusedAfterACleanShutdownOfTheOriginal`.
+
 **Cost.** After a crash, a sole master that moves is followed only by nodes that have restarted with its new address. A copy that starts while the
 original is cleanly stopped is taken for a move. The address in a mark needs format version 3.
 

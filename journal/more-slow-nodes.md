@@ -8,7 +8,8 @@
 | With a link that delayed a tenth of one node's messages by 210 ms, no node was marked. | Nodes reported only the delay of their data loop and disk. | `LinkProbe` adds the delay of the link. |
 
 The round trip of heartbeats alone was rejected as that delay: a bad path to the master would take a healthy node's copies out of sync. So a late heartbeat only starts
-pings of two data nodes, and the best path counts.
+pings of two data nodes, and the best path counts. The master is not one of them: the simulator found a healthy node marked as slow because a starved master was its only peer
+(`LinkProbeTest`).
 
 **Cost.** Up to a third of the nodes can have their copies out of sync. A node with late heartbeats sends five pings a second.
 

@@ -82,6 +82,8 @@ final class LinkProbe {
     }
     return state.nodes().values().stream()
         .filter(node -> node.online() && node.dataNode() && !node.getId().equals(identity.id()))
+        // The master's own delay would be in both paths.
+        .filter(node -> !node.getId().equals(state.masterId()))
         .sorted(Comparator.comparing(node -> node.getId().compareTo(identity.id()) < 0))
         .limit(PEER_COUNT)
         .map(NodeInfo::identity)

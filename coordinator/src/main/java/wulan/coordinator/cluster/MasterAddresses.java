@@ -7,7 +7,6 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.NodeAddress;
-import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
@@ -21,7 +20,7 @@ final class MasterAddresses {
 
   private final List<NodeAddress> listedAddresses;
   private final Supplier<ClusterState> appliedState;
-  private final Map<NodeId, NodeIdentity> loggedProcesses = new HashMap<>();
+  private final Map<NodeAddress, NodeIdentity> refusedProcesses = new HashMap<>();
 
   MasterAddresses(List<NodeAddress> listedAddresses, Supplier<ClusterState> appliedState) {
     this.listedAddresses = listedAddresses;
@@ -35,7 +34,7 @@ final class MasterAddresses {
   /**
    * Returns whether {@code process} has an unlisted address, and the ID of a node at another one.
    * The elected master may move after a clean shutdown, since no other master may exist to register
-   * it.
+   * it. That excludes a process that was refused before, because it has run beside that master.
    *
    * @param defaultAddress the address of that node if the applied state lacks it, as after a
    *     restart
@@ -48,10 +47,11 @@ final class MasterAddresses {
         || knownAddress.equals(process.address())
         || (registered != null
             && registered.cleanShutdown() != null
-            && process.id().equals(state.masterId()))) {
+            && process.id().equals(state.masterId())
+            && !refusedProcesses.containsValue(process))) {
       return false;
     }
-    if (!process.equals(loggedProcesses.put(process.id(), process))) {
+    if (!process.equals(refusedProcesses.put(process.address(), process))) {
       LOGGER.warn(
           "refusing the master at {}, which has the node ID of the master at {}; if it has moved, restart this node with the new address in --masters",
           process.address(),

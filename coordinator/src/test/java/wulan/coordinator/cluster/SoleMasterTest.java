@@ -144,6 +144,22 @@ class SoleMasterTest {
   }
 
   @Test
+  void refusedCopyStaysRefusedAfterACleanShutdownOfTheOriginal() {
+    master.machine.setPaused(true);
+    Node copy = startAtNewAddress();
+    cluster.runSeconds(5);
+    master.machine.setPaused(false);
+    cluster.runSeconds(5);
+
+    stopCleanly(master);
+
+    assertThat(copy.isLeader()).isFalse();
+    copy.machine.killProcess();
+    master.startNode();
+    cluster.awaitConvergence();
+  }
+
+  @Test
   void runningNodesFollowAMasterThatMovesAfterACleanShutdown() {
     stopCleanly(master);
     Node moved = startAtNewAddress();
