@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +92,26 @@ class RepositoryIdentityTest {
     backups.registerRepository("backups", "'location':'backups'");
     assertThat(backups.takeSnapshot("backups/tuesday", "cars").path("state").asText())
         .isEqualTo("SUCCESS");
+  }
+
+  @Test
+  void reportsABareMountPointInsteadOfAnEmptyRepository() throws IOException {
+    Path location = backups.repositoryPath.resolve("backups");
+    Files.move(location, location.resolveSibling("unmounted"));
+
+    for (String request :
+        List.of(
+            "GET /_cat/snapshots/backups",
+            "GET /_snapshot/backups/_all",
+            "GET /_snapshot/backups/monday/_status",
+            "POST /_snapshot/backups/_verify",
+            "POST /_snapshot/backups/monday/_restore",
+            "DELETE /_snapshot/backups/m*")) {
+      String[] parts = request.split(" ");
+      assertThat(backups.cluster.sendRequest(parts[0], parts[1], null).body())
+          .as(request)
+          .contains("not mounted");
+    }
   }
 
   @Test

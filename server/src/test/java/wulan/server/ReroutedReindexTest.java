@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of a document whose routings belong to two source shards and one destination shard. */
 class ReroutedReindexTest {
@@ -117,6 +118,23 @@ class ReroutedReindexTest {
 
     cluster.sendExpecting(
         409, "POST", "/_reindex", "{'source':{'index':'backup'},'dest':{'index':'current-2'}}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copied tombstone exempts only the documents of its own source index.",
+      withExceptions = AssertionError.class)
+  void copiesADocumentAfterItsSourceWasReplaced() {
+    createIndices("replaced");
+    createIndices("successor");
+    sendEvent(201, "PUT", "replaced", 1, 2);
+    sendEvent(404, "DELETE", "replaced", 0, 3);
+    sendReindex(200, "replaced", ",'query':{'match_none':{}}", "");
+    cluster.sendExpecting(
+        200, "POST", "/_reindex", "{'source':{'index':'replaced'},'dest':{'index':'successor'}}");
+
+    cluster.sendExpecting(
+        200, "POST", "/_reindex", "{'source':{'index':'successor'},'dest':{'index':'replaced-2'}}");
   }
 
   private static void createIndices(String alias) {

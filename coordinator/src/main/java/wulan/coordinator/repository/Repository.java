@@ -50,6 +50,15 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
     return decodeRoot(store.readRegister(RepositoryFormat.ROOT_NAME));
   }
 
+  /** As {@link #readRoot()}, but throws if a root that {@code state} has recorded is missing. */
+  public RepositoryRoot readMountedRoot(ClusterState state) throws IOException {
+    RepositoryRoot root = readRoot();
+    if (state.backups().repositoriesWithRoot().contains(definition.name())) {
+      root.checkMounted();
+    }
+    return root;
+  }
+
   /** Registers {@code run}, and chooses the latest whole snapshot of each index as its parent. */
   public Registration registerSnapshot(BackupRun.Snapshot run, long clusterUuid)
       throws IOException {

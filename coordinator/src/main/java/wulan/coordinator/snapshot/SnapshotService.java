@@ -108,7 +108,7 @@ public final class SnapshotService {
     client.runTask(
         definition,
         repository -> {
-          RepositoryRoot root = repository.readRoot();
+          RepositoryRoot root = repository.readMountedRoot(state);
           if (state.backups().listRuns(BackupRun.Snapshot.class).stream()
               .anyMatch(run -> run.repository().equals(repositoryName) && run.sequence() > 0)) {
             root.checkMounted();

@@ -160,9 +160,7 @@ final class SnapshotSupervisor {
 
   private static BackupRequest registerSnapshot(
       Repository repository, BackupRun.Snapshot run, ClusterState state) throws IOException {
-    if (state.backups().repositoriesWithRoot().contains(run.repository())) {
-      repository.readRoot().checkMounted();
-    }
+    repository.readMountedRoot(state);
     Repository.Registration registration = repository.registerSnapshot(run, state.clusterUuid());
     return new BackupRequest.RecordRegistration(
         run.id(), registration.sequence(), registration.parents());

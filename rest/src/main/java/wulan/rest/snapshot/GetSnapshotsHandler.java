@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Function;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.coordinator.snapshot.RepositoryClient;
 import wulan.coordinator.snapshot.SnapshotService;
@@ -15,6 +16,7 @@ import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Ids;
 import wulan.runtime.Json;
+import wulan.state.ClusterState;
 
 /** {@code GET /_snapshot/{repository}/{snapshot}}. */
 record GetSnapshotsHandler(AdminContext context, SnapshotService service) implements RestHandler {
@@ -24,21 +26,28 @@ record GetSnapshotsHandler(AdminContext context, SnapshotService service) implem
     List<String> patterns = request.getList("snapshot");
     boolean required = !request.getBoolean("ignore_unavailable", false);
     boolean verbose = request.getBoolean("verbose", true);
-    RepositoryClient.Task<RestResponse> read =
-        repository -> {
-          ObjectNode json = Json.createObject();
-          ArrayNode snapshots = json.putArray("snapshots");
-          SnapshotRoutes.selectSnapshots(
-                  repositoryName, repository.readRoot().listSnapshots(), patterns, required)
-              .forEach(entry -> snapshots.add(renderSnapshot(entry, verbose)));
-          return RestResponse.ofJson(200, json);
-        };
+    Function<ClusterState, RepositoryClient.Task<RestResponse>> createRead =
+        state ->
+            repository -> {
+              ObjectNode json = Json.createObject();
+              ArrayNode snapshots = json.putArray("snapshots");
+              SnapshotRoutes.selectSnapshots(
+                      repositoryName,
+                      repository.readMountedRoot(state).listSnapshots(),
+                      patterns,
+                      required)
+                  .forEach(entry -> snapshots.add(renderSnapshot(entry, verbose)));
+              return RestResponse.ofJson(200, json);
+            };
     return context.prepareAction(
         request,
         (state, callback) ->
             service
                 .getClient()
-                .runTask(state.backups().getRepository(repositoryName), read, callback));
+                .runTask(
+                    state.backups().getRepository(repositoryName),
+                    createRead.apply(state),
+                    callback));
   }
 
   static ObjectNode renderSnapshot(SnapshotEntry entry, boolean verbose) {

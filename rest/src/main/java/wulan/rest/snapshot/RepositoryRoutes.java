@@ -15,6 +15,7 @@ import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Unit;
+import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 import wulan.state.Settings;
 import wulan.state.backup.BackupFailures;
@@ -100,21 +101,28 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
         request,
         (state, callback) ->
             service
-                .getVerifier()
-                .verifyRepository(
-                    state,
+                .getClient()
+                .runTask(
                     state.backups().getRepository(name),
-                    callback.onResult(
-                        nodes -> {
-                          ObjectNode json = Json.createObject();
-                          ObjectNode nodesJson = json.putObject("nodes");
-                          nodes.forEach(
-                              node ->
-                                  nodesJson
-                                      .putObject(node.getId().toString())
-                                      .put("name", node.name()));
-                          callback.onSuccess(RestResponse.ofJson(200, json));
-                        })));
+                    repository -> repository.readMountedRoot(state),
+                    callback.onResult(_ -> verifyNodes(state, name, callback))));
+  }
+
+  private void verifyNodes(ClusterState state, String name, Callback<RestResponse> callback) {
+    service
+        .getVerifier()
+        .verifyRepository(
+            state,
+            state.backups().getRepository(name),
+            callback.onResult(
+                nodes -> {
+                  ObjectNode json = Json.createObject();
+                  ObjectNode nodesJson = json.putObject("nodes");
+                  nodes.forEach(
+                      node ->
+                          nodesJson.putObject(node.getId().toString()).put("name", node.name()));
+                  callback.onSuccess(RestResponse.ofJson(200, json));
+                }));
   }
 
   private RestHandler.Action prepareCleanup(RestRequest request) {

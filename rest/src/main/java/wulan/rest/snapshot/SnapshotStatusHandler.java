@@ -72,7 +72,7 @@ record SnapshotStatusHandler(AdminContext context, SnapshotService service) impl
                           for (SnapshotEntry entry :
                               SnapshotRoutes.selectSnapshots(
                                   repositoryName,
-                                  repository.readRoot().listSnapshots(),
+                                  repository.readMountedRoot(state).listSnapshots(),
                                   names,
                                   required)) {
                             if (runs.stream().noneMatch(run -> run.id() == entry.runId())) {
