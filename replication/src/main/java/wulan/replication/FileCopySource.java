@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -14,6 +15,7 @@ import wulan.runtime.ShardId;
 final class FileCopySource implements RecoverySource.Transfer {
   private final ReplicationContext context;
   private final StoreDriver store;
+  private final boolean replacesFiles;
   private final TransferResource<PinnedCommit> pin;
   private final Cancellable slot;
   private final Consumer<String> onUnreadableFile;
@@ -22,6 +24,7 @@ final class FileCopySource implements RecoverySource.Transfer {
   private final Map<RecoveryMessages.ReadChunk, Boolean> permits = new HashMap<>();
 
   /**
+   * @param replacesFiles whether the target can have documents, which the file copy would delete
    * @param beforeCommit runs after the admission, before the store is committed and pinned
    * @param onUnreadableFile receives the name of a file that is unreadable or fails a checksum
    */
@@ -29,10 +32,12 @@ final class FileCopySource implements RecoverySource.Transfer {
       ReplicationContext context,
       ShardId shardId,
       StoreDriver store,
+      boolean replacesFiles,
       Runnable beforeCommit,
       Consumer<String> onUnreadableFile) {
     this.context = context;
     this.store = store;
+    this.replacesFiles = replacesFiles;
     this.onUnreadableFile = onUnreadableFile;
     this.pin = new TransferResource<>(context, shardId);
     this.slot =
@@ -85,7 +90,26 @@ final class FileCopySource implements RecoverySource.Transfer {
   }
 
   private void pinCommit() {
-    store.runTask(context.backgroundExecutor, ShardStore::pinLastCommit, pin);
+    store.runTask(context.backgroundExecutor, this::pinCheckedCommit, pin);
+  }
+
+  /** Runs in a pool. The check follows the pin, which records corrupt documents as lost. */
+  private PinnedCommit pinCheckedCommit(ShardStore shardStore) throws IOException {
+    PinnedCommit commit = shardStore.pinLastCommit();
+    try {
+      if (replacesFiles) {
+        shardStore.checkNoLostDocument();
+      }
+      return commit;
+    } catch (LostDocumentException exception) {
+      commit.close();
+      throw new StoreRefusedException(
+          "the target keeps its files, which can have an intact version of a lost document: "
+              + exception.getMessage());
+    } catch (IOException | RuntimeException exception) {
+      commit.close();
+      throw exception;
+    }
   }
 
   /** A failed read does not fail the primary. The store decides that when it verifies the file. */

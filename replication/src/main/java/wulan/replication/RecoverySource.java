@@ -132,6 +132,7 @@ final class RecoverySource {
               context,
               group.shardId,
               store,
+              !recovery.target.hasMatchedEmptyLog(),
               () -> recovery.retainAfter(group.log.getCommitPoint()),
               this::verifyFile));
     }

@@ -75,6 +75,7 @@ final class ReplicaProgress {
 
   private Mode mode = Mode.PROBING;
   private long session;
+  private boolean matchedEmptyLog;
   private boolean closed;
 
   // What the primary has sent.
@@ -225,6 +226,7 @@ final class ReplicaProgress {
     checkTransition(newSession > session, "start an older session");
     joinSeqNo = Math.max(joinSeqNo, requiredSeqNo);
     session = newSession;
+    matchedEmptyLog = false;
     mode = Mode.PROBING;
     durableSeqNo = -1;
     visibleSeqNo = -1;
@@ -236,9 +238,15 @@ final class ReplicaProgress {
   /** Records that the copy's log matches the primary's, and ends at {@code lastSeqNo}. */
   void startStreaming(long lastSeqNo) {
     checkTransition(mode == Mode.PROBING || mode == Mode.DIVERGED, "start streaming");
+    matchedEmptyLog = lastSeqNo < 0;
     mode = Mode.STREAMING;
     stalledLogTicks = 0;
     rewindTo(lastSeqNo + 1);
+  }
+
+  /** Returns whether the probe of the current session has shown that the copy had no operation. */
+  boolean hasMatchedEmptyLog() {
+    return matchedEmptyLog;
   }
 
   void switchToRecovery() {

@@ -216,6 +216,9 @@ public interface ShardStore extends Closeable {
    */
   PinnedCommit pinLastCommit() throws IOException;
 
+  /** Throws {@link LostDocumentException} if a live document of the last commit is lost. */
+  void checkNoLostDocument() throws IOException;
+
   /**
    * Like {@link #pinLastCommit}, in the form that a snapshot stores. Throws if a live document is
    * corrupt or lost.

@@ -62,6 +62,36 @@ final class FileCopyTest {
   }
 
   @Test
+  void staleCopyKeepsItsFilesUntilALostDocumentIsOverwritten() {
+    fixture.putDocument("lost", "1");
+    fallBehindATombstone(second);
+    first.getStore().markDocumentLost("lost");
+
+    second.startNode();
+    fixture.runForMillis(120_000);
+
+    assertThat(recovery.listMessages(RecoveryMessages.ListFiles.class)).isNotEmpty();
+    assertThat(recovery.listMessages(RecoveryMessages.FileList.class)).isEmpty();
+    assertThat(fixture.isActive(second)).isFalse();
+    assertThat(fixture.isActive(first)).isTrue();
+
+    fixture.putDocument("lost", "2");
+    fixture.assertConverges(List.of(first, second));
+    assertThat(recovery.countFileBytes()).isPositive();
+    fixture.waitUntil(() -> first.getStore().countRetainedResources() == 0);
+  }
+
+  @Test
+  void emptyCopyReceivesFilesWithALostDocument() {
+    first.getStore().markDocumentLost("sold");
+
+    fixture.addCopy(third, null);
+
+    fixture.assertConverges(fixture.nodes);
+    assertThat(recovery.countFileBytes()).isPositive();
+  }
+
+  @Test
   void commitOfTheSourceMayTakeAnyTime() {
     fixture.putDocument("uncommitted", "1");
     fixture.addCopy(third, null);

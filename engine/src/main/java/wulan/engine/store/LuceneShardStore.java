@@ -297,6 +297,19 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
+  public void checkNoLostDocument() throws IOException {
+    try (SegmentList segments = state.acquireSegments()) {
+      if (segments.listDiskSegments().stream().allMatch(file -> file.getLostRecords().isEmpty())
+          && segments.getValues().getFiles().stream()
+              .allMatch(file -> file.getLostIds().isEmpty())) {
+        return;
+      }
+    }
+    // A file also lists lost documents that are no longer live, which an export ignores.
+    exportLastCommit().close();
+  }
+
+  @Override
   public StoreExport exportLastCommit() throws IOException {
     PinnedCommit pin = pinRepairedCommit(false);
     CommitExport export = null;

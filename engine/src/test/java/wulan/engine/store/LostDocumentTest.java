@@ -83,6 +83,7 @@ class LostDocumentTest {
     for (ShardStore copy : List.of(store, replica)) {
       assertThatThrownBy(() -> copy.getDocument(ID, true))
           .isInstanceOf(LostDocumentException.class);
+      assertThatThrownBy(copy::checkNoLostDocument).isInstanceOf(LostDocumentException.class);
       assertThatThrownBy(copy::exportLastCommit).hasMessageContaining("document [id7]");
       assertThat(copy.getDocument("id2", true).source())
           .isEqualTo(history.getWholeOperation(2).source());
@@ -91,6 +92,7 @@ class LostDocumentTest {
 
       copy.applyOperations(INDEX, overwrite);
       copy.commitStore(new byte[0]);
+      copy.checkNoLostDocument();
       copy.exportLastCommit().close();
       copy.forceMerge(1);
       copy.refreshReader();

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.CorruptRecordException;
+import wulan.replication.LostDocumentException;
 import wulan.replication.Operation;
 import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
@@ -76,6 +77,7 @@ public final class MemoryStore implements ShardStore {
   private int openReaderCount;
   private InjectedFailure failure = () -> {};
   private @Nullable Fault fault;
+  private @Nullable Operation lostDocument;
   private boolean mergedSinceCommit;
   private boolean writesFail;
   private boolean soleCopy;
@@ -338,6 +340,22 @@ public final class MemoryStore implements ShardStore {
     appliedSeqNo = seqNo;
     visibleDocuments = new TreeMap<>(documents);
     return writeCommit(metadata);
+  }
+
+  /**
+   * Makes {@link #checkNoLostDocument} throw while the current version of {@code id} is committed.
+   */
+  public void markDocumentLost(String id) {
+    lostDocument = documents.get(id);
+  }
+
+  @Override
+  public void checkNoLostDocument() throws IOException {
+    Operation lost = lostDocument;
+    if (lost != null
+        && committed.documents.values().stream().anyMatch(live -> live.seqNo() == lost.seqNo())) {
+      throw new LostDocumentException("document [" + lost.id() + "] is corrupt");
+    }
   }
 
   /** Offers the padding file, and the encoded commit as several files. */
