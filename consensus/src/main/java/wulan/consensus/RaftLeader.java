@@ -85,7 +85,8 @@ final class RaftLeader {
   /** Appends {@code data}, with the next voter change if one is due, and replicates it. */
   void appendEntry(byte[] data) {
     long index = log.getLastIndex() + 1;
-    Configuration change = index == 1 ? null : planVoterChange();
+    Configuration change =
+        index == 1 ? null : index == firstIndex ? planSoleVoterAddressChange() : planVoterChange();
     if (change != null) {
       LOGGER.info(
           "changing the voters from {} to {}", getConfiguration().voters(), change.voters());
@@ -197,6 +198,19 @@ final class RaftLeader {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the configuration with the new address of a sole voter that has moved, or null. It
+   * changes no quorum, so the first entry of the term carries it. A follower chooses witnesses once
+   * that entry commits, and if they are lost, it must store its marks at this voter's address.
+   */
+  private @Nullable Configuration planSoleVoterAddressChange() {
+    Configuration configuration = getConfiguration();
+    return configuration.listOtherVoters(localMember.id()).isEmpty()
+            && !configuration.voters().contains(localMember)
+        ? configuration.withVoter(localMember)
+        : null;
   }
 
   /** Returns whether {@code member} has the ID of a voter that has not left its own address. */

@@ -275,6 +275,35 @@ class RaftDiskTest {
     group.commitEntry("after");
   }
 
+  /** The witnesses are lost too, so a new voter can store its marks only on the other voters. */
+  @Test
+  void forcedSoleVoterRebuildsAGroupAtANewAddress() throws IOException {
+    for (int seed = 0; seed < 20; seed++) {
+      RaftGroup group = new RaftGroup(seed, 3, 2);
+      Voter survivor = group.awaitLeader();
+      List<Voter> followers = group.listFollowers();
+      group.commitEntry("before");
+      // The followers can commit the entry before the leader has synced it.
+      group.runSeconds(1);
+      group.voters.forEach(voter -> voter.machine.killProcess());
+      group.witnesses.forEach(SimulatedMachine::killProcess);
+      group.allowForcedConfiguration();
+      SimulatedDisk disk = survivor.machine.getDisk().copyDisk();
+      UnsafeRecovery.forceSoleVoter(disk.getRoot(), survivor.getId());
+      Voter movedVoter = group.new Voter("voter-moved");
+      group.voters.set(group.voters.indexOf(survivor), movedVoter);
+      movedVoter.restartWithDisk(disk);
+      followers.forEach(voter -> voter.restartWithDisk(new SimulatedDisk()));
+      group.awaitConvergence();
+      group.commitEntry("without witnesses");
+
+      group.witnesses.forEach(group::startWitness);
+      group.runSeconds(1);
+      movedVoter.machine.killProcess();
+      group.commitEntry("after");
+    }
+  }
+
   @Test
   void failedFsyncStopsTheVoter() {
     RaftGroup group = new RaftGroup(8, 3, 1);
