@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -121,20 +122,119 @@ class ReroutedReindexTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A copied tombstone exempts only the documents of its own source index.",
-      withExceptions = AssertionError.class)
   void copiesADocumentAfterItsSourceWasReplaced() {
-    createIndices("replaced");
+    copyDeleteOfFormerRouting("replaced", "");
     createIndices("successor");
-    sendEvent(201, "PUT", "replaced", 1, 2);
-    sendEvent(404, "DELETE", "replaced", 0, 3);
-    sendReindex(200, "replaced", ",'query':{'match_none':{}}", "");
     cluster.sendExpecting(
         200, "POST", "/_reindex", "{'source':{'index':'replaced'},'dest':{'index':'successor'}}");
 
     cluster.sendExpecting(
         200, "POST", "/_reindex", "{'source':{'index':'successor'},'dest':{'index':'replaced-2'}}");
+
+    cluster.sendExpecting(200, "GET", "/replaced-2/_doc/1", null);
+  }
+
+  /** With one shard, the new source has the delete only as a marker of the edited document. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "merged;1;\"\"",
+        "merged-external;1;,'version_type':'external'",
+        "swapped;2;,'op_type':'create'",
+        "swapped-unrouted;2;,'routing':'discard'"
+      })
+  void copiesADocumentAfterALiveReindexOfItsSource(String alias, int shardCount, String options) {
+    copyDeleteOfFormerRouting(alias, options);
+    swapSource(alias, shardCount);
+    String routing = LiveReindexTest.findRouting(1);
+    cluster.sendExpecting(
+        200, "POST", "/" + alias + "/_update/1?routing=" + routing, "{'doc':{'views':1}}");
+
+    assertThat(sendReindex(200, alias, "", options).path("created").asInt()).isOne();
+
+    sendEvent(200, "PUT", alias + "-2", 1, 3);
+  }
+
+  @Test
+  void reportsEachDocumentOfABatchThatWaitsForTheDeletesOfItsSource() {
+    copyDeleteOfFormerRouting("batch", "");
+    swapSource("batch", 2);
+    String parameters = "?version_type=external&routing=" + LiveReindexTest.findRouting(1);
+    for (String id : List.of("00", "01", "02", "20", "21")) {
+      cluster.sendExpecting(201, "PUT", "/batch/_doc/" + id + parameters + "&version=1", "{}");
+      if (!id.endsWith("0")) {
+        cluster.sendExpecting(201, "PUT", "/batch-2/_doc/" + id + parameters + "&version=2", "{}");
+      }
+    }
+
+    JsonNode response = sendReindex(409, "batch", "", "");
+
+    assertThat(response.path("created").asInt()).isEqualTo(3);
+    assertThat(response.path("version_conflicts").asInt()).isEqualTo(3);
+    assertThat(response.path("failures").findValuesAsText("id")).containsExactly("01", "02", "21");
+  }
+
+  /** The backup has the delete of the former routing, but not that of the document's own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiedDeleteRefusesASourceThatHasOnlyAnEarlierDelete(boolean versioned) {
+    String current = "current-" + versioned;
+    String backup = "backup-" + versioned;
+    for (String alias : List.of(current, backup)) {
+      createIndices(alias);
+      sendEvent(201, "PUT", alias, 1, 2);
+      sendEvent(404, "DELETE", alias, 0, versioned ? 3 : 2);
+    }
+    if (versioned) {
+      sendEvent(200, "DELETE", current, 1, 4);
+    } else {
+      cluster.sendExpecting(
+          200, "DELETE", "/" + current + "/_doc/1?routing=" + LiveReindexTest.findRouting(1), null);
+    }
+    sendReindex(200, current, "", "");
+
+    cluster.sendExpecting(
+        409,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'%s'},'dest':{'index':'%s-2','version_type':'external'}}"
+            .formatted(backup, current));
+
+    cluster.sendExpecting(404, "GET", "/" + current + "-2/_doc/1", null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A source without the tombstone cannot be told from a backup that precedes it.",
+      withExceptions = AssertionError.class)
+  void copiesADocumentFromANewSourceThatLacksTheExpiredDelete() {
+    copyDeleteOfFormerRouting("expired", "");
+    cluster.sendExpecting(200, "PUT", "/expired-1/_settings", "{'index.gc_deletes':'0s'}");
+    cluster.sendExpecting(
+        201, "PUT", "/expired/_doc/2?routing=" + LiveReindexTest.findRouting(0), "{}");
+    swapSource("expired", 2);
+
+    sendReindex(200, "expired", "", "");
+  }
+
+  private static void copyDeleteOfFormerRouting(String alias, String destinationOptions) {
+    createIndices(alias);
+    sendEvent(201, "PUT", alias, 1, 2);
+    sendEvent(404, "DELETE", alias, 0, 3);
+    sendReindex(200, alias, ",'query':{'match_none':{}}", destinationOptions);
+  }
+
+  private static void swapSource(String alias, int shardCount) {
+    cluster.sendExpecting(
+        200, "PUT", "/" + alias + "-3", "{'settings':{'number_of_shards':" + shardCount + "}}");
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'%1$s'},'dest':{'index':'%1$s-3'},'swap_alias':'%1$s'}"
+            .formatted(alias));
   }
 
   private static void createIndices(String alias) {

@@ -185,6 +185,7 @@ class JobScenarioTest {
             null,
             1,
             null,
+            null,
             null);
     Runnable sendBatch =
         () ->
@@ -379,6 +380,7 @@ class JobScenarioTest {
             items,
             null,
             1,
+            null,
             null,
             null);
     NodeProcess worker = primary.getProcess();
