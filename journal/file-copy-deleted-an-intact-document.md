@@ -10,6 +10,6 @@
 
 **Cost.** The stale replica retries until the document is overwritten or deleted, even if it never had the document. The intact version is kept, but is not restored automatically.
 
-**What remains.** If the master has reallocated the replica, the unassigned files are deleted once the shard has all its copies. `RecoveryKnownIssuesTest` shows this.
+[Unassigned files](unassigned-files-had-an-intact-document.md) needed a second fix.
 
 **Tests.** `FileCopyTest.staleCopyKeepsItsFilesUntilALostDocumentIsOverwritten`, `FileCopyTest.emptyCopyReceivesFilesWithALostDocument` and `LostDocumentTest`.

@@ -98,7 +98,7 @@ final class FileCopySource implements RecoverySource.Transfer {
     PinnedCommit commit = shardStore.pinLastCommit();
     try {
       if (replacesFiles) {
-        shardStore.checkNoLostDocument();
+        LostDocumentException.checkNoIds(shardStore.listLostDocuments());
       }
       return commit;
     } catch (LostDocumentException exception) {

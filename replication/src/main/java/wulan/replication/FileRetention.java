@@ -11,6 +11,7 @@ import wulan.replication.log.TermHistory;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
@@ -28,21 +29,26 @@ final class FileRetention {
   private static final long FETCH_TIMEOUT_NANOS = Nanos.ofSeconds(5);
   private static final long FETCH_INTERVAL_NANOS = Nanos.ofSeconds(1);
 
+  /** The primary can find a corrupt document after it has answered. */
+  private static final long MAX_HISTORY_AGE_NANOS = Nanos.ofSeconds(5);
+
   private final ReplicationContext context;
   private final ShardId shardId;
   private final ShardLog log;
   private final Runnable onChange;
 
-  /** What the primary of {@link #historyTerm} has answered, or null. */
+  /** What the primary of {@link #historyRouting} has answered, or null. */
   private @Nullable CommittedHistory history;
 
-  private long historyTerm;
+  private ShardRouting historyRouting = ShardRouting.UNASSIGNED;
+  private long historyNanos;
   private boolean fetching;
 
   /** The primary term that lacks operations of these files, or 0. */
   private long retainedInTerm;
 
   private boolean orphanLogged;
+  private boolean refusalLogged;
 
   /** {@code onChange} runs when the result of {@link #mayDiscardFiles} can have changed. */
   FileRetention(ReplicationContext context, ShardId shardId, ShardLog log, Runnable onChange) {
@@ -110,9 +116,9 @@ final class FileRetention {
     if (primary == null) {
       return false;
     }
-    CommittedHistory known = history;
-    if (known == null || historyTerm != routing.primaryTerm()) {
-      fetchHistory(state, primary, routing.primaryTerm());
+    CommittedHistory known = findCurrentHistory(routing);
+    if (known == null) {
+      fetchHistory(state, primary, routing);
       return false;
     }
     long lastSeqNo = log.getLastSeqNo();
@@ -127,7 +133,7 @@ final class FileRetention {
     }
     long matchPoint = log.getTerms().findMatchPoint(known.terms(), lastSeqNo);
     if (matchPoint > known.commitPoint()) {
-      fetchHistory(state, primary, routing.primaryTerm()); // It has yet to commit these.
+      fetchHistory(state, primary, routing); // It has yet to commit these.
       return false;
     }
     return mayDiscardAfter(matchPoint, known.terms());
@@ -152,26 +158,45 @@ final class FileRetention {
     return false;
   }
 
-  private void fetchHistory(ClusterState state, ShardCopy primary, long primaryTerm) {
+  /** The recovery that has changed {@code routing} can have found a lost document. */
+  private @Nullable CommittedHistory findCurrentHistory(ShardRouting routing) {
+    return routing.equals(historyRouting)
+            && context.scheduler.getNanos() - historyNanos < MAX_HISTORY_AGE_NANOS
+        ? history
+        : null;
+  }
+
+  private void fetchHistory(ClusterState state, ShardCopy primary, ShardRouting routing) {
     if (fetching) {
       return;
     }
     fetching = true;
-    boolean repeated = history != null && historyTerm == primaryTerm;
+    boolean repeated = findCurrentHistory(routing) != null;
     context
         .recoveryLane
         .rpc()
         .callNode(
             requireNonNull(state.getNode(primary.nodeId())).getAddress(),
-            new RecoveryMessages.FetchHistory(shardId, primaryTerm),
+            new RecoveryMessages.FetchHistory(shardId, routing.primaryTerm()),
             FETCH_TIMEOUT_NANOS,
             Callback.createCallback(
                 fetched -> {
                   history = fetched;
-                  historyTerm = primaryTerm;
+                  historyRouting = routing;
+                  historyNanos = context.scheduler.getNanos();
+                  refusalLogged = false;
                   finishFetch(repeated ? FETCH_INTERVAL_NANOS : 0);
                 },
-                _ -> finishFetch(FETCH_INTERVAL_NANOS)));
+                this::handleFetchFailure));
+  }
+
+  private void handleFetchFailure(WulanException failure) {
+    if (failure.hasType(StoreFailures.REFUSED) && !refusalLogged) {
+      refusalLogged = true;
+      LOG.warn(
+          "shard {}: the files on this node are kept, because {}", shardId, failure.getMessage());
+    }
+    finishFetch(FETCH_INTERVAL_NANOS);
   }
 
   private void finishFetch(long delayNanos) {

@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import java.util.List;
+
 /**
  * One stored document was corrupt on the shard's only in-sync copy, which has recorded it as lost.
  * No other copy can supply it, so it is no {@link ShardStore.Fault}.
@@ -7,5 +9,12 @@ package wulan.replication;
 public final class LostDocumentException extends CorruptRecordException {
   public LostDocumentException(String description) {
     super(description + "; no in-sync copy had it intact, so overwrite or delete the document");
+  }
+
+  /** Throws an exception that names the first of {@code lostIds}, unless that is empty. */
+  public static void checkNoIds(List<String> lostIds) throws LostDocumentException {
+    if (!lostIds.isEmpty()) {
+      throw new LostDocumentException("document [" + lostIds.getFirst() + "] is corrupt");
+    }
   }
 }

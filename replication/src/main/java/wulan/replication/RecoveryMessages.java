@@ -63,7 +63,10 @@ final class RecoveryMessages {
   record ReadChunk(Header header, String name, long offset, int length)
       implements Request<ByteChunk> {}
 
-  /** Asks the primary of {@code primaryTerm} which operations the in-sync copies contain. */
+  /**
+   * Asks the primary of {@code primaryTerm} which operations the in-sync copies contain. Fails with
+   * {@link StoreFailures#REFUSED} while one of its documents is corrupt, unreadable or lost.
+   */
   @TypeId(6475)
   record FetchHistory(ShardId shardId, long primaryTerm) implements Request<CommittedHistory> {}
 

@@ -143,12 +143,16 @@ final class RecoverySource {
     requireTransfer(request.header(), FileCopySource.class).readChunk(request, reply);
   }
 
-  /** Describes what the in-sync copies hold, as evidence for deleting the files of another node. */
+  /**
+   * Describes what the in-sync copies hold, as evidence for deleting the files of another node. It
+   * refuses while those files can have the last intact version of a document.
+   */
   CommittedHistory describeHistory() {
     if (!group.isActive()) {
       throw ShardFailures.createNotPrimary(group.shardId, "its term is not established")
           .toException();
     }
+    store.losses.checkDocumentsIntact();
     ShardLog log = group.log;
     return new CommittedHistory(
         log.getTerms().extendHistory(group.primaryTerm, log.getLastSeqNo() + 1),

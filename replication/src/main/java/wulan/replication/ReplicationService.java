@@ -130,6 +130,7 @@ public final class ReplicationService {
     int copyCount = 0;
     int primaryCount = 0;
     int inSyncCount = 0;
+    long lostDocumentCount = 0;
     long maxRefreshLag = 0;
     for (LocalCopy copy : copies.listCopies()) {
       ShardCopy assignment = copy.getAssignment();
@@ -139,6 +140,7 @@ public final class ReplicationService {
       inSyncCount +=
           assignment != null && assignment.isVerifiedIn(context.identity.bootId()) ? 1 : 0;
       if (store != null) {
+        lostDocumentCount += store.losses.getLostDocumentCount();
         maxRefreshLag =
             Math.max(maxRefreshLag, copy.log.getCommitPoint() - store.applier.getRefreshedSeqNo());
       }
@@ -147,6 +149,7 @@ public final class ReplicationService {
         copyCount,
         primaryCount,
         inSyncCount,
+        lostDocumentCount,
         maxRefreshLag,
         context.writtenOperationCount,
         context.rejectedWriteCount,

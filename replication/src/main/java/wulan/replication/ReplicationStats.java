@@ -12,6 +12,7 @@ public record ReplicationStats(
     int copyCount,
     int primaryCount,
     int inSyncCopyCount,
+    long lostDocumentCount,
     long maxRefreshLagOperations,
     long writtenOperationCount,
     long rejectedWriteCount,

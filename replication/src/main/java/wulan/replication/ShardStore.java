@@ -216,8 +216,14 @@ public interface ShardStore extends Closeable {
    */
   PinnedCommit pinLastCommit() throws IOException;
 
-  /** Throws {@link LostDocumentException} if a live document of the last commit is lost. */
-  void checkNoLostDocument() throws IOException;
+  /** Returns the IDs of the live documents that are lost, as of all applied operations. */
+  List<String> listLostDocuments() throws IOException;
+
+  /**
+   * Returns false if no file lists a loss, or if {@link #listLostDocuments} has found none of them
+   * in a live document. Never blocks.
+   */
+  boolean mayHaveLostDocuments();
 
   /**
    * Like {@link #pinLastCommit}, in the form that a snapshot stores. Throws if a live document is

@@ -13,6 +13,7 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.IndexMetadata;
@@ -44,6 +45,7 @@ final class StoreDriver implements StoreApplier.Owner {
   private record FlushWaiter(long seqNo, Callback<Unit> callback) {}
 
   final StoreApplier applier;
+  final LossMonitor losses;
 
   private final ReplicationContext context;
   private final ShardLog log;
@@ -82,6 +84,7 @@ final class StoreDriver implements StoreApplier.Owner {
 
   StoreDriver(
       ReplicationContext context,
+      ShardId shardId,
       ShardLog log,
       ShardStore store,
       IndexMetadata index,
@@ -93,6 +96,7 @@ final class StoreDriver implements StoreApplier.Owner {
     this.maxUnflushedNanos =
         context.scheduler.getRandom().nextLong(MIN_UNFLUSHED_NANOS, MAX_UNFLUSHED_NANOS);
     this.applier = new StoreApplier(context, log, index, this);
+    this.losses = new LossMonitor(context, shardId, store, this);
   }
 
   long getAppliedSeqNo() {
@@ -167,6 +171,7 @@ final class StoreDriver implements StoreApplier.Owner {
     }
     commitDue = !committing && store.isCommitDue();
     startMaintenance();
+    losses.handleTick(nowNanos);
     checkFaults();
   }
 

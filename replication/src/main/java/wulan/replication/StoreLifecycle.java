@@ -305,7 +305,7 @@ final class StoreLifecycle {
 
   private void startDriver(OpenedStore opened, IndexMetadata index) {
     log.attachCommit(opened.position.seqNo, opened.position.terms);
-    StoreDriver driver = new StoreDriver(context, log, opened.store, index, listener);
+    StoreDriver driver = new StoreDriver(context, shardId, log, opened.store, index, listener);
     state = new Open(driver);
     driver.advanceStore();
     listener.onStableState();

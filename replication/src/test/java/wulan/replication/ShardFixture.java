@@ -115,6 +115,15 @@ final class ShardFixture {
 
   void putIndexSetting(String key, Object value) {
     IndexMetadata index = master.getState().getIndex(SHARD.index()).metadata();
+    putIndex(index, index.replicaCount(), index.settings().withSetting(key, value));
+  }
+
+  void setReplicaCount(int replicaCount) {
+    IndexMetadata index = master.getState().getIndex(SHARD.index()).metadata();
+    putIndex(index, replicaCount, index.settings());
+  }
+
+  private void putIndex(IndexMetadata index, int replicaCount, Settings settings) {
     master.commitBatch(
         builder ->
             builder.applyChange(
@@ -123,8 +132,8 @@ final class ShardFixture {
                         index.uuid(),
                         index.name(),
                         index.shardCount(),
-                        index.replicaCount(),
-                        index.settings().withSetting(key, value),
+                        replicaCount,
+                        settings,
                         index.mapping(),
                         index.aliases()))));
   }

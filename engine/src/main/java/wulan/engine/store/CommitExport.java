@@ -120,24 +120,7 @@ final class CommitExport implements StoreExport {
   }
 
   private static void checkSegment(SegmentView view, ValueFileSet values) throws IOException {
-    DiskSegment segment = (DiskSegment) view.segment();
-    for (long record : segment.getLostRecords()) {
-      if (view.isLiveWrite((int) record)) {
-        throw new LostDocumentException(
-            "the record of document " + segment.findIndexedIds(List.of(record)) + " is corrupt");
-      }
-    }
-    if (values.getFiles().stream().anyMatch(file -> !file.getLostIds().isEmpty())) {
-      view.visitLiveValues(
-          (value, id) -> {
-            if (values
-                .getFile(value.reference(), id)
-                .getLostIds()
-                .contains(value.reference().id())) {
-              throw new LostDocumentException("a value of document [" + id + "] is corrupt");
-            }
-          });
-    }
+    LostDocumentException.checkNoIds(LostDocuments.scanSegment(view, values));
   }
 
   private static void addValues(

@@ -62,6 +62,7 @@ final class LuceneShardStore implements ShardStore {
   private final CommitFiles commits;
   private final StoreState state;
   private final StoreHealth health;
+  private final LostDocuments lostDocuments;
   private final TailUsage usage;
   private final RetentionLeases leases = new RetentionLeases();
   private final FilterStatistics filterStatistics =
@@ -106,6 +107,7 @@ final class LuceneShardStore implements ShardStore {
       throw exception;
     }
     health = state.getHealth();
+    lostDocuments = new LostDocuments(state);
     usage = nodeMaintenance.createUsage();
     compactor =
         new SegmentCompactor(
@@ -297,16 +299,13 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
-  public void checkNoLostDocument() throws IOException {
-    try (SegmentList segments = state.acquireSegments()) {
-      if (segments.listDiskSegments().stream().allMatch(file -> file.getLostRecords().isEmpty())
-          && segments.getValues().getFiles().stream()
-              .allMatch(file -> file.getLostIds().isEmpty())) {
-        return;
-      }
-    }
-    // A file also lists lost documents that are no longer live, which an export ignores.
-    exportLastCommit().close();
+  public boolean mayHaveLostDocuments() {
+    return lostDocuments.mayHaveIds();
+  }
+
+  @Override
+  public List<String> listLostDocuments() throws IOException {
+    return lostDocuments.listIds();
   }
 
   @Override

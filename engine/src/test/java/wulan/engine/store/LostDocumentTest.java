@@ -83,7 +83,10 @@ class LostDocumentTest {
     for (ShardStore copy : List.of(store, replica)) {
       assertThatThrownBy(() -> copy.getDocument(ID, true))
           .isInstanceOf(LostDocumentException.class);
-      assertThatThrownBy(copy::checkNoLostDocument).isInstanceOf(LostDocumentException.class);
+      assertThat(copy.mayHaveLostDocuments()).isTrue();
+      assertThat(copy.listLostDocuments()).containsExactly(ID);
+      assertThat(copy.listLostDocuments()).as("from the cache").containsExactly(ID);
+      assertThat(copy.mayHaveLostDocuments()).isTrue();
       assertThatThrownBy(copy::exportLastCommit).hasMessageContaining("document [id7]");
       assertThat(copy.getDocument("id2", true).source())
           .isEqualTo(history.getWholeOperation(2).source());
@@ -92,7 +95,8 @@ class LostDocumentTest {
 
       copy.applyOperations(INDEX, overwrite);
       copy.commitStore(new byte[0]);
-      copy.checkNoLostDocument();
+      assertThat(copy.listLostDocuments()).isEmpty();
+      assertThat(copy.mayHaveLostDocuments()).isFalse();
       copy.exportLastCommit().close();
       copy.forceMerge(1);
       copy.refreshReader();

@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.CorruptRecordException;
-import wulan.replication.LostDocumentException;
 import wulan.replication.Operation;
 import wulan.replication.ShardClock;
 import wulan.replication.ShardStore;
@@ -163,7 +162,7 @@ public final class MemoryStore implements ShardStore {
   }
 
   /** Makes {@link #findFault} return {@code newFault}, as if a search or a merge had found it. */
-  public void setFault(Fault newFault) {
+  public void setFault(@Nullable Fault newFault) {
     fault = newFault;
   }
 
@@ -342,20 +341,20 @@ public final class MemoryStore implements ShardStore {
     return writeCommit(metadata);
   }
 
-  /**
-   * Makes {@link #checkNoLostDocument} throw while the current version of {@code id} is committed.
-   */
+  /** Makes the current version of {@code id} count as lost. */
   public void markDocumentLost(String id) {
     lostDocument = documents.get(id);
   }
 
   @Override
-  public void checkNoLostDocument() throws IOException {
+  public List<String> listLostDocuments() {
     Operation lost = lostDocument;
-    if (lost != null
-        && committed.documents.values().stream().anyMatch(live -> live.seqNo() == lost.seqNo())) {
-      throw new LostDocumentException("document [" + lost.id() + "] is corrupt");
-    }
+    return lost != null && lost.equals(documents.get(lost.id())) ? List.of(lost.id()) : List.of();
+  }
+
+  @Override
+  public boolean mayHaveLostDocuments() {
+    return !listLostDocuments().isEmpty();
   }
 
   /** Offers the padding file, and the encoded commit as several files. */

@@ -88,7 +88,7 @@ final class DrainCommand implements Callable<Integer> {
         : nodeName
             + " still has the files of "
             + storedCount
-            + " shards; if this lasts, see retained_files in _cluster/health";
+            + " shards; if this lasts, see retained_files in _cluster/health, and the node's log";
   }
 
   /** Returns null once the node has no copy. */

@@ -201,6 +201,10 @@ public final class NodeMetrics implements RequestObserver {
         "Writes refused with 429",
         () -> (double) stats.get().rejectedWriteCount());
     addCounter("wal_syncs", "Fsyncs of the WAL", () -> (double) stats.get().walSyncCount());
+    addGauge(
+        "lost_documents",
+        "Lost documents in the copies on this node",
+        () -> (double) stats.get().lostDocumentCount());
     addGauge("wal_segments", "WAL segments retained", () -> stats.get().walSegmentCount());
     addCounter(
         "recovery_sent_bytes",

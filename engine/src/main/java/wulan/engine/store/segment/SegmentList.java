@@ -18,6 +18,10 @@ public final class SegmentList implements AutoCloseable {
     public StoredRecord readRecord(boolean includeHead) throws IOException {
       return segment.readRecord(record, includeHead);
     }
+
+    public boolean isTombstone() throws IOException {
+      return segment.getDoc(record) == Segment.NONE;
+    }
   }
 
   private final List<Segment> segments;

@@ -50,6 +50,12 @@ public final class ValueFileSet implements AutoCloseable {
     return filesByOrigin.containsKey(reference.getOrigin());
   }
 
+  /** Returns whether the value's file lists it as lost. */
+  public boolean isLost(ValueReference reference) {
+    ValueFile file = filesByOrigin.get(reference.getOrigin());
+    return file != null && file.getLostIds().contains(reference.id());
+  }
+
   /** Returns the file that has a value of the document {@code documentId}. */
   public ValueFile getFile(ValueReference reference, String documentId)
       throws CorruptDataException {
