@@ -11,5 +11,6 @@ But `fields` and `stored_fields` omitted it from a keyword with that normalizer,
 
 **Tests.** `StoredValuesTest.fetchesAStoredTextThatARequestCouldNotAnalyze` and `fetchesTheTextsBesideOneThatIndexingHasSkipped`.
 
-**Still open.** `more_like_this` of such a document is a 400. The coordinator replaces the ID by the source, so a data node cannot tell it from a document in the request,
-and the larger budget would apply to every query. `StoredValuesTest.searchesLikeAStoredTextThatARequestCouldNotAnalyze` is expected to fail.
+**`more_like_this`** of such a document was a 400 too. The coordinator replaces the ID by the source, so a data node could not tell it from a document in the request,
+and the larger budget would have applied to every query. In format version 3, the query says how many of its documents were read from an index, and those share one budget of a stored text.
+It remains a limit, because the document can come from an index with another analysis. The test is `StoredValuesTest.searchesLikeAStoredTextThatARequestCouldNotAnalyze`.

@@ -8,6 +8,9 @@ import wulan.state.IndexMetadata;
 
 /** Interprets document sources for the primary. CPU-bound and thread-safe. */
 public interface DocumentProcessor {
+  /** The source of a live document, and the mapping version that it was validated against. */
+  record StoredSource(byte[] json, long mappingVersion) {}
+
   /**
    * Parses {@code source} so completely that indexing it cannot fail on any copy. Returns null if
    * the mapping covers it, or else a mapping patch with its new fields. Throws a 400 if invalid.
@@ -16,7 +19,7 @@ public interface DocumentProcessor {
    *     limit or a value would refuse {@code source}: what is stored already is accepted again.
    */
   @Nullable JsonNode validateDocument(
-      IndexMetadata index, String id, byte[] source, Supplier<byte @Nullable []> storedSource);
+      IndexMetadata index, String id, byte[] source, Supplier<@Nullable StoredSource> storedSource);
 
   /**
    * Returns true if {@code partial} alone shows that {@link #validateDocument} would return null

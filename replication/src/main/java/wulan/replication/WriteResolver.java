@@ -638,10 +638,12 @@ final class WriteResolver {
       }
     }
 
-    private byte @Nullable [] findLiveSource(String id) {
+    private DocumentProcessor.@Nullable StoredSource findLiveSource(String id) {
       try {
         StoredDocument latest = findLatest(id, true);
-        return latest == null ? null : latest.source();
+        return latest == null || latest.source() == null
+            ? null
+            : new DocumentProcessor.StoredSource(latest.source(), latest.mappingVersion());
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }

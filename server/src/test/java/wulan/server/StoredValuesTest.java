@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values are validated, indexed and returned as their source spells them. */
 class StoredValuesTest {
@@ -100,17 +99,19 @@ class StoredValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "more_like_this analyzes a stored document with the steps of a request.",
-      withExceptions = AssertionError.class)
   void searchesLikeAStoredTextThatARequestCouldNotAnalyze() {
     createIndexWithLaterCopies("similar", ".*@", "-".repeat(7000) + " sepeda");
+    cluster.sendExpecting(201, "PUT", "/similar/_doc/2?refresh", "{'title':'sepeda'}");
+    String body =
+        "{'query':{'more_like_this':{'fields':['description'],'min_doc_freq':1,'like':[%s]}}}";
+    String suppliedItem = "{'_id':'3','doc':{'title':'" + "-".repeat(7000) + "'}}";
 
+    JsonNode response =
+        cluster.sendExpecting(200, "POST", "/similar/_search", body.formatted("{'_id':'1'}"));
+
+    assertThat(response.at("/hits/hits").findValuesAsText("_id")).containsExactly("2");
     cluster.sendExpecting(
-        200,
-        "POST",
-        "/similar/_search",
-        "{'query':{'more_like_this':{'fields':['description'],'like':[{'_id':'1'}]}}}");
+        400, "POST", "/similar/_search", body.formatted(suppliedItem + ",{'_id':'1'}"));
   }
 
   @Test

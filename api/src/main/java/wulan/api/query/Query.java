@@ -232,6 +232,7 @@ public sealed interface Query {
    * Searches for the most significant terms of some texts and documents.
    *
    * @param fields empty for the index's default fields
+   * @param storedDocumentCount how many of the first {@code documents} were read from an index
    */
   @TypeId(27)
   record MoreLikeThis(
@@ -241,7 +242,8 @@ public sealed interface Query {
       TermSelection selection,
       @Nullable String analyzer,
       String minimumShouldMatch,
-      @Since(3) boolean skipsUnsupportedFields)
+      @Since(3) boolean skipsUnsupportedFields,
+      @Since(value = 3, droppable = true) int storedDocumentCount)
       implements Query {}
 
   /**

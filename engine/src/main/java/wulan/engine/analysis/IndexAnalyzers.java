@@ -28,6 +28,7 @@ public final class IndexAnalyzers {
   private final AnalysisSettings settings;
   private final NamedAnalyzer keywordAnalyzer;
   private final StepBudget.Origin storedTextOrigin;
+  private final boolean hasKeywordsPattern;
   private final Map<String, NamedAnalyzer> analyzers = new ConcurrentHashMap<>();
   private final Map<String, NamedAnalyzer> normalizers = new ConcurrentHashMap<>();
 
@@ -36,9 +37,11 @@ public final class IndexAnalyzers {
     this.settings = settings;
     keywordAnalyzer = createNormalizerChain("keyword", List.of(), List.of());
     JsonNode definitions = settings.definitions();
+    hasKeywordsPattern = definitions.findValue("keywords_pattern") != null;
     boolean hasPatterns =
-        Stream.of("pattern", "patterns", "keywords_pattern")
-            .anyMatch(option -> definitions.findValue(option) != null);
+        hasKeywordsPattern
+            || Stream.of("pattern", "patterns")
+                .anyMatch(option -> definitions.findValue(option) != null);
     storedTextOrigin =
         hasPatterns && settings.analysisVersion() < 3
             ? StepBudget.Origin.STORED_WITHOUT_LIMIT
@@ -77,6 +80,21 @@ public final class IndexAnalyzers {
   /** Returns the origin that determines the steps of regular expressions on committed texts. */
   public StepBudget.Origin getStoredTextOrigin() {
     return storedTextOrigin;
+  }
+
+  /** Returns whether a release without limits can have run a regular expression on a text. */
+  public boolean mayPredateLimits() {
+    return storedTextOrigin == StepBudget.Origin.STORED_WITHOUT_LIMIT;
+  }
+
+  /** As {@link #getStoredTextOrigin}, for a text that a primary has validated for its field. */
+  public StepBudget.Origin getValidatedTextOrigin() {
+    return mayPredateLimits() ? StepBudget.Origin.VALIDATED : storedTextOrigin;
+  }
+
+  /** Returns whether a text can have been committed before a regular expression has run on it. */
+  public boolean hasUnvalidatedPattern() {
+    return hasKeywordsPattern && mayPredateLimits();
   }
 
   public boolean isConfigured(String analyzerName) {

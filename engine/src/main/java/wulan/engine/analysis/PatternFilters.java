@@ -28,10 +28,14 @@ final class PatternFilters {
       super(input);
     }
 
+    StepBudget createBudget() {
+      return StepBudget.createForText();
+    }
+
     @Override
     public void reset() throws IOException {
       super.reset();
-      budget = StepBudget.createForText();
+      budget = createBudget();
     }
   }
 
@@ -43,6 +47,11 @@ final class PatternFilters {
     KeywordMarker(TokenStream input, BoundedPattern pattern) {
       super(input);
       this.pattern = pattern;
+    }
+
+    @Override
+    StepBudget createBudget() {
+      return StepBudget.createLimitedForText();
     }
 
     @Override

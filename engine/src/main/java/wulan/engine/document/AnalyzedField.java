@@ -23,6 +23,7 @@ public final class AnalyzedField extends Field {
     }
     return gap
         + StepBudget.runInStoredScope(
-            field.storedTextOrigin, () -> terms.emitTerms(stringValue(), consumer));
+            field.analyzers.getValidatedTextOrigin(),
+            () -> terms.emitTerms(stringValue(), consumer));
   }
 }

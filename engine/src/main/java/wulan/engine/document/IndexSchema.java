@@ -101,6 +101,10 @@ public final class IndexSchema {
    * Returns the paths that {@code field} indexes: its own or its parent's, and those copied to it.
    */
   public List<String> listSourcePaths(SchemaField field) {
+    return listSourcePaths(mapping, field);
+  }
+
+  private static List<String> listSourcePaths(Mapping mapping, SchemaField field) {
     String sourcePath =
         field.getMapping().multiField() ? field.getMapping().getParentPath() : field.getPath();
     List<String> paths = new ArrayList<>(List.of(sourcePath));
@@ -110,6 +114,27 @@ public final class IndexSchema {
       }
     }
     return paths;
+  }
+
+  /** Returns the origin for analyzing the texts of {@code field} in any stored document. */
+  public StepBudget.Origin getTextOrigin(SchemaField field) {
+    return analyzers.mayPredateLimits()
+            && listValidatedPaths(field, 1).containsAll(listSourcePaths(field))
+        ? analyzers.getValidatedTextOrigin()
+        : analyzers.getStoredTextOrigin();
+  }
+
+  /**
+   * Returns the source paths all of whose texts for {@code field} a write at {@code mappingVersion}
+   * has analyzed too.
+   */
+  List<String> listValidatedPaths(SchemaField field, long mappingVersion) {
+    Mapping earlierMapping = mapping.getAtVersion(mappingVersion);
+    FieldMapping earlierField = earlierMapping.fields().get(field.getPath());
+    return earlierField == null
+            || earlierField.getInt("ignore_above", Integer.MAX_VALUE) < field.ignoreAbove
+        ? List.of()
+        : listSourcePaths(earlierMapping, field);
   }
 
   /**
@@ -155,7 +180,7 @@ public final class IndexSchema {
    */
   public List<Document> parseDocument(Operation operation) {
     return StepBudget.runInStoredScope(
-        analyzers.getStoredTextOrigin(),
+        analyzers.getValidatedTextOrigin(),
         () ->
             SourceIndexer.parseDocuments(
                 getSchemaAt(operation.mappingVersion()),

@@ -29,7 +29,8 @@ interface RefusalPolicy {
   boolean skipsValue(Reason reason, JsonParser parser, long containerOffset) throws IOException;
 
   /** Returns the budget for the current scalar if the request is not charged for its analysis. */
-  default @Nullable StepBudget findSeparateBudget(JsonParser parser) throws IOException {
+  default @Nullable StepBudget findSeparateBudget(JsonParser parser, SchemaField field)
+      throws IOException {
     return null;
   }
 }

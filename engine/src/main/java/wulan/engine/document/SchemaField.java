@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.apache.lucene.document.InetAddressPoint;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.Term;
@@ -64,7 +63,7 @@ public final class SchemaField {
   final boolean listedInFieldNames;
   final int ignoreAbove;
   final int analysisVersion;
-  final StepBudget.Origin storedTextOrigin;
+  final IndexAnalyzers analyzers;
 
   /** That of a {@code scaled_float}, or 0. */
   private final double scalingFactor;
@@ -84,7 +83,7 @@ public final class SchemaField {
             ? null
             : parent.getType() == FieldType.NESTED ? parent.getPath() : parent.nestedPath;
     analysisVersion = analyzers.getSettings().analysisVersion();
-    storedTextOrigin = analyzers.getStoredTextOrigin();
+    this.analyzers = analyzers;
     dateFormat = mapping.getDateFormat(analysisVersion);
     indexed = mapping.isIndexed();
     docValues = mapping.hasDocValues();
@@ -232,16 +231,12 @@ public final class SchemaField {
   }
 
   /**
-   * Runs {@code task}, which analyzes committed texts, within the limits that indexing them has.
+   * Returns whether the analysis of a committed {@code text} fails within the limits of {@code
+   * origin}.
    */
-  public <T> T analyzeStoredTexts(Supplier<T> task) {
-    return StepBudget.runInStoredScope(storedTextOrigin, task::get);
-  }
-
-  /** Returns whether indexing skips a committed {@code text}, because its analysis fails. */
-  public boolean skipsStoredText(String text) {
+  public boolean skipsStoredText(String text, StepBudget.Origin origin) {
     try {
-      analyzeStoredTexts(() -> TokenChecker.checkTokens(this, text, _ -> {}));
+      StepBudget.runInStoredScope(origin, () -> TokenChecker.checkTokens(this, text, _ -> {}));
       return false;
     } catch (WulanException _) {
       return true;

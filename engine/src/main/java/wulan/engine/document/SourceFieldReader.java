@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourcePaths;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.GeoPoint;
@@ -22,6 +23,7 @@ public final class SourceFieldReader {
   private final SchemaField field;
   private final List<String> sourcePaths;
   private final DateFormat dateFormat;
+  private final StepBudget.Origin textOrigin;
 
   /** A {@code format} on a field that is not a date is a 400. */
   public SourceFieldReader(IndexSchema schema, SchemaField field, @Nullable String format) {
@@ -35,6 +37,7 @@ public final class SourceFieldReader {
     }
     this.field = field;
     this.sourcePaths = schema.listSourcePaths(field);
+    this.textOrigin = schema.getTextOrigin(field);
     this.dateFormat = field.getDateFormat().withRequestPattern(format);
   }
 
@@ -84,7 +87,8 @@ public final class SourceFieldReader {
     return switch (field.getType()) {
       case TEXT, BINARY -> TextNode.valueOf(text);
       case KEYWORD, IP ->
-          TextNode.valueOf(field.formatValue(field.analyzeStoredTexts(() -> field.toTerm(text))));
+          TextNode.valueOf(
+              field.formatValue(StepBudget.runInStoredScope(textOrigin, () -> field.toTerm(text))));
       case DATE -> TextNode.valueOf(dateFormat.formatMillis(field.toSortableLong(text)));
       case BOOLEAN -> BooleanNode.valueOf(!text.isEmpty() && field.toSortableLong(text) == 1);
       case LONG, INTEGER, SHORT, BYTE -> {

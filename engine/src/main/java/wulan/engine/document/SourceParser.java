@@ -339,7 +339,7 @@ final class SourceParser {
   private void parseValue(SchemaField field, Scope scope) throws IOException {
     StepBudget separateBudget =
         (field.isAnalyzed() || field.normalized) && parser.currentToken().isScalarValue()
-            ? refusalPolicy.findSeparateBudget(parser)
+            ? refusalPolicy.findSeparateBudget(parser, field)
             : null;
     if (separateBudget == null) {
       valueParser.parseValue(parser, field, scope.document());

@@ -29,7 +29,10 @@ public final class SourceProcessor implements DocumentProcessor {
 
   @Override
   public @Nullable JsonNode validateDocument(
-      IndexMetadata index, String id, byte[] source, Supplier<byte @Nullable []> storedSource) {
+      IndexMetadata index,
+      String id,
+      byte[] source,
+      Supplier<@Nullable StoredSource> storedSource) {
     return new SourceValidator(schemas.getSchema(index), id, source, storedSource)
         .validateSource(formatVersion.getAsInt());
   }

@@ -6,10 +6,13 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.DocumentProcessor.StoredSource;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
@@ -37,7 +40,7 @@ final class SourceValidator {
   private final IndexSchema schema;
   private final String id;
   private final byte[] source;
-  private final Supplier<byte @Nullable []> storedSourceSupplier;
+  private final Supplier<@Nullable StoredSource> storedSourceSupplier;
   private final long maxBytes = Limit.INDEXING_MEMORY.getValue();
   private final NumberKinds numberKinds = new NumberKinds();
 
@@ -51,7 +54,7 @@ final class SourceValidator {
       IndexSchema schema,
       String id,
       byte[] source,
-      Supplier<byte @Nullable []> storedSourceSupplier) {
+      Supplier<@Nullable StoredSource> storedSourceSupplier) {
     this.schema = schema;
     this.id = id;
     this.source = source;
@@ -66,14 +69,17 @@ final class SourceValidator {
     } catch (WulanException refusal) {
       failure = refusal;
     }
-    byte[] storedSource = storedSourceSupplier.get();
+    StoredSource storedSource = storedSourceSupplier.get();
     if (storedSource == null) {
       throw failure;
     }
-    StoredValueSet storedValues = new StoredValueSet(schema, storedSource);
+    StoredValueSet storedValues = new StoredValueSet(schema, storedSource.json());
     // The last attempt maps no field for a stored value, since that can exceed a limit.
     for (boolean mapsStoredValues : new boolean[] {true, false}) {
-      policyFactory = () -> new StoredValuePolicy(storedValues, formatVersion, mapsStoredValues);
+      policyFactory =
+          () ->
+              new StoredValuePolicy(
+                  storedValues, storedSource.mappingVersion(), formatVersion, mapsStoredValues);
       try {
         return validateOnce();
       } catch (WulanException refusal) {
@@ -86,12 +92,27 @@ final class SourceValidator {
   /** Exempts the values that the stored version of the document has. */
   private final class StoredValuePolicy implements RefusalPolicy {
     private final StoredValueSet storedValues;
+    private final long storedMappingVersion;
     private final int formatVersion;
     private final boolean mapsStoredValues;
     private final StepBudget storedTextBudget;
 
-    StoredValuePolicy(StoredValueSet storedValues, int formatVersion, boolean mapsStoredValues) {
+    /**
+     * For the stored texts that a later mapping adds to a field, if copies analyze without a limit.
+     * Their analysis must complete here, so an excess is a refusal.
+     */
+    private final StepBudget remappedTextBudget =
+        StepBudget.createShared(schema.getAnalyzers().getStoredTextOrigin());
+
+    private final Map<String, List<String>> validatedPathsByField = new HashMap<>();
+
+    StoredValuePolicy(
+        StoredValueSet storedValues,
+        long storedMappingVersion,
+        int formatVersion,
+        boolean mapsStoredValues) {
       this.storedValues = storedValues;
+      this.storedMappingVersion = storedMappingVersion;
       this.formatVersion = formatVersion;
       this.mapsStoredValues = mapsStoredValues;
       // Before format version 3, a failing text is refused, so it gets the steps of a copy.
@@ -99,7 +120,7 @@ final class SourceValidator {
           StepBudget.createShared(
               formatVersion >= 3
                   ? StepBudget.Origin.REQUEST
-                  : schema.getAnalyzers().getStoredTextOrigin());
+                  : schema.getAnalyzers().getValidatedTextOrigin());
     }
 
     @Override
@@ -110,12 +131,28 @@ final class SourceValidator {
             case REFUSED_SINCE_FORMAT_3 -> formatVersion >= 3;
             case UNMAPPED -> !mapsStoredValues;
           }
+          && !remappedTextBudget.isExceeded()
           && storedValues.containsValue(parser, source, containerOffset);
     }
 
     @Override
-    public @Nullable StepBudget findSeparateBudget(JsonParser parser) throws IOException {
-      return storedValues.containsValue(parser, source, -1) ? storedTextBudget : null;
+    public @Nullable StepBudget findSeparateBudget(JsonParser parser, SchemaField field)
+        throws IOException {
+      if (!storedValues.containsValue(parser, source, -1)) {
+        return null;
+      }
+      return !schema.getAnalyzers().mayPredateLimits() || isValidatedText(parser, field)
+          ? storedTextBudget
+          : remappedTextBudget;
+    }
+
+    /** Returns whether the stored version has had the current scalar analyzed for {@code field}. */
+    private boolean isValidatedText(JsonParser parser, SchemaField field) throws IOException {
+      return storedValues.containsExactValue(parser, source, -1)
+          && validatedPathsByField
+              .computeIfAbsent(
+                  field.getPath(), _ -> schema.listValidatedPaths(field, storedMappingVersion))
+              .contains(StoredValueSet.getDottedPath(parser).substring(1));
     }
   }
 
@@ -159,8 +196,8 @@ final class SourceValidator {
       return walk;
     }
     WulanException refusal = createCostFailure(requireNonNull(exceededCost));
-    byte[] storedSource = storedSourceSupplier.get();
-    walk = storedSource == null ? null : tryWalkEdit(storedSource);
+    StoredSource storedSource = storedSourceSupplier.get();
+    walk = storedSource == null ? null : tryWalkEdit(storedSource.json());
     if (walk == null) {
       throw refusal;
     }
@@ -226,12 +263,12 @@ final class SourceValidator {
 
   /** Refuses the nested objects and the misreadable values that the stored version lacks. */
   private void checkAgainstStoredSource(Walk walk) {
-    byte[] storedSource = storedSourceSupplier.get();
+    StoredSource storedSource = storedSourceSupplier.get();
     IndexingCost storedCost = IndexingCost.createUpperBound(Long.MAX_VALUE, 0);
     Set<ValueParser.FieldValue> storedValues =
         storedSource == null
             ? Set.of()
-            : SourceIndexer.walkStoredSource(schema, storedSource, storedCost);
+            : SourceIndexer.walkStoredSource(schema, storedSource.json(), storedCost);
     if (walk.cost().getNestedObjectCount()
         > Math.max(schema.getMaxNestedObjectCount(), storedCost.getNestedObjectCount())) {
       throw MappingErrors.createParsingError(

@@ -46,10 +46,16 @@ final class StoredValueSet {
    * @param containerOffset where that value starts in {@code source}; negative for a scalar
    */
   boolean containsValue(JsonParser parser, byte[] source, long containerOffset) throws IOException {
+    return containsExactValue(parser, source, containerOffset)
+        || hashLeaves(parser, source, containerOffset).allMatch(getUnindexedHashes()::contains);
+  }
+
+  /** As {@link #containsValue}, but only in the same notation. */
+  boolean containsExactValue(JsonParser parser, byte[] source, long containerOffset)
+      throws IOException {
     long valueHash =
         readValue(parser, source, containerOffset, value -> hashTree(value, false, _ -> {}));
-    return exactHashes.contains(hashExactPath(parser, valueHash))
-        || hashLeaves(parser, source, containerOffset).allMatch(getUnindexedHashes()::contains);
+    return exactHashes.contains(hashExactPath(parser, valueHash));
   }
 
   private LongHashSet getUnindexedHashes() {
@@ -159,7 +165,8 @@ final class StoredValueSet {
     return hash;
   }
 
-  private static String getDottedPath(JsonParser parser) {
+  /** Returns the path of the current value, with a dot before each segment. */
+  static String getDottedPath(JsonParser parser) {
     StringBuilder path = new StringBuilder();
     for (JsonStreamContext context = getEnclosingContext(parser);
         !context.inRoot();

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.NamedAnalyzer;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.runtime.regex.StepBudget;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.GeoPoint;
@@ -159,7 +158,7 @@ final class ValueParser {
   /**
    * Throws a 400 if the analysis of a committed {@code text} fails, so that the other values of its
    * document are indexed. That is possible if the text predates the mapping that leads it to {@code
-   * field}, or the limits of regular expressions.
+   * field}, or the validation of a {@code keywords_pattern}.
    */
   private void checkStoredText(String text, SchemaField field) throws IOException {
     NamedAnalyzer analyzer = field.getIndexAnalyzer();
@@ -167,7 +166,7 @@ final class ValueParser {
       if (!analyzer.knownIndexable().test(text)) {
         TokenChecker.checkTokens(field, text, _ -> {});
       }
-    } else if (mayPredateLimits(field) && !analyzer.knownIndexable().test(text)) {
+    } else if (field.analyzers.hasUnvalidatedPattern() && !analyzer.knownIndexable().test(text)) {
       try {
         analyzer.terms().emitTerms(text, (_, _) -> {});
       } catch (WulanException failure) {
@@ -182,10 +181,6 @@ final class ValueParser {
    */
   private boolean mayPredateMapping(SchemaField field) {
     return !format1 && (copiedByLaterMapping || field.getMapping().isRevisedLater());
-  }
-
-  private static boolean mayPredateLimits(SchemaField field) {
-    return field.storedTextOrigin == StepBudget.Origin.STORED_WITHOUT_LIMIT;
   }
 
   private void checkTokens(String text, SchemaField field, IndexingCost tokenCost) {
@@ -235,7 +230,7 @@ final class ValueParser {
           ? field.toTerm(text)
           : cost.countCharFilterGrowth(() -> field.toTerm(text));
     } catch (WulanException failure) {
-      if (mayPredateLimits(field) && !mayPredateMapping(field)) {
+      if (field.analyzers.mayPredateLimits() && !mayPredateMapping(field)) {
         unindexedPaths.add(field.getPath());
       }
       throw failure;

@@ -18,6 +18,7 @@ import wulan.engine.query.QueryCompiler;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.IndexSettings;
 
 /** Highlights the matches of one query in the sources of one index. Used by one thread. */
@@ -91,6 +92,7 @@ public final class Highlighter {
         };
     int maxLength = IndexSettings.MAX_HIGHLIGHTED_LENGTH.getValue(schema.getSettings());
     int ignoreAbove = field.getMapping().getInt("ignore_above", Integer.MAX_VALUE);
+    StepBudget.Origin fieldOrigin = schema.getTextOrigin(field);
     return source -> {
       List<String> values = SourcePaths.findTexts(source, fieldPaths);
       values.removeIf(value -> value.length() > ignoreAbove);
@@ -103,14 +105,24 @@ public final class Highlighter {
                 + maxLength
                 + "], the maximum for highlighting; set [max_analyzer_offset] or raise [index.highlight.max_analyzed_offset]");
       }
-      Supplier<List<String>> task = () -> fragmentFinder.apply(values);
+      // No primary has run the analysis of a part of a value, or that of another field.
+      boolean repeatsIndexing =
+          options.maxAnalyzerOffset() == null
+              && options.matchedFields().isEmpty()
+              && values.stream()
+                  .allMatch(value -> value.indexOf(FieldHighlighting.VALUE_SEPARATOR) < 0);
+      StepBudget.Origin origin =
+          repeatsIndexing ? fieldOrigin : schema.getAnalyzers().getStoredTextOrigin();
+      Supplier<List<String>> task =
+          () -> StepBudget.runInStoredScope(origin, () -> fragmentFinder.apply(values));
       try {
-        return field.analyzeStoredTexts(task);
+        return task.get();
       } catch (WulanException failure) {
-        if (failure.getFailure().status() != 400 || !values.removeIf(field::skipsStoredText)) {
+        if (failure.getFailure().status() != 400
+            || !values.removeIf(value -> field.skipsStoredText(value, origin))) {
           throw failure;
         }
-        return field.analyzeStoredTexts(task);
+        return task.get();
       }
     };
   }

@@ -55,6 +55,7 @@ import wulan.engine.index.Cancellation;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.IndexSettings;
 import wulan.state.mapping.FieldType;
 
@@ -71,6 +72,10 @@ final class Compilation {
   final IndexSchema schema;
   final ValueQueries values;
   final PatternQueries patterns;
+
+  /** The steps of all stored documents that {@code more_like_this} names. */
+  final StepBudget storedTextBudget;
+
   final Map<String, Query> namedQueries = new LinkedHashMap<>();
   final List<Nested> innerHitsQueries = new ArrayList<>();
   private final @Nullable String outermostPath;
@@ -85,6 +90,7 @@ final class Compilation {
     this.outermostPath = nestedPath;
     this.values = new ValueQueries(compiler);
     this.patterns = compiler.patterns;
+    this.storedTextBudget = StepBudget.createShared(schema.getAnalyzers().getStoredTextOrigin());
   }
 
   /** Compiles a whole query, whose matches do not depend on whether its scores are needed. */

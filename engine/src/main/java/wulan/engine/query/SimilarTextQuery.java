@@ -74,15 +74,26 @@ final class SimilarTextQuery extends Query {
           Analyzer searchAnalyzer =
               FieldMatch.selectAnalyzer(compilation, field, request.analyzer(), false);
           countTerms(field, searchAnalyzer, request.texts(), textFrequencies);
-          for (JsonNode document : request.documents()) {
-            countTerms(
-                field,
-                field.getIndexAnalyzer().analyzer(),
-                SourcePaths.findTexts(document, schema.listSourcePaths(field)),
-                documentFrequencies);
-          }
+          List<JsonNode> documents = request.documents();
+          int storedCount = request.storedDocumentCount();
+          countDocumentTerms(schema, field, documents.subList(storedCount, documents.size()));
+          compilation.storedTextBudget.runInSharedScope(
+              () -> {
+                countDocumentTerms(schema, field, documents.subList(0, storedCount));
+                return true;
+              });
         }
       }
+    }
+  }
+
+  private void countDocumentTerms(IndexSchema schema, SchemaField field, List<JsonNode> documents) {
+    for (JsonNode document : documents) {
+      countTerms(
+          field,
+          field.getIndexAnalyzer().analyzer(),
+          SourcePaths.findTexts(document, schema.listSourcePaths(field)),
+          documentFrequencies);
     }
   }
 

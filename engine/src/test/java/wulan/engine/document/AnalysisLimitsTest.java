@@ -17,15 +17,21 @@ import org.apache.lucene.document.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.AnalyzeRequest;
 import wulan.api.query.Query;
 import wulan.engine.store.MetaFields;
+import wulan.replication.DocumentProcessor.StoredSource;
 import wulan.state.IndexMetadata;
 
 /** Building and running an analyzer takes bounded work, and gives the same result on any node. */
 class AnalysisLimitsTest {
   private static final String MAPPING = "{'properties':{'title':{'type':'text','analyzer':'a'}}}";
   private static final String BACKTRACKING_PATTERN = "([a-z]+[0-9]*){1,12}[0-9]";
+
+  /** Exceeds the steps of a stored text on the letter x, mostly by the weight of its probes. */
+  private static final String COSTLY_PATTERN = "x" + "(|)".repeat(16) + "(?=y{9000000})";
+
   private static final String LONG_WORD = "wk".repeat(40);
 
   private final SchemaValidator validator = new SchemaValidator(SCHEMAS, _ -> Query.MATCH_ALL);
@@ -81,7 +87,10 @@ class AnalysisLimitsTest {
     assertThat(listIndexedTerms(index, source)).containsExactly("sepeda");
     assertThat(
             new SourceValidator(
-                    SCHEMAS.getSchema(index), "1", toBytes(source), () -> toBytes(source))
+                    SCHEMAS.getSchema(index),
+                    "1",
+                    toBytes(source),
+                    () -> new StoredSource(toBytes(source), 1))
                 .validateSource(2))
         .isNull();
   }
@@ -97,8 +106,71 @@ class AnalysisLimitsTest {
   }
 
   @Test
-  void marksOnlyTheFieldOfAnEarlierTextThatExceedsTheStoredBudget() {
-    IndexMetadata index = createVersion2Index("x" + "(|)".repeat(30) + "(?=y{9000000})");
+  void refusesToAddAStoredTextToAFieldWhoseAnalysisDoesNotComplete() {
+    IndexMetadata original =
+        addMapping(
+            createVersion2Index(BACKTRACKING_PATTERN), "{'properties':{'note':{'type':'text'}}}");
+    IndexMetadata index =
+        addMapping(original, "{'properties':{'note':{'type':'text','copy_to':'title'}}}");
+    String source = "{'note':'" + LONG_WORD + "'}";
+
+    validateUnchangedSource(index, "{'note':'sepeda'}", original, 3);
+    assertRefusal(() -> validateUnchangedSource(index, source, original, 3), "steps");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "filter pattern_replace pattern",
+        "filter pattern_capture patterns",
+        "char_filter pattern_replace pattern",
+        "tokenizer pattern pattern"
+      })
+  void keepsAnEarlierTextThatExceedsTheStoredBudget(String component) {
+    String[] words = component.split(" ");
+    IndexMetadata index =
+        toVersion2(createPatternIndex(words[0], words[1], words[2], COSTLY_PATTERN));
+    String source = "{'title':'x'}";
+
+    assertThat(listIndexedTerms(index, source)).containsExactly("x");
+    validateUnchangedSource(index, source, index, 2);
+    validateUnchangedSource(index, source, index, 3);
+    assertRefusal(() -> validateWrite(index, source, "{'title':'xx'}"), "steps");
+  }
+
+  @Test
+  void keepsAnEarlierTextOfALaterFieldThatExceedsTheStoredBudget() {
+    String field = "{'properties':{'note':{'type':'text','analyzer':'a'%s}}}";
+    IndexMetadata original = addMapping(createVersion2Index(COSTLY_PATTERN), field.formatted(""));
+    IndexMetadata index = addMapping(original, field.formatted(",'search_analyzer':'standard'"));
+    String source = "{'note':'x'}";
+
+    assertThat(listIndexedTerms(index, source)).containsExactly("x");
+    validateUnchangedSource(index, source, original, 2);
+    validateUnchangedSource(index, source, original, 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No earlier primary ran a keywords_pattern, so a copy must limit its steps.",
+      withExceptions = AssertionError.class)
+  void keepsAnEarlierTextWhoseKeywordsPatternExceedsTheStoredBudget() {
+    IndexMetadata index =
+        toVersion2(
+            createPatternIndex("filter", "keyword_marker", "keywords_pattern", COSTLY_PATTERN));
+
+    assertThat(listIndexedTerms(index, "{'title':'x'}")).containsExactly("x");
+  }
+
+  @Test
+  void marksOnlyTheFieldOfAnEarlierTextOnWhichAKeywordsPatternDoesNotComplete() {
+    IndexMetadata index =
+        toVersion2(
+            createPatternIndex(
+                "filter",
+                "keyword_marker",
+                "keywords_pattern",
+                "x" + "(|)".repeat(60) + "(?=y{9000000})"));
     Document document = TestSchemas.parseRootDocument(index, "{'title':'x'}");
     assertThat(document.getValues("title")).isEmpty();
     assertThat(document.getValues(MetaFields.UNINDEXED_PATHS)).containsExactly("title");
@@ -171,7 +243,24 @@ class AnalysisLimitsTest {
   }
 
   private static IndexMetadata createVersion2Index(String pattern) {
-    IndexMetadata index = createPatternIndex("char_filter", "pattern_replace", "pattern", pattern);
+    return toVersion2(createPatternIndex("char_filter", "pattern_replace", "pattern", pattern));
+  }
+
+  private static IndexMetadata addMapping(IndexMetadata index, String patch) {
+    return index.withMapping(index.mapping().mergePatch(toJson(patch)));
+  }
+
+  /** Validates a write of {@code source}, which was stored with the mapping of {@code original}. */
+  private static void validateUnchangedSource(
+      IndexMetadata index, String source, IndexMetadata original, int formatVersion) {
+    StoredSource stored = new StoredSource(toBytes(source), original.mapping().version());
+    assertThat(
+            new SourceProcessor(SCHEMAS, () -> formatVersion)
+                .validateDocument(index, "1", toBytes(source), () -> stored))
+        .isNull();
+  }
+
+  private static IndexMetadata toVersion2(IndexMetadata index) {
     return new IndexMetadata(
         index.uuid(), index.name(), 1, 0, index.settings(), index.mapping(), index.aliases(), 2);
   }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.replication.DocumentProcessor.StoredSource;
 import wulan.state.IndexMetadata;
 
 /** No mapping change refuses the update of a status because of a value that is already stored. */
@@ -144,7 +145,8 @@ class LaterMappingTest {
     Runnable writeBeforeFinalization =
         () ->
             new SourceProcessor(SCHEMAS, () -> 2)
-                .validateDocument(index, "1", toBytes(updated), () -> toBytes(stored));
+                .validateDocument(
+                    index, "1", toBytes(updated), () -> new StoredSource(toBytes(stored), 1));
     if (testCase.needsFormat3()) {
       assertRefusal(writeBeforeFinalization::run, "mapper_parsing_exception");
     } else {

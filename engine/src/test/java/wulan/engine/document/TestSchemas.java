@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexableField;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import wulan.replication.DocumentProcessor.StoredSource;
 import wulan.replication.Operation;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
@@ -61,7 +62,10 @@ final class TestSchemas {
             });
   }
 
-  /** Validates a write over {@code storedSource}, which may be null, and returns the new index. */
+  /**
+   * Validates a write over {@code storedSource}, which is null or of mapping version 1, and returns
+   * the new index.
+   */
   static IndexMetadata validateWrite(IndexMetadata index, String storedSource, String source) {
     JsonNode patch =
         new SourceProcessor(SCHEMAS)
@@ -69,7 +73,7 @@ final class TestSchemas {
                 index,
                 "1",
                 toBytes(source),
-                () -> storedSource == null ? null : toBytes(storedSource));
+                () -> storedSource == null ? null : new StoredSource(toBytes(storedSource), 1));
     return patch == null ? index : index.withMapping(index.mapping().mergePatch(patch));
   }
 

@@ -14,7 +14,7 @@ import wulan.state.IndexMetadata;
 public final class FlatDocumentProcessor implements DocumentProcessor {
   @Override
   public JsonNode validateDocument(
-      IndexMetadata index, String id, byte[] source, Supplier<byte[]> storedSource) {
+      IndexMetadata index, String id, byte[] source, Supplier<StoredSource> storedSource) {
     JsonNode mapped = index.mapping().toJson().path("properties");
     ObjectNode added = Json.createObject();
     for (Map.Entry<String, JsonNode> field : Json.parseJson(source).properties()) {

@@ -1,13 +1,14 @@
 package wulan.rest.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
 import java.util.List;
 import wulan.api.query.Query;
 
 /**
  * Parses {@code more_like_this}. In a search, each item with an {@code _id} has been given its
- * {@code doc}.
+ * {@code doc} as a {@link POJONode}, which no request body can contain.
  */
 final class MoreLikeThisParser {
   private MoreLikeThisParser() {}
@@ -16,13 +17,19 @@ final class MoreLikeThisParser {
     List<String> texts = new ArrayList<>();
     List<JsonNode> documents = new ArrayList<>();
     List<String> ids = new ArrayList<>();
+    int storedDocumentCount = 0;
     for (JsonNode like : JsonOptions.toList(options.getNode("like"), element -> element)) {
       if (like.isTextual()) {
         texts.add(like.asText());
         continue;
       }
       JsonOptions item = new JsonOptions("like", like);
-      documents.add(item.getNode("doc"));
+      JsonNode document = item.getNode("doc");
+      if (document instanceof POJONode stored) {
+        documents.add(storedDocumentCount++, (JsonNode) stored.getPojo());
+      } else {
+        documents.add(document);
+      }
       ids.addAll(item.getStrings("_id"));
       item.findString("_index"); // Each searched index analyzes the document with its own mapping.
       item.checkFullyRead();
@@ -43,7 +50,8 @@ final class MoreLikeThisParser {
                 options.getFloat("boost_terms", 0, Float.MAX_VALUE)),
             options.findString("analyzer"),
             options.getString("minimum_should_match", "30%"),
-            !options.getBoolean("fail_on_unsupported_field", true));
+            !options.getBoolean("fail_on_unsupported_field", true),
+            storedDocumentCount);
     return options.getBoolean("include", false) || ids.isEmpty()
         ? query
         : new Query.Bool(List.of(query), List.of(), List.of(), List.of(new Query.Ids(ids)), null);

@@ -173,7 +173,8 @@ record DocumentLookups(DocumentCoordinator coordinator) {
     DocumentRead read =
         new DocumentRead(index, options.getString("_id"), options.findString("routing"), true);
     item.remove("routing");
-    ObjectNode document = item.putObject("doc");
+    ObjectNode document = item.objectNode();
+    item.putPOJO("doc", document);
     return new Lookup(read, source -> document.<JsonNode>setAll((ObjectNode) source).size());
   }
 

@@ -36,13 +36,14 @@ public final class BoundedPattern {
           Set.of(StackWalker.Option.RETAIN_CLASS_REFERENCE, StackWalker.Option.DROP_METHOD_INFO));
 
   private final String source;
+  private final Pattern pattern;
   private final Pattern probedPattern;
   private final long readStepCount;
   private final long probeStepCount;
 
   private BoundedPattern(String source, int flags) {
     this.source = source;
-    Pattern pattern = Pattern.compile(source, flags);
+    pattern = Pattern.compile(source, flags);
     if ((flags & Pattern.LITERAL) != 0) {
       probedPattern = pattern;
       readStepCount = 1;
@@ -87,12 +88,19 @@ public final class BoundedPattern {
    * {@code operation} runs again on another thread, so it must be repeatable.
    */
   public <T> T applyMatcher(String text, StepBudget budget, Function<Matcher, T> operation) {
+    if (budget.isUnlimited()) {
+      try {
+        return operation.apply(pattern.matcher(text));
+      } catch (StackOverflowError _) {
+        return runOnLargeStack(() -> operation.apply(pattern.matcher(text)));
+      }
+    }
     long maxStepCount = budget.addText(text.length(), source.length());
-    MeteredText attempt = new MeteredText(text, maxStepCount);
+    MeteredText attempt = new MeteredText(text, budget, maxStepCount);
     try {
       return attempt.runOperation(operation);
     } catch (StackOverflowError _) {
-      MeteredText retry = new MeteredText(text, maxStepCount);
+      MeteredText retry = new MeteredText(text, budget, maxStepCount);
       attempt = retry;
       return runOnLargeStack(() -> retry.runOperation(operation));
     } finally {
@@ -118,12 +126,14 @@ public final class BoundedPattern {
   /** Counts the calls of one matcher. */
   private final class MeteredText implements CharSequence {
     private final String text;
+    private final StepBudget budget;
     private final long maxStepCount;
     private long stepCount;
     private long nextCheckStepCount;
 
-    MeteredText(String text, long maxStepCount) {
+    MeteredText(String text, StepBudget budget, long maxStepCount) {
       this.text = text;
+      this.budget = budget;
       this.maxStepCount = maxStepCount;
       nextCheckStepCount = Math.min(maxStepCount, DEPTH_CHECK_INTERVAL_STEPS);
     }
@@ -186,6 +196,7 @@ public final class BoundedPattern {
     }
 
     private WulanException createFailure(String problem) {
+      budget.markExceeded();
       return WulanException.createIllegalArgument(
           "the regular expression [%s] on a text of %d characters %s"
               .formatted(

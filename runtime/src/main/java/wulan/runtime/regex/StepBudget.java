@@ -14,7 +14,12 @@ public final class StepBudget {
     /** A committed text, which a request can repeat without being charged for it. */
     STORED(10, 500_000_000),
     /** A committed text that a release without a limit of steps can have indexed. */
-    STORED_WITHOUT_LIMIT(10, 20_000_000_000L);
+    STORED_WITHOUT_LIMIT(10, 20_000_000_000L),
+    /**
+     * Such a text whose analysis a primary has completed, which proves that it terminates. It has
+     * no limit, except in {@link #createLimitedForText}.
+     */
+    VALIDATED(10, 20_000_000_000L);
 
     private final int factor;
     private final long maxScanStepCount;
@@ -38,6 +43,7 @@ public final class StepBudget {
   private final @Nullable StepBudget sharedBudget;
   private long remainingCount;
   private long ungrantedScanStepCount;
+  private boolean exceeded;
 
   private StepBudget(Origin origin, @Nullable StepBudget sharedBudget) {
     this.origin = origin;
@@ -50,6 +56,14 @@ public final class StepBudget {
   public static StepBudget createForText() {
     return new StepBudget(
         ORIGIN.orElse(Origin.REQUEST), SHARED_BUDGET.isBound() ? SHARED_BUDGET.get() : null);
+  }
+
+  /** As {@link #createForText}, for a pattern that primaries of earlier releases did not run. */
+  public static StepBudget createLimitedForText() {
+    StepBudget budget = createForText();
+    return budget.origin == Origin.VALIDATED
+        ? new StepBudget(Origin.STORED_WITHOUT_LIMIT, budget.sharedBudget)
+        : budget;
   }
 
   /** Returns a budget for {@link #runInSharedScope}, with the steps of one text. */
@@ -75,6 +89,22 @@ public final class StepBudget {
 
   public static boolean isInStoredScope() {
     return ORIGIN.orElse(Origin.REQUEST) != Origin.REQUEST;
+  }
+
+  /** Returns whether a match was stopped at the limit of steps or of nested calls. */
+  public boolean isExceeded() {
+    return exceeded;
+  }
+
+  void markExceeded() {
+    exceeded = true;
+    if (sharedBudget != null) {
+      sharedBudget.markExceeded();
+    }
+  }
+
+  boolean isUnlimited() {
+    return origin == Origin.VALIDATED && (sharedBudget == null || sharedBudget.isUnlimited());
   }
 
   /**

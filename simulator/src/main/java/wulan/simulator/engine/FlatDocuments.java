@@ -56,7 +56,10 @@ public final class FlatDocuments implements DocumentProcessor {
 
   @Override
   public @Nullable JsonNode validateDocument(
-      IndexMetadata index, String id, byte[] source, Supplier<byte @Nullable []> storedSource) {
+      IndexMetadata index,
+      String id,
+      byte[] source,
+      Supplier<@Nullable StoredSource> storedSource) {
     ObjectNode newFields = Json.createObject();
     for (Map.Entry<String, JsonNode> property : Json.parseJson(source).properties()) {
       FieldMapping field = index.mapping().getField(property.getKey());
