@@ -11,8 +11,7 @@ Such a snapshot also shows that the earlier ones have two owners, so neither exp
 snapshot is always a recent one, and the other cluster expires nothing at all. A running snapshot for which the state has no run, no end and no
 start of a policy counts as another cluster's, and is failed only [after a week](abandoned-snapshots.md).
 
-**Not fixable.** Until the original starts a snapshot, a clone is indistinguishable from a cluster that has moved to other machines, and applies its retention.
-A snapshot that was running during the copy belongs to both.
+**Left.** Until the original started a snapshot, a clone applied its retention. A [later fix](first-retention-of-a-copied-cluster.md) detects the copy itself.
 
 **Cost.** Up to 14 KB of cluster state for each policy, in format version 3. After the masters' state is rolled back, the snapshots that it has forgotten, and those before them, do not expire until 1,024 more have started.
 A forgotten running snapshot stays `IN_PROGRESS` for a week, unless it is deleted.

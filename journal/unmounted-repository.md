@@ -12,7 +12,7 @@ so that it stops writing to the local disk. The master repeats a cleanup that ha
 is permanently empty fails its shards after ten minutes instead of 15 s.
 
 A code review found that a snapshot which starts without the mount created a new repository on the local disk, and reported `SUCCESS`. From format version 3 on, the state
-records which repositories have had a snapshot (`RepositoryIdentityTest.startsNoRepositoryInABareMountPointUntilItIsRegisteredAgain`). An emptied repository must be registered again.
+records which repositories have had a snapshot (`RepositoryIdentityTest.startsNoRepositoryInABareMountPointUntilItIsRegisteredAgain`). The [first snapshot](first-snapshot-without-a-mount.md) needed another fix.
 An independent test of that fix found that listings, `_verify`, restores and deletions still saw an empty repository. They now fail too (`reportsABareMountPointInsteadOfAnEmptyRepository`).
 
 **Test.** The four tests of a remount in `RepositoryFaultScenarioTest`.

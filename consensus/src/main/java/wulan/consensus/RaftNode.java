@@ -29,6 +29,9 @@ import wulan.runtime.NodeRuntime;
  * <p>Timeouts count timer ticks rather than time, which discounts pauses of this process.
  */
 public final class RaftNode {
+  /** The subdirectory of the data directory that holds the log. */
+  public static final String DIRECTORY_NAME = "raft";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftNode.class);
   private static final long TICK_NANOS = Nanos.ofMillis(50);
 

@@ -74,7 +74,10 @@ final class RaftStorage {
 
   static FrameFile<LogRecord> openFile(Disk dataDirectory) throws IOException {
     return new FrameFile<>(
-        dataDirectory.openDirectory("raft"), "log", LogRecord.class, RESERVED_BYTES);
+        dataDirectory.openDirectory(RaftNode.DIRECTORY_NAME),
+        "log",
+        LogRecord.class,
+        RESERVED_BYTES);
   }
 
   /**

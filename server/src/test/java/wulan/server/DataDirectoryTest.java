@@ -13,6 +13,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.runtime.codec.FormatVersions;
+import wulan.server.runtime.FileDisk;
 
 /** The data directories that a node refuses to open. */
 class DataDirectoryTest {
@@ -24,6 +25,18 @@ class DataDirectoryTest {
     checksum.update(content.slice(0, 4));
     checksum.update(content.slice(8, content.limit() - 8));
     Files.write(file, content.putInt(4, (int) checksum.getValue()).array());
+  }
+
+  @Test
+  void directoryIdSurvivesWritesButNotACopyToTheSamePath(@TempDir Path parent) throws IOException {
+    Path path = parent.resolve("raft");
+    long originalId = FileDisk.createDisk(path).readDirectoryId();
+
+    Files.createFile(path.resolve("log"));
+    assertThat(new FileDisk(path).readDirectoryId()).isEqualTo(originalId);
+
+    Files.copy(Files.move(path, parent.resolve("original")), path);
+    assertThat(new FileDisk(path).readDirectoryId()).isNotEqualTo(originalId);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -89,8 +90,37 @@ class RepositoryIdentityTest {
         .doesNotContain("SUCCESS");
     assertThat(location).doesNotExist();
 
-    backups.registerRepository("backups", "'location':'backups'");
+    String definition = "{'type':'fs','settings':{'location':'backups'}}";
+    assertThat(backups.send(500, "PUT", "/_snapshot/backups", definition).toString())
+        .contains("not mounted", "verify=false");
+    assertThat(location).doesNotExist();
+
+    backups.send(200, "PUT", "/_snapshot/backups?verify=false", definition);
     assertThat(backups.takeSnapshot("backups/tuesday", "cars").path("state").asText())
+        .isEqualTo("SUCCESS");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesTheFirstSnapshotUntilTheRemount(boolean verify) throws IOException {
+    Path location = backups.repositoryPath.resolve("new");
+    backups.send(
+        200,
+        "PUT",
+        "/_snapshot/new?verify=" + verify,
+        "{'type':'fs','settings':{'location':'new'}}");
+    Path unmounted = Files.move(location, location.resolveSibling("unmounted"));
+    Files.createDirectory(location);
+
+    assertThat(
+            backups
+                .send(500, "PUT", "/_snapshot/new/first?wait_for_completion=true", null)
+                .toString())
+        .contains("not mounted");
+    assertThat(location).isEmptyDirectory();
+
+    Files.move(unmounted, location, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(backups.takeSnapshot("new/first", "cars").path("state").asText())
         .isEqualTo("SUCCESS");
   }
 

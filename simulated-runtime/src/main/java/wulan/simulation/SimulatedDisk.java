@@ -23,6 +23,7 @@ public final class SimulatedDisk {
 
   private final Directory root = new Directory();
   private int operationsUntilPowerLoss = -1;
+  private int copyDepth;
   private boolean full;
   private boolean copyOnWrite;
   private boolean nextSyncFails;
@@ -84,6 +85,7 @@ public final class SimulatedDisk {
   /** Returns a disk with the current content, all of it durable: a backup to restore later. */
   public SimulatedDisk copyDisk() {
     SimulatedDisk copy = new SimulatedDisk();
+    copy.copyDepth = copyDepth + 1;
     root.copyTo(copy.root);
     return copy;
   }
@@ -170,6 +172,11 @@ public final class SimulatedDisk {
     @Override
     public Directory openDirectory(String name) {
       return subdirectories.computeIfAbsent(name, _ -> new Directory());
+    }
+
+    @Override
+    public long readDirectoryId() {
+      return copyDepth;
     }
 
     @Override

@@ -147,6 +147,19 @@ class RepositoryFaultScenarioTest {
   }
 
   @Test
+  void reportsTheUnmountOfARepositoryThatHadSnapshotsBeforeItsRegistration() {
+    startCluster(1);
+    startSnapshot("backups", "first");
+    waitUntilIdle();
+    submitRequest(new BackupRequest.PutRepository(2, "existing", defineRepository("existing")));
+    checked.simulation.runFor(Nanos.ofSeconds(1));
+
+    checked.cluster.getRepository().setMounted(false);
+
+    assertThat(deleteAllSnapshots("existing")).contains("not mounted");
+  }
+
+  @Test
   void failsEveryShardOfARestoreAfterOneLongOutage() {
     startCluster(1);
     BackupRun run = startHeldRestore("restored");

@@ -17,6 +17,7 @@ import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
 import wulan.runtime.codec.FormatVersions;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
@@ -169,6 +170,47 @@ class SnapshotScenarioTest {
     }
 
     assertThat(listSnapshots()).filteredOn(entry -> entry.name().startsWith("minutely")).hasSize(3);
+  }
+
+  @Test
+  void expiresNoEarlierSnapshotAfterAStartFromCopiedDirectories() throws IOException {
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(MINUTE_NANOS);
+    SnapshotEntry original = listSnapshots().getLast();
+
+    restartMastersFromCopies();
+    checked.simulation.runFor(4 * MINUTE_NANOS);
+
+    assertThat(listSnapshots()).hasSize(2).startsWith(original);
+  }
+
+  @Test
+  void neitherCommitsNorFailsASnapshotThatRanDuringTheCopy() throws IOException {
+    holdTransfers(true);
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(MINUTE_NANOS);
+    SnapshotEntry original = listSnapshots().getLast();
+
+    restartMastersFromCopies();
+    holdTransfers(false);
+    checked.simulation.runFor(3 * MINUTE_NANOS);
+
+    assertThat(original.getState()).isEqualTo(SnapshotEntry.State.IN_PROGRESS);
+    assertThat(listSnapshots()).hasSize(2).startsWith(original);
+  }
+
+  private void holdTransfers(boolean held) {
+    checked
+        .cluster
+        .listDataNodes()
+        .forEach(node -> node.getMachine().setPoolStalled(NodeRuntime.Pool.REPOSITORY, held));
+  }
+
+  private void restartMastersFromCopies() {
+    for (SimulatedNode node : checked.cluster.listMasters()) {
+      node.getMachine().killProcess();
+      node.getMachine().replaceDisk(node.getMachine().getDisk().copyDisk());
+    }
   }
 
   private Repository takeSnapshotOfClone(long runId) throws IOException {

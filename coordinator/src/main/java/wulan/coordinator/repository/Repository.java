@@ -29,6 +29,7 @@ import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.ShardOutcome;
+import wulan.state.backup.SnapshotOwner;
 
 /**
  * The snapshots in one {@link BlobStore}. Any number of nodes and clusters can use it at once,
@@ -50,10 +51,12 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
     return decodeRoot(store.readRegister(RepositoryFormat.ROOT_NAME));
   }
 
-  /** As {@link #readRoot()}, but throws if a root that {@code state} has recorded is missing. */
+  /** As {@link #readRoot()}, but throws if the root is missing and the repository is not new. */
   public RepositoryRoot readMountedRoot(ClusterState state) throws IOException {
     RepositoryRoot root = readRoot();
-    if (state.backups().repositoriesWithRoot().contains(definition.name())) {
+    if (root.isMissing() && !MountCheck.isNewRepository(this, state.backups())) {
+      // The first snapshot can have replaced the marker by a root since the first read.
+      root = readRoot();
       root.checkMounted();
     }
     return root;
@@ -71,6 +74,7 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
                             current.entries().stream(),
                             Stream.of(createEntry(current, run, clusterUuid)))
                         .toList());
+    MountCheck.deleteMarker(this);
     SnapshotEntry entry = requireNonNull(root.findRun(run.id()));
     if (!entry.isRunning()) {
       throw createNotRegistered(run);
@@ -165,11 +169,11 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
    */
   private static @Nullable String findAbandonment(
       ClusterState state, RepositoryRoot root, SnapshotEntry entry) {
-    boolean sameUuid = entry.clusterUuid() == state.clusterUuid();
-    if (sameUuid && state.backups().runs().containsKey(entry.runId())) {
+    boolean sameUuid = entry.clusterUuid() == SnapshotOwner.getId(state);
+    if (state.backups().runs().containsKey(entry.runId())) {
       return null;
     } else if (!sameUuid || !state.backups().hasStartedRun(entry.runId())) {
-      // A cluster on copied data directories has the same UUID.
+      // A cluster on cloned disks with the same addresses has the same ID.
       long laterCount =
           root.entries().stream()
               .filter(other -> other.sequence() > entry.sequence())

@@ -22,7 +22,7 @@ public record RepositoryRoot(long generation, List<SnapshotEntry> entries) {
     if (isMissing()) {
       throw new RepositoryUnavailableException(
           new IOException(
-              "the root is missing: the location is not mounted on this node, or was emptied and must be registered again"));
+              "the root is missing: the location is not mounted on this node, or was emptied and must be registered again with verify=false"));
     }
   }
 

@@ -11,6 +11,7 @@ import wulan.state.backup.BackupRun;
  * A snapshot in the root of its repository.
  *
  * @param sequence the generation of the root that registered it
+ * @param clusterUuid the {@link wulan.state.backup.SnapshotOwner#getId} of its cluster
  * @param startVersion the first version of the cluster {@code clusterUuid} that had its run
  * @param result null while it runs, and if it was deleted before it ended
  * @param deletedGeneration the generation of the root that dropped it, or 0. A dropped snapshot is

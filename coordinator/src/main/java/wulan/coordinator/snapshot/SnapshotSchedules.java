@@ -24,6 +24,7 @@ import wulan.runtime.Ids;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.ClusterState;
+import wulan.state.backup.SnapshotOwner;
 import wulan.state.backup.SnapshotPolicy;
 
 /** When a {@link SnapshotPolicy} takes a snapshot, and which of its snapshots it deletes. */
@@ -113,7 +114,7 @@ public final class SnapshotSchedules {
           snapshots.stream()
               .filter(
                   entry ->
-                      entry.clusterUuid() == state.clusterUuid()
+                      entry.clusterUuid() == SnapshotOwner.getId(state)
                           && policy.name().equals(entry.policyName()))
               .collect(
                   Collectors.partitioningBy(

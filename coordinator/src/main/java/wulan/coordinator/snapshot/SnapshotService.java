@@ -1,10 +1,12 @@
 package wulan.coordinator.snapshot;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.consensus.RaftNode;
 import wulan.coordinator.repository.BlobStore;
 import wulan.coordinator.repository.RepositoryRoot;
 import wulan.coordinator.repository.RepositorySweep;
@@ -24,6 +26,7 @@ import wulan.state.backup.BackupChange;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
+import wulan.state.backup.SnapshotOwner;
 
 /** The snapshot operations that clients ask any node for. Data loop only. */
 public final class SnapshotService {
@@ -44,9 +47,12 @@ public final class SnapshotService {
     verifier = new RepositoryVerifier(lane, client);
   }
 
-  /** Lets a master-eligible node supervise the snapshots whenever it is elected. */
-  public void startSupervisor(ClusterView view) {
-    new SnapshotSupervisor(runtime, view, masterClient, this).startTimers();
+  /** Lets a master-eligible node supervise the snapshots whenever it is elected. Blocks. */
+  public void startSupervisor(ClusterView view) throws IOException {
+    long fingerprint =
+        31 * runtime.getDisk().openDirectory(RaftNode.DIRECTORY_NAME).readDirectoryId()
+            + runtime.getIdentity().address().toString().hashCode();
+    new SnapshotSupervisor(runtime, view, masterClient, this, fingerprint).startTimers();
   }
 
   /** Lets a data node upload and restore its shards, in at most {@code maxHeapBytes}. */
@@ -155,7 +161,8 @@ public final class SnapshotService {
             .filter(run -> run.repository().equals(repositoryName))
             .map(
                 run ->
-                    SnapshotEntry.describeRun(run, run.sequence(), state.clusterUuid(), List.of()))
+                    SnapshotEntry.describeRun(
+                        run, run.sequence(), SnapshotOwner.getId(state), List.of()))
             .toList();
     try {
       return listRunIds(select.apply(running));

@@ -38,6 +38,7 @@ import wulan.state.backup.BackupRun;
 import wulan.state.backup.BackupState;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.ShardOutcome;
+import wulan.state.backup.SnapshotOwner;
 import wulan.state.backup.SnapshotPolicy;
 
 /**
@@ -80,6 +81,7 @@ final class SnapshotSupervisor {
   }
 
   private final NodeId nodeId;
+  private final long fingerprint;
   private final Scheduler scheduler;
   private final ClusterView view;
   private final MasterClient masterClient;
@@ -89,13 +91,20 @@ final class SnapshotSupervisor {
   private final SortedSet<String> dirtyRepositories = new TreeSet<>();
   private final Set<RepositoryDefinition> cleanedRepositories = new HashSet<>();
   private final Set<String> deferredRepositories = new HashSet<>();
+  private final Set<RepositoryDefinition> probedRepositories = new HashSet<>();
   private List<BackupChange.DropSnapshot> knownDrops = List.of();
   private int knownFormatVersion;
   private boolean elected;
   private boolean scheduling;
+  private boolean recordingFingerprint;
 
   SnapshotSupervisor(
-      NodeRuntime runtime, ClusterView view, MasterClient masterClient, SnapshotService service) {
+      NodeRuntime runtime,
+      ClusterView view,
+      MasterClient masterClient,
+      SnapshotService service,
+      long fingerprint) {
+    this.fingerprint = fingerprint;
     nodeId = runtime.getIdentity().id();
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.view = view;
@@ -117,7 +126,13 @@ final class SnapshotSupervisor {
     ClusterState state = view.getState();
     BackupState backups = state.backups();
     boolean wasElected = elected;
-    elected = nodeId.equals(state.masterId());
+    Long recorded = backups.owner().fingerprints().get(nodeId);
+    boolean relocated = recorded != null && recorded != fingerprint;
+    if (relocated || (recorded == null && !backups.repositories().isEmpty())) {
+      recordFingerprint(state);
+    }
+    // Until a relocation is recorded, the runs and snapshots of the state can be another cluster's.
+    elected = nodeId.equals(state.masterId()) && !relocated;
     if (!elected) {
       runStates.clear();
       return;
@@ -156,12 +171,57 @@ final class SnapshotSupervisor {
       }
     }
     cleanDirtyRepositories(state);
+    if (state.formatVersion() >= BackupChange.PutRepository.MIN_ROOT_FORMAT_VERSION) {
+      backups.repositories().values().stream()
+          .filter(definition -> !backups.repositoriesWithRoot().contains(definition.name()))
+          .forEach(this::probeRoot);
+    }
+  }
+
+  private void recordFingerprint(ClusterState state) {
+    if (!recordingFingerprint && state.formatVersion() >= SnapshotOwner.MIN_FORMAT_VERSION) {
+      recordingFingerprint = true;
+      submitRequest(
+          new BackupRequest.RecordFingerprint(fingerprint),
+          () -> {
+            recordingFingerprint = false;
+            advanceRuns();
+          });
+    }
+  }
+
+  /** Records a root that another cluster or an earlier release has written. */
+  private void probeRoot(RepositoryDefinition definition) {
+    if (!probedRepositories.add(definition)) {
+      return;
+    }
+    Runnable scheduleNextProbe =
+        () ->
+            scheduler.scheduleTask(
+                CLEANUP_RETRY_NANOS,
+                () -> {
+                  probedRepositories.remove(definition);
+                  advanceRuns();
+                });
+    client.runTask(
+        definition,
+        Repository::readRoot,
+        Callback.createCallback(
+            root -> {
+              if (root.isMissing()) {
+                scheduleNextProbe.run();
+              } else {
+                submitRequest(new BackupRequest.RecordRoot(definition), scheduleNextProbe);
+              }
+            },
+            _ -> scheduleNextProbe.run()));
   }
 
   private static BackupRequest registerSnapshot(
       Repository repository, BackupRun.Snapshot run, ClusterState state) throws IOException {
     repository.readMountedRoot(state);
-    Repository.Registration registration = repository.registerSnapshot(run, state.clusterUuid());
+    Repository.Registration registration =
+        repository.registerSnapshot(run, SnapshotOwner.getId(state));
     return new BackupRequest.RecordRegistration(
         run.id(), registration.sequence(), registration.parents());
   }

@@ -16,7 +16,9 @@ import wulan.master.ChangeCursor;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.runtime.Failure;
+import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.Wildcards;
@@ -46,7 +48,9 @@ import wulan.state.backup.BackupRequest.StartScheduledSnapshot;
 import wulan.state.backup.BackupRequest.StartSnapshot;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.BackupState;
+import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.ShardOutcome;
+import wulan.state.backup.SnapshotOwner;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
 import wulan.state.backup.StagedIndex;
@@ -99,6 +103,13 @@ public final class BackupComponent implements MasterComponent {
     ClusterState state = builder.getState();
     switch (backupRequest) {
       case PutRepository put -> builder.applyOnce(put.requestId(), () -> putRepository(state, put));
+      case BackupRequest.RecordRoot(RepositoryDefinition definition) -> {
+        if (definition.equals(state.backups().repositories().get(definition.name()))) {
+          recordRoot(builder, definition.name());
+        }
+      }
+      case BackupRequest.RecordFingerprint(long fingerprint) ->
+          recordFingerprint(builder, sender.id(), fingerprint);
       case PutPolicy put ->
           builder.applyOnce(put.requestId(), () -> wrapChange(putPolicy(state.backups(), put)));
       case StartSnapshot(long runId, String name, SnapshotSpec spec) ->
@@ -149,7 +160,37 @@ public final class BackupComponent implements MasterComponent {
     }
   }
 
-  /** A pending deletion is abandoned with its definition, so it never reaches another location. */
+  /**
+   * A changed fingerprint is a move or a copy. The original of a copy can still run, so it keeps
+   * the earlier snapshots, and also the running ones if the elected master has changed.
+   */
+  private void recordFingerprint(StateBuilder builder, NodeId nodeId, long fingerprint) {
+    ClusterState state = builder.getState();
+    SnapshotOwner owner = state.backups().owner();
+    Long previous = owner.fingerprints().get(nodeId);
+    if (previous != null && previous == fingerprint) {
+      return;
+    }
+    SortedMap<NodeId, Long> fingerprints = new TreeMap<>(owner.fingerprints());
+    fingerprints.keySet().retainAll(state.nodes().keySet());
+    fingerprints.put(nodeId, fingerprint);
+    long ownerId = owner.id();
+    if (previous != null) {
+      ownerId = Ids.generateId(context.getScheduler().getRandom());
+      LOG.warn(
+          "master {} has a new address or a moved or copied data directory; no policy expires the earlier snapshots",
+          nodeId);
+    }
+    applyChange(builder, new BackupChange.PutOwner(new SnapshotOwner(ownerId, fingerprints)));
+    if (previous != null && nodeId.equals(state.masterId())) {
+      Failure failure =
+          new Failure(500, "snapshot_exception", "the master was moved or copied while it ran");
+      for (BackupRun run : state.backups().listRuns(BackupRun.Snapshot.class)) {
+        endSnapshot(builder, new EndSnapshot(run.id(), failure));
+      }
+    }
+  }
+
   /** From now on, a location without a root is a bare mount point and not a new repository. */
   private static void recordRoot(StateBuilder builder, String name) {
     ClusterState state = builder.getState();
@@ -160,6 +201,7 @@ public final class BackupComponent implements MasterComponent {
     }
   }
 
+  /** A pending deletion is abandoned with its definition, so it never reaches another location. */
   private static List<StateChange> putRepository(ClusterState state, PutRepository put) {
     BackupState backups = state.backups();
     String name = put.name();
@@ -182,6 +224,11 @@ public final class BackupComponent implements MasterComponent {
       }
     }
     changes.addAll(wrapChange(new BackupChange.PutRepository(name, put.definition(), false)));
+    if (put.definition() != null
+        && put.definition().needsMarker()
+        && state.formatVersion() >= BackupChange.PutRepository.MIN_ROOT_FORMAT_VERSION) {
+      changes.addAll(wrapChange(new BackupChange.PutMarker(name)));
+    }
     return changes;
   }
 

@@ -2,6 +2,7 @@ package wulan.rest.snapshot;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import wulan.coordinator.repository.MountCheck;
 import wulan.coordinator.snapshot.SnapshotService;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.JsonFields;
@@ -56,7 +57,10 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
               .getClient()
               .runTask(
                   definition,
-                  _ -> Unit.INSTANCE,
+                  repository -> {
+                    MountCheck.prepareRegistration(repository, state.backups(), verify);
+                    return Unit.INSTANCE;
+                  },
                   callback.onResult(
                       _ -> {
                         if (verify) {

@@ -16,6 +16,15 @@ public sealed interface BackupChange {
     public static final int MIN_ROOT_FORMAT_VERSION = 3;
   }
 
+  /** Records that the latest registration of {@code repository} has written a marker into it. */
+  @TypeId(7)
+  @Since(3)
+  record PutMarker(String repository) implements BackupChange {}
+
+  @TypeId(8)
+  @Since(3)
+  record PutOwner(SnapshotOwner owner) implements BackupChange {}
+
   /** Creates or replaces a policy, or deletes it if {@code policy} is null. */
   @TypeId(2)
   record PutPolicy(String name, @Nullable SnapshotPolicy policy) implements BackupChange {}

@@ -20,6 +20,16 @@ public sealed interface BackupRequest extends MasterRequest {
   record PutRepository(long requestId, String name, @Nullable RepositoryDefinition definition)
       implements BackupRequest {}
 
+  /** Records that the sender has read a root in the repository, if that is still registered. */
+  @TypeId(28816)
+  @Since(3)
+  record RecordRoot(RepositoryDefinition definition) implements BackupRequest {}
+
+  /** Records the fingerprint of the sender; see {@link SnapshotOwner}. */
+  @TypeId(28817)
+  @Since(3)
+  record RecordFingerprint(long fingerprint) implements BackupRequest {}
+
   /** Creates or replaces a policy, or deletes it if {@code policy} is null. */
   @TypeId(28802)
   record PutPolicy(long requestId, String name, @Nullable SnapshotPolicy policy, boolean createOnly)

@@ -27,7 +27,8 @@ import wulan.state.backup.BackupChange.EndRun;
  * @param outcomes the finished shards of each run
  * @param endedRuns the latest ends, oldest first, for the requests that wait for them
  * @param droppedSnapshots the latest deletions, oldest first
- * @param repositoriesWithRoot those that have had a snapshot since they were last registered
+ * @param repositoriesWithRoot those in which a root was seen since they were last registered
+ * @param repositoriesWithMarker those into which their registration has written a marker
  */
 public record BackupState(
     PSortedMap<String, RepositoryDefinition> repositories,
@@ -36,7 +37,9 @@ public record BackupState(
     PSortedMap<Long, PSortedMap<ShardId, ShardOutcome>> outcomes,
     PVector<EndRun> endedRuns,
     PVector<BackupChange.DropSnapshot> droppedSnapshots,
-    PSortedSet<String> repositoriesWithRoot) {
+    PSortedSet<String> repositoriesWithRoot,
+    PSortedSet<String> repositoriesWithMarker,
+    SnapshotOwner owner) {
   public static final BackupState EMPTY =
       new BackupState(
           TreePMap.empty(),
@@ -45,7 +48,9 @@ public record BackupState(
           TreePMap.empty(),
           TreePVector.empty(),
           TreePVector.empty(),
-          TreePSet.empty());
+          TreePSet.empty(),
+          TreePSet.empty(),
+          SnapshotOwner.INITIAL);
 
   private static final int MAX_ENDED_RUN_COUNT = 64;
 
@@ -65,7 +70,31 @@ public record BackupState(
               outcomes,
               endedRuns,
               droppedSnapshots,
-              hasRoot ? repositoriesWithRoot.plus(name) : repositoriesWithRoot.minus(name));
+              hasRoot ? repositoriesWithRoot.plus(name) : repositoriesWithRoot.minus(name),
+              repositoriesWithMarker.minus(name),
+              owner);
+      case BackupChange.PutMarker(String name) ->
+          new BackupState(
+              repositories,
+              policies,
+              runs,
+              outcomes,
+              endedRuns,
+              droppedSnapshots,
+              repositoriesWithRoot,
+              repositoriesWithMarker.plus(name),
+              owner);
+      case BackupChange.PutOwner put ->
+          new BackupState(
+              repositories,
+              policies,
+              runs,
+              outcomes,
+              endedRuns,
+              droppedSnapshots,
+              repositoriesWithRoot,
+              repositoriesWithMarker,
+              put.owner());
       case BackupChange.PutPolicy(String name, SnapshotPolicy policy) ->
           new BackupState(
               repositories,
@@ -74,7 +103,9 @@ public record BackupState(
               outcomes,
               endedRuns,
               droppedSnapshots,
-              repositoriesWithRoot);
+              repositoriesWithRoot,
+              repositoriesWithMarker,
+              owner);
       case BackupChange.PutRun(BackupRun run) ->
           new BackupState(
               repositories,
@@ -83,7 +114,9 @@ public record BackupState(
               outcomes,
               endedRuns,
               droppedSnapshots,
-              repositoriesWithRoot);
+              repositoriesWithRoot,
+              repositoriesWithMarker,
+              owner);
       case BackupChange.PutOutcome(long runId, ShardId shardId, ShardOutcome outcome) ->
           new BackupState(
               repositories,
@@ -92,7 +125,9 @@ public record BackupState(
               outcomes.plus(runId, getOutcomes(runId).plus(shardId, outcome)),
               endedRuns,
               droppedSnapshots,
-              repositoriesWithRoot);
+              repositoriesWithRoot,
+              repositoriesWithMarker,
+              owner);
       case EndRun end ->
           new BackupState(
               repositories,
@@ -101,7 +136,9 @@ public record BackupState(
               outcomes.minus(end.runId()),
               StateBuilder.appendBounded(endedRuns, end, MAX_ENDED_RUN_COUNT),
               droppedSnapshots,
-              repositoriesWithRoot);
+              repositoriesWithRoot,
+              repositoriesWithMarker,
+              owner);
       case BackupChange.DropSnapshot drop ->
           new BackupState(
               repositories,
@@ -110,7 +147,9 @@ public record BackupState(
               outcomes,
               endedRuns,
               StateBuilder.appendBounded(removeDrop(drop), drop, MAX_DROPPED_COUNT),
-              repositoriesWithRoot);
+              repositoriesWithRoot,
+              repositoriesWithMarker,
+              owner);
     };
   }
 
@@ -122,6 +161,10 @@ public record BackupState(
         (name, value) ->
             changes.add(
                 new BackupChange.PutRepository(name, value, repositoriesWithRoot.contains(name))));
+    repositoriesWithMarker.forEach(name -> changes.add(new BackupChange.PutMarker(name)));
+    if (!owner.equals(SnapshotOwner.INITIAL)) {
+      changes.add(new BackupChange.PutOwner(owner));
+    }
     policies.forEach((name, policy) -> changes.add(new BackupChange.PutPolicy(name, policy)));
     for (BackupRun run : runs.values()) {
       changes.add(new BackupChange.PutRun(run));
