@@ -102,6 +102,9 @@ final class DocumentVersions {
                   && marker != null
                   && marker.isNewerThan(new VersionMarker(external.version(), false)) ->
               describeExternalConflict(marker.externalVersion(), external);
+          case WriteItem.ExternalVersion external
+              when fromJob && precedesUnversionedWrites(external, latest) ->
+              describeExternalConflict(requireNonNull(latest).version(), external);
           case WriteItem.ExternalVersion external -> findExternalConflict(external, latest);
           case WriteItem.Copied copied -> findCopyConflict(item, copied, latest);
         };
@@ -283,6 +286,20 @@ final class DocumentVersions {
           copied.externalWrite() || copied.version() == copied.externalVersion();
       default -> false;
     };
+  }
+
+  /**
+   * Returns whether {@code latest} has no external version, and a {@code _version} that refuses the
+   * copy {@code provided}.
+   */
+  private static boolean precedesUnversionedWrites(
+      WriteItem.ExternalVersion provided, @Nullable StoredDocument latest) {
+    return latest != null
+        && latest.externalVersion() < 0
+        && latest.version() > 0
+        && (provided.allowEqual()
+            ? provided.documentVersion() < latest.version()
+            : provided.documentVersion() <= latest.version());
   }
 
   /** Returns whether {@code provided} repeats an event that an unversioned write has followed. */

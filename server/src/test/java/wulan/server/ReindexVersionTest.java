@@ -112,6 +112,31 @@ class ReindexVersionTest {
     assertThat(getStatus("merged", "1")).isEqualTo("moved");
   }
 
+  @ParameterizedTest
+  @CsvSource({"external,3", "external_gte,2"})
+  void keepsUnversionedEditsOfTheDestinationThatHaveAHigherVersion(
+      String versionType, int expectedConflictCount) {
+    String source = "unversioned-" + versionType;
+    String copy = source + "-copy";
+    for (String id : List.of("sold", "deleted", "renewed", "unchanged")) {
+      cluster.sendExpecting(201, "PUT", "/" + source + "/_doc/" + id, "{'status':'active'}");
+    }
+    sendReindex(200, "'" + source + "'", "'" + copy + "'");
+    cluster.sendExpecting(200, "PUT", "/" + copy + "/_doc/sold", "{'status':'sold'}");
+    cluster.sendExpecting(200, "DELETE", "/" + copy + "/_doc/deleted", null);
+    cluster.sendExpecting(200, "PUT", "/" + source + "/_doc/renewed", "{'status':'renewed'}");
+
+    JsonNode response =
+        sendReindex(
+            409, "'" + source + "'", "'%s','version_type':'%s'".formatted(copy, versionType));
+
+    assertThat(response.path("version_conflicts").asInt()).isEqualTo(expectedConflictCount);
+    assertThat(getStatus(copy, "sold")).isEqualTo("sold");
+    assertThat(getStatus(copy, "renewed")).isEqualTo("renewed");
+    cluster.sendExpecting(404, "GET", "/" + copy + "/_doc/deleted", null);
+    sendEvent(200, copy, "sold", 1, "first event");
+  }
+
   @Test
   void copiesMoreTombstonesThanFitInABatch() {
     String delete = "{'delete':{'_id':'%d','version':2,'version_type':'external'}}\n";
