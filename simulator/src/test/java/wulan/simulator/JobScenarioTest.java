@@ -53,6 +53,8 @@ import wulan.state.IndexState;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
 import wulan.state.Settings;
+import wulan.state.admin.AliasAction;
+import wulan.state.admin.MetadataRequest;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
 import wulan.state.job.Job;
@@ -125,20 +127,10 @@ class JobScenarioTest {
 
   @Test
   void nodeThatMissesTheSwapAnswersNoGetFromTheSourceAfterALaterWrite() {
-    NodeProcess stale =
-        checked.cluster.listMasters().stream()
-            .map(SimulatedNode::getProcess)
-            .filter(process -> !process.equals(getClient()))
-            .findFirst()
-            .orElseThrow();
+    NodeProcess stale = findFollower();
     startJob(SWAP, Double.POSITIVE_INFINITY);
     waitForPhase("old", Phase.HELD);
-    simulation
-        .getNetwork()
-        .addFilter(
-            (_, destination, message) ->
-                !destination.equals(stale.getIdentity().address())
-                    || hasKind(message, "GetResponse"));
+    dropAllButGetResponses(stale);
 
     assertThat(writeDocument("a")).isEqualTo(2);
 
@@ -146,6 +138,66 @@ class JobScenarioTest {
         .isEqualTo("old");
     assertThatThrownBy(() -> readVersion(stale, "listings", "a"))
         .hasMessageContaining("cluster_block_exception");
+  }
+
+  @Test
+  void writeByQueryWaitsUntilNoNodeReadsThroughTheFormerAlias() {
+    waitForOutcome(startJob(createCopy("new"), Double.POSITIVE_INFINITY));
+    NodeProcess stale = findFollower();
+    dropAllButGetResponses(stale);
+    MasterRequest move =
+        new MetadataRequest.UpdateAliases(
+            1,
+            List.of(
+                new AliasAction.Remove(List.of("old"), List.of("listings"), null),
+                new AliasAction.Add(
+                    List.of("new"), new Alias("listings", null, null, null, null, null))));
+    this.<ClusterState>awaitResult(
+        getClient(),
+        done ->
+            getClient()
+                .getMasterClient()
+                .submitRequest(move, MasterClient.Completion.APPLIED_LOCALLY, TIMEOUT_NANOS, done));
+    JobParameters parameters =
+        createParameters(new JobAction.Delete(), List.of(), 2, Long.MAX_VALUE, Long.MAX_VALUE);
+    List<Job> outcomes = new ArrayList<>();
+
+    getClient()
+        .executeTask(
+            () ->
+                getClient()
+                    .services()
+                    .getJobService()
+                    .startJob(
+                        parameters,
+                        Double.POSITIVE_INFINITY,
+                        false,
+                        Callback.createCallback(outcomes::add, _ -> {})));
+    simulation.runFor(Nanos.ofSeconds(1));
+
+    assertThat(readDocument(stale, "listings", "a")).isNotNull();
+    assertThat(readDocument(getClient(), "listings", "a")).isNotNull();
+    simulation.runUntil(() -> !outcomes.isEmpty(), TIMEOUT_NANOS);
+    assertThat(readDocument(getClient(), "listings", "a")).isNull();
+    assertThatThrownBy(() -> readDocument(stale, "listings", "a"))
+        .hasMessageContaining("cluster_block_exception");
+  }
+
+  private NodeProcess findFollower() {
+    return checked.cluster.listMasters().stream()
+        .map(SimulatedNode::getProcess)
+        .filter(process -> !process.equals(getClient()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void dropAllButGetResponses(NodeProcess receiver) {
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, destination, message) ->
+                !destination.equals(receiver.getIdentity().address())
+                    || hasKind(message, "GetResponse"));
   }
 
   @Test
