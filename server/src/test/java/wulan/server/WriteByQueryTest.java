@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes by query decide on the current version of each document. */
@@ -209,27 +210,94 @@ class WriteByQueryTest {
   void failsIfItsAliasLeavesTheIndex(String action) {
     String index = "abandoned-" + action;
     createListings(index, "{}");
+
+    JsonNode outcome =
+        runThrottledJob(
+            index + "-s1",
+            action,
+            () ->
+                cluster.sendExpecting(
+                    200, "DELETE", "/%1$s/_alias/%1$s-s1".formatted(index), null));
+
+    assertThat(outcome.toString()).contains("was removed from [" + index + "]");
+    assertThat(listIds(index)).contains("2", "3", "4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"delete,s1", "update,s1", "delete,all"})
+  void failsIfItsAliasGetsAnotherFilter(String action, String aliasSuffix) {
+    String index = "refiltered-" + action + aliasSuffix;
+    String alias = index + "-" + aliasSuffix;
+    createListings(index, "{}");
+    putAlias(index, index + "-all", "{}");
+
+    JsonNode outcome =
+        runThrottledJob(
+            alias, action, () -> putAlias(index, alias, "{'filter':{'term':{'seller':'s2'}}}"));
+
+    assertThat(outcome.toString()).contains("has another filter or routing on [" + index + "]");
+    assertThat(cluster.sendOk("GET", "/" + index + "/_doc/4", null).path("_version").asInt())
+        .isOne();
+  }
+
+  @Test
+  void failsIfTheRoutingOfItsAliasExcludesOneOfItsShards() {
+    createListings("narrowed", "{'number_of_shards':2}");
+
+    JsonNode outcome =
+        runThrottledJob(
+            "narrowed-s1", "delete", () -> putAlias("narrowed", "narrowed-s1", "{'routing':'a'}"));
+
+    assertThat(outcome.toString()).contains("has another filter or routing on [narrowed]");
+    assertThat(listIds("narrowed")).hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void continuesIfItsAliasesStillSelectItsDocuments() {
+    createListings("widened", "{}");
+    String filter =
+        """
+        {'bool':{'should':[{'terms':{'seller':['s1',1,2.50,true,12345678901234567890123]}},
+          {'range':{'price':{'gt':1e3,'lt':5000000000}}},{'range':{'posted':{'lt':'now-1d'}}},
+          {'multi_match':{'query':'s1','fields':['seller^2','title']}},
+          {'more_like_this':{'like':[{'doc':{'seller':'s1','price':1.10}}],'min_doc_freq':9}}]}}""";
+    putAlias("widened", "widened-s1", "{'filter':" + filter + "}");
+
+    JsonNode outcome =
+        runThrottledJob(
+            "widened-s*",
+            "delete",
+            () -> {
+              putAlias("widened", "widened-s1", "{'is_write_index':true,'filter':" + filter + "}");
+              putAlias("widened", "widened-s0", "{'filter':{'term':{'seller':'s0'}}}");
+            });
+
+    assertThat(outcome.at("/response/failures")).isEmpty();
+    assertThat(listIds("widened")).isEmpty();
+  }
+
+  private static void putAlias(String index, String alias, String body) {
+    cluster.sendExpecting(200, "PUT", "/" + index + "/_alias/" + alias, body);
+  }
+
+  /** Runs {@code change} while the job has written one document at most. */
+  private static JsonNode runThrottledJob(String target, String action, Runnable change) {
     String task =
         cluster
             .sendExpecting(
                 200,
                 "POST",
-                "/%s-s1/_%s_by_query?wait_for_completion=false&requests_per_second=0.001&scroll_size=1"
-                    .formatted(index, action),
+                "/%s/_%s_by_query?wait_for_completion=false&requests_per_second=0.001&scroll_size=1"
+                    .formatted(target, action),
                 SELLER_QUERY)
             .path("task")
             .asText();
-    cluster.sendExpecting(200, "DELETE", "/%1$s/_alias/%1$s-s1".formatted(index), null);
-
+    change.run();
     cluster.sendRequest(
         "POST",
         "/_%s_by_query/%s/_rethrottle?requests_per_second=-1".formatted(action, task),
         null);
-
-    assertThat(
-            cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion=true", null).toString())
-        .contains("was removed from [" + index + "]");
-    assertThat(listIds(index)).contains("2", "3", "4");
+    return cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion=true", null);
   }
 
   @Test

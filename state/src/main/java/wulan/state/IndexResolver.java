@@ -82,18 +82,30 @@ public final class IndexResolver {
           ? List.of(new SearchTarget(namedIndex, List.of(), requestRouting))
           : List.of();
     }
+    List<SearchTarget> targets =
+        resolveAliasRestrictions(state, expression, options, routingValues);
+    targets.removeIf(
+        target ->
+            !admitSearch(target.index(), options)
+                || (target.routingValues() != null && target.routingValues().isEmpty()));
+    return targets;
+  }
+
+  /** As {@link #resolveSearchTargets}, but checks no block and leaves out no index. */
+  public static List<SearchTarget> resolveAliasRestrictions(
+      ClusterState state,
+      List<String> expression,
+      IndexOptions options,
+      List<String> routingValues) {
+    List<String> requestRouting = routingValues.isEmpty() ? null : routingValues;
     IndexSelection selection = new IndexSelection(state, expression, options, Purpose.READ);
     List<SearchTarget> targets = new ArrayList<>();
     for (IndexState index : selection.listIndices()) {
       Set<String> names = selection.getSelectingNames(index);
-      SearchTarget target =
+      targets.add(
           names.contains(index.metadata().name())
               ? new SearchTarget(index, List.of(), requestRouting)
-              : combineAliases(index, names, requestRouting);
-      if (admitSearch(index, options)
-          && (target.routingValues() == null || !target.routingValues().isEmpty())) {
-        targets.add(target);
-      }
+              : combineAliases(index, names, requestRouting));
     }
     return targets;
   }

@@ -4,9 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCounts;
@@ -14,7 +12,6 @@ import wulan.api.job.JobCursor;
 import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
 import wulan.coordinator.job.JobMessages.BatchResult;
-import wulan.coordinator.search.SearchScope;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
@@ -25,7 +22,6 @@ import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.IndexMetadata;
-import wulan.state.IndexOptions;
 import wulan.state.IndexResolver;
 import wulan.state.IndexState;
 import wulan.state.job.Job;
@@ -111,9 +107,9 @@ final class StreamScheduler {
   }
 
   /**
-   * Throws a 409 if the alias that the job writes to has left its index, or if an operator has
-   * accepted data loss in a shard of the job. Such a shard assigns sequence numbers again that a
-   * stream has passed, and lacks writes that the ledger has counted.
+   * Throws a 409 if the alias that the job writes to no longer selects its documents, or if an
+   * operator has accepted data loss in a shard of the job. Such a shard assigns sequence numbers
+   * again that a stream has passed, and lacks writes that the ledger has counted.
    */
   void checkIndices() {
     ClusterState state = context.clusterView().getState();
@@ -131,7 +127,7 @@ final class StreamScheduler {
               .formatted(copy.destination(), destination.metadata().name()));
     }
     if (job.destination() == null) {
-      checkScope(state);
+      new JobScope(job, context.searches()::parseAliasFilter).checkScope(state);
     }
     historySums.forEach(
         (uuid, sum) -> {
@@ -145,27 +141,6 @@ final class StreamScheduler {
           }
         });
     checkedStateVersion = state.version();
-  }
-
-  /**
-   * Throws a 409 unless the names of a write by query still select each index that it writes to.
-   */
-  private void checkScope(ClusterState state) {
-    SearchScope scope = job.parameters().scope();
-    Set<IndexUuid> selected =
-        IndexResolver.resolveIndices(state, scope.indices(), IndexOptions.LENIENT).stream()
-            .map(index -> index.metadata().uuid())
-            .collect(Collectors.toSet());
-    for (IndexUuid uuid : historySums.keySet()) {
-      IndexState index = state.getIndex(uuid);
-      if (index != null && !selected.contains(uuid)) {
-        throw new WulanException(
-            409,
-            "illegal_state_exception",
-            "an alias in [%s] was removed from [%s] while the job wrote to it; start the job again"
-                .formatted(scope.toIndexExpression(), index.metadata().name()));
-      }
-    }
   }
 
   /** Returns whether the throttle has changed. */

@@ -213,6 +213,11 @@ public final class SearchCoordinator {
                     .toList()));
   }
 
+  /** Converts the JSON of an alias filter, as {@link #resolveShards} does. */
+  public Query parseAliasFilter(JsonNode filter) {
+    return filterParser.apply(filter);
+  }
+
   /** Returns the next page, which has no hits after the last one. A failed page can be retried. */
   public void continueScroll(ContextId id, long keepAliveNanos, Callback<SearchResponse> callback) {
     continueScroll(id, 0, keepAliveNanos, () -> false, callback);
