@@ -13,6 +13,6 @@ Snapshots still fail, because a successful one would expire the last one that ha
 **Cost.** One sequential copy of the damaged file. The loss shows in the log and in failed snapshots, and no longer as yellow health.
 A copy that had left the in-sync set and returns later no longer repairs the document.
 
-**What remains.** A live document that is unreadable is never recorded as lost, because a later read can succeed, and a segment of 0.1.0 has no place for the list. Both still prevent file copies; `StoreKnownIssuesTest` shows the second.
+**What remains.** A live document that is unreadable is never recorded as lost, because a later read can succeed. It still prevents file copies, as `StoreKnownIssuesTest` shows.
 
 **Tests.** `LostDocumentTest` and `CorruptStoreTest.lastCopyWithACorruptRecordGetsAReplica`.

@@ -13,6 +13,6 @@ No format version changes. On real processes, release 0.2.0 served such files af
 
 **Cost.** One more file for each commit, without an fsync, and at most 264 KiB and a table of contents for each segment.
 
-**What remains.** Files of earlier releases have no redundancy until they are rewritten. In a file of under 256 KiB, one sector can hold both the data and its redundancy.
+**What remains.** Files of earlier releases have no redundancy until they are rewritten, but see [a later fix](corrupt-tables-without-parity.md). In a file of under 256 KiB, one sector can hold both the data and its redundancy.
 
 **Tests.** `SegmentCorruptionTest`, `SectionParityTest` and `BlockFileTest.refusesATableOfContentsOnlyIfBothCopiesAreCorrupt`.

@@ -8,7 +8,11 @@ import java.util.List;
  */
 public final class LostDocumentException extends CorruptRecordException {
   public LostDocumentException(String description) {
-    super(description + "; no in-sync copy had it intact, so overwrite or delete the document");
+    this(description, "no in-sync copy had it intact, so overwrite or delete the document");
+  }
+
+  public LostDocumentException(String description, String remedy) {
+    super(description + "; " + remedy);
   }
 
   /** Throws an exception that names the first of {@code lostIds}, unless that is empty. */

@@ -115,6 +115,14 @@ public interface ShardStore extends Closeable {
   }
 
   /**
+   * Returns an upper bound on {@link Operation#elapsedMillis} of the corrupt tombstone of {@code
+   * id}, or {@code Long.MAX_VALUE} if the corrupt record of {@code id} is a write.
+   */
+  default long findMaxDeleteMillis(String id) throws IOException {
+    return Long.MAX_VALUE;
+  }
+
+  /**
    * Like {@link #getDocument}, but returns the operation that wrote the document, with at least the
    * large values that {@code selector} selects. The next operation of {@code id} can omit the
    * values that this one omits.

@@ -92,6 +92,10 @@ final class WriteResolver {
    */
   record BatchResult(List<Resolution> resolutions, boolean memoryExhausted, long indexingBytes) {}
 
+  private interface RecordRead<T> {
+    @Nullable T readRecord() throws IOException;
+  }
+
   /** What matching a query adds to the bytes read, so that other requests wait only briefly. */
   private static final int MATCH_COST_BYTES = 16 << 10;
 
@@ -656,13 +660,26 @@ final class WriteResolver {
       StoredDocument latest =
           operation != null
               ? StoredDocument.fromOperation(operation, true)
-              : includeSource ? null : findRecord(id);
-      boolean expired =
-          latest != null
-              && latest.deleted()
-              && latest.elapsedMillis()
-                  < ShardClock.computeExpiryMillis(index, shard.elapsedMillis());
-      return expired ? null : latest;
+              : includeSource ? null : readUnlessExpired(id, () -> findRecord(id));
+      return latest != null && latest.deleted() && isExpired(latest.elapsedMillis())
+          ? null
+          : latest;
+    }
+
+    private boolean isExpired(long deleteMillis) {
+      return deleteMillis < ShardClock.computeExpiryMillis(index, shard.elapsedMillis());
+    }
+
+    /** Returns null if {@code read} fails on a corrupt tombstone of {@code id} that has expired. */
+    private <T> @Nullable T readUnlessExpired(String id, RecordRead<T> read) throws IOException {
+      try {
+        return read.readRecord();
+      } catch (CorruptRecordException exception) {
+        if (findUnapplied(id) == null && isExpired(shard.store().findMaxDeleteMillis(id))) {
+          return null;
+        }
+        throw exception;
+      }
     }
 
     private @Nullable Operation findUnapplied(String id) {
@@ -672,7 +689,9 @@ final class WriteResolver {
 
     private @Nullable Operation readLatest(String id, ValueSelector selector) throws IOException {
       return countReadBytes(
-          LatestVersions.readOperation(shard.store(), id, findUnapplied(id), selector));
+          readUnlessExpired(
+              id,
+              () -> LatestVersions.readOperation(shard.store(), id, findUnapplied(id), selector)));
     }
 
     private Operation restoreValues(Operation head, ValueSelector selector) throws IOException {

@@ -236,6 +236,31 @@ class CorruptStoreTest {
     assertBothCopiesAnswer();
   }
 
+  @Test
+  void corruptTombstoneRefusesWritesOfItsIdUntilItHasExpired() throws Exception {
+    int primary = createIndex(0);
+    for (String id : List.of("sold1", "sold2")) {
+      cluster.sendRequest("DELETE", "/ads/_doc/" + id + "?version=9&version_type=external", null);
+    }
+    cluster.sendOk("POST", "/ads/_forcemerge?max_num_segments=1", null);
+    // The range extends into the header of the second tombstone.
+    corruptFile(primary, "\5sold1\0\0", 1, 20);
+    cluster.sendOk("POST", "/ads/_forcemerge?max_num_segments=1", null);
+    cluster.sendOk("PUT", "/ads/_doc/7", createSource(7));
+    String lateEvent = "/ads/_doc/sold1?version=8&version_type=external";
+    assertThat(cluster.sendRequest("PUT", lateEvent, "{}").body())
+        .contains("corrupt_index_exception", "index.gc_deletes");
+
+    cluster.sendOk("PUT", "/ads/_settings", "{\"index.gc_deletes\": \"0s\"}");
+
+    cluster.sendOk("PUT", lateEvent, "{}");
+    cluster.sendOk("POST", "/ads/_update/sold2", "{\"doc\":{},\"doc_as_upsert\":true}");
+    cluster.sendOk("POST", "/ads/_forcemerge?max_num_segments=1", null);
+    String reindex = "{'source':{'index':'ads'},'dest':{'index':'copy'}}".replace('\'', '"');
+    assertThat(cluster.sendOk("POST", "/_reindex", reindex).path("created").asInt())
+        .isEqualTo(DOCUMENT_COUNT + 2);
+  }
+
   /** Commits one segment on each copy of a one-shard index, and returns the primary's node. */
   private int createIndex(int replicaCount) {
     cluster.sendOk(

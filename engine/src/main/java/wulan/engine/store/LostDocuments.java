@@ -38,7 +38,7 @@ final class LostDocuments {
           liveRecords.add(record);
         }
       }
-      ids.addAll(liveRecords.isEmpty() ? List.of() : segment.findIndexedIds(liveRecords));
+      ids.addAll(segment.findIndexedIds(liveRecords).values());
     }
     if (values.getFiles().stream().anyMatch(file -> !file.getLostIds().isEmpty())) {
       view.visitLiveValues(
@@ -96,7 +96,7 @@ final class LostDocuments {
   private static Set<String> listFilesWithLosses(SegmentList segments) {
     Set<String> names = new HashSet<>();
     for (DiskSegment segment : segments.listDiskSegments()) {
-      if (!segment.getLostRecords().isEmpty()) {
+      if (segment.hasLostWrite()) {
         names.add(segment.getName());
       }
     }

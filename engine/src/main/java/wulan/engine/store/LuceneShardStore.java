@@ -18,8 +18,10 @@ import wulan.engine.store.MergePlanner.Range;
 import wulan.engine.store.SegmentCompactor.FlushedFiles;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.file.SyncSchedule;
+import wulan.engine.store.segment.CorruptTombstones;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.LossPolicy;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
@@ -198,6 +200,22 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
+  public long findMaxDeleteMillis(String id) throws IOException {
+    try (Checkpoint checkpoint = state.createCheckpoint()) {
+      SegmentList.Location location = checkpoint.segments().findRecord(id);
+      if (location == null || !location.isTombstone()) {
+        return Long.MAX_VALUE;
+      }
+      List<SegmentView> views = checkpoint.views();
+      int viewIndex = checkpoint.segments().getSegments().indexOf(location.segment());
+      Operation next =
+          CorruptTombstones.findNextHeader(
+              views.subList(viewIndex, views.size()), location.record());
+      return next != null ? next.elapsedMillis() : checkpoint.elapsedMillis();
+    }
+  }
+
+  @Override
   public boolean hasLargeValues() {
     return !state.peekSegments().getValues().getFiles().isEmpty();
   }
@@ -289,12 +307,17 @@ final class LuceneShardStore implements ShardStore {
 
   @Override
   public PinnedCommit pinLastCommit() throws IOException {
-    return pinRepairedCommit(state.isSoleCopy());
+    return pinRepairedCommit(limitLosses(LossPolicy.ALL));
   }
 
-  private PinnedCommit pinRepairedCommit(boolean recordsLosses) throws IOException {
+  /** Nothing is recorded as lost while another in-sync copy can have it. */
+  private LossPolicy limitLosses(LossPolicy soleCopyPolicy) {
+    return state.isSoleCopy() ? soleCopyPolicy : LossPolicy.NONE;
+  }
+
+  private PinnedCommit pinRepairedCommit(LossPolicy lossPolicy) throws IOException {
     health.ensureOpen();
-    verifier.rewriteDamagedFiles(recordsLosses);
+    verifier.rewriteDamagedFiles(lossPolicy);
     return commits.pinLastCommit();
   }
 
@@ -310,7 +333,7 @@ final class LuceneShardStore implements ShardStore {
 
   @Override
   public StoreExport exportLastCommit() throws IOException {
-    PinnedCommit pin = pinRepairedCommit(false);
+    PinnedCommit pin = pinRepairedCommit(limitLosses(LossPolicy.TOMBSTONES));
     CommitExport export = null;
     try {
       export = new CommitExport(files, pin, verifier);
@@ -374,12 +397,15 @@ final class LuceneShardStore implements ShardStore {
   public void forceMerge(int maxSegmentCount) throws IOException {
     compactor.flushTail(Goal.FEW_MERGES, () -> true);
     int lastIndex = Math.max(maxSegmentCount, 1) - 1;
+    LossPolicy lossPolicy = limitLosses(LossPolicy.TOMBSTONES);
     compactor.mergeSegments(
+        lossPolicy,
         views -> views.size() > lastIndex + 1 ? new Range(lastIndex, views.size()) : null);
     // Each segment is visited once, newest first, so that concurrent deletions cannot prolong this.
     AtomicInteger remainingCount = new AtomicInteger(Integer.MAX_VALUE);
     while (remainingCount.get() > 0) {
       compactor.mergeSegments(
+          lossPolicy,
           views -> {
             int position = remainingCount.updateAndGet(count -> Math.min(count, views.size()) - 1);
             return position >= 0 && hasDroppableRecords(views.get(position))

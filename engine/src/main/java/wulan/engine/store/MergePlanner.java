@@ -9,6 +9,7 @@ import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.StoredIndex;
 import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.LossPolicy;
 import wulan.engine.store.segment.SegmentView;
 import wulan.replication.StoreRefusedException;
 
@@ -72,10 +73,14 @@ record MergePlanner(long heapBytes) {
   /** Returns the next merge among sealed segments, or null if none is due. */
   @Nullable Range selectMerge(List<SegmentView> views, Goal goal) throws IOException {
     int first = views.size();
-    while (first > 0 && isOrdinaryInput(views.get(first - 1))) {
-      first--;
-    }
-    for (int to = views.size(); to > first; to--) {
+    for (int to = views.size(); to > 0; to--) {
+      first = Math.min(first, to);
+      while (first > 0 && isOrdinaryInput(views.get(first - 1))) {
+        first--;
+      }
+      if (first == to) {
+        continue;
+      }
       int from = first + selectStart(views.subList(first, to), to - first, goal, MERGE_LIMIT);
       if (to - from > 1 || hasTooManyDeletions(views.get(from), goal)) {
         return new Range(from, to);
@@ -125,7 +130,7 @@ record MergePlanner(long heapBytes) {
 
   /** Returns false if a merge of {@code view} would probably fail on one of its records. */
   private static boolean isReadable(SegmentView view) throws IOException {
-    return view.isMergeable()
+    return view.isMergeable(LossPolicy.NONE)
         && !(view.segment() instanceof DiskSegment file && file.hasUnreadableRange());
   }
 
@@ -135,6 +140,7 @@ record MergePlanner(long heapBytes) {
     long newerSize = getLiveSize(views.get(start));
     long totalBytes = estimateLiveBytes(views.get(start));
     long requiredBytes = estimateHeapBytes(views.get(start));
+    boolean includesLostTombstone = hasLostTombstone(views.get(start));
     for (int index = to - 2; index >= 0; index--) {
       SegmentView view = views.get(index);
       long size = getLiveSize(view);
@@ -142,9 +148,11 @@ record MergePlanner(long heapBytes) {
       requiredBytes += estimateHeapBytes(view);
       if (newerSize + size > limit.docCount()
           || totalBytes > limit.sizeBytes()
-          || requiredBytes > heapBytes / HEAP_DIVISOR) {
+          || requiredBytes > heapBytes / HEAP_DIVISOR
+          || (includesLostTombstone && hasLostTombstone(view))) {
         break;
       }
+      includesLostTombstone |= hasLostTombstone(view);
       if (size <= goal.sizeRatio * newerSize
           || size <= MIN_DOC_COUNT
           || hasTooManyDeletions(view, goal)) {
@@ -153,6 +161,11 @@ record MergePlanner(long heapBytes) {
       newerSize += size;
     }
     return start;
+  }
+
+  /** The result of a merge needs the hash seed of such an input, so it can have only one. */
+  private static boolean hasLostTombstone(SegmentView view) {
+    return view.segment() instanceof DiskSegment file && file.hasLostTombstone();
   }
 
   private static boolean hasTooManyDeletions(SegmentView view, Goal goal) {

@@ -19,6 +19,7 @@ import wulan.engine.store.MergePlanner.Range;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.LossPolicy;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentCopier;
 import wulan.engine.store.segment.SegmentList;
@@ -160,13 +161,17 @@ final class SegmentCompactor {
 
   /** Runs the merge that {@code selector} picks; returns false if it picks none. */
   boolean mergeSegments(RangeSelector selector) throws IOException {
+    return mergeSegments(LossPolicy.NONE, selector);
+  }
+
+  boolean mergeSegments(LossPolicy lossPolicy, RangeSelector selector) throws IOException {
     return rewriteSegments(
         selector,
         (checkpoint, range) -> {
           List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
           checkFreeSpace(inputs);
           planner.checkHeap(inputs);
-          mergeRange(checkpoint, range).close();
+          mergeRange(checkpoint, range, lossPolicy).close();
         });
   }
 
@@ -257,7 +262,8 @@ final class SegmentCompactor {
     flushLock.lock();
     try {
       state.getHealth().ensureOpen();
-      SegmentWriter writer = new SegmentWriter(task, null, state.getHealth()::ensureOpen);
+      SegmentWriter writer =
+          new SegmentWriter(task, LossPolicy.NONE, null, state.getHealth()::ensureOpen);
       try (MergeResult copy = new MergeResult(writer.writeSegment(files), -1)) {
         if (copy.segment() != null) {
           views.add(copy.segment().createView());
@@ -296,10 +302,11 @@ final class SegmentCompactor {
       start--;
     }
     start = Math.min(firstTail, start + planner.selectFlushStart(views.subList(start, end), goal));
-    try (MergeResult result = mergeRange(checkpoint, new Range(start, end))) {
+    try (MergeResult result = mergeRange(checkpoint, new Range(start, end), LossPolicy.NONE)) {
       return describeFiles(checkpoint, start, result);
     } catch (CorruptRecordException | ReadFailedException _) {
-      try (MergeResult result = mergeRange(checkpoint, new Range(firstTail, end))) {
+      try (MergeResult result =
+          mergeRange(checkpoint, new Range(firstTail, end), LossPolicy.NONE)) {
         return describeFiles(checkpoint, firstTail, result);
       }
     }
@@ -330,7 +337,8 @@ final class SegmentCompactor {
   }
 
   /** Returns the installed result, which the caller closes. */
-  private MergeResult mergeRange(Checkpoint checkpoint, Range range) throws IOException {
+  private MergeResult mergeRange(Checkpoint checkpoint, Range range, LossPolicy lossPolicy)
+      throws IOException {
     List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
     SegmentWriter.Task task =
         new SegmentWriter.Task(
@@ -344,7 +352,8 @@ final class SegmentCompactor {
     try (ValueAppender appender =
         ValueAppender.createCollecting(
             files, state.getNextOrigin(), limits.getMaxValueFileBytes(), valueFiles)) {
-      SegmentWriter writer = new SegmentWriter(task, appender, state.getHealth()::ensureOpen);
+      SegmentWriter writer =
+          new SegmentWriter(task, lossPolicy, appender, state.getHealth()::ensureOpen);
       merged = writer.writeSegment(files);
       appender.sealFile();
       if (merged != null && isSearched.getAsBoolean()) {

@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import wulan.engine.store.MergePlanner.Range;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.segment.DiskSegment;
+import wulan.engine.store.segment.LossPolicy;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.transfer.VerifiedFiles;
@@ -72,15 +73,13 @@ record StoreVerifier(
 
   /**
    * Makes the files readable and match their checksums again. Throws if a live document is
-   * unreadable, or if it is corrupt and not recorded as lost.
-   *
-   * @param recordsLosses whether no other copy can have the corrupt documents
+   * unreadable, or if it is corrupt and {@code lossPolicy} does not record it as lost.
    */
-  void rewriteDamagedFiles(boolean recordsLosses) throws IOException {
+  void rewriteDamagedFiles(LossPolicy lossPolicy) throws IOException {
+    boolean recordsLosses = lossPolicy == LossPolicy.ALL;
     directory.getUnreadableRanges().retryReads(directory);
     if (directory.getUnreadableRanges().findDescription() != null) {
-      while (compactor.mergeSegments(
-          views -> selectSegment(views, DiskSegment::hasUnreadableRange))) {
+      while (rewriteSegment(lossPolicy, DiskSegment::hasUnreadableRange)) {
         recommit.run();
       }
       collector.rewriteUnreadableFiles();
@@ -88,8 +87,7 @@ record StoreVerifier(
     }
     for (String damage; (damage = state.peekSegments().findDamage()) != null; recommit.run()) {
       if (!(recordsLosses && compactor.copyDamagedSegment())
-          && !compactor.mergeSegments(
-              views -> selectSegment(views, segment -> segment.getDamage() != null))
+          && !rewriteSegment(lossPolicy, segment -> segment.getDamage() != null)
           && !collector.rewriteDamagedFiles(recordsLosses)
           && state.peekSegments().findDamage() != null) {
         throw new CorruptRecordException(damage);
@@ -118,11 +116,18 @@ record StoreVerifier(
     }
   }
 
+  private boolean rewriteSegment(LossPolicy lossPolicy, Predicate<DiskSegment> needsRewrite)
+      throws IOException {
+    return compactor.mergeSegments(
+        lossPolicy, views -> selectSegment(views, lossPolicy, needsRewrite));
+  }
+
   private static @Nullable Range selectSegment(
-      List<SegmentView> views, Predicate<DiskSegment> needsRewrite) throws IOException {
+      List<SegmentView> views, LossPolicy lossPolicy, Predicate<DiskSegment> needsRewrite)
+      throws IOException {
     for (int position = 0; position < views.size(); position++) {
       SegmentView view = views.get(position);
-      if (needsRewrite.test((DiskSegment) view.segment()) && view.isMergeable()) {
+      if (needsRewrite.test((DiskSegment) view.segment()) && view.isMergeable(lossPolicy)) {
         return new Range(position, position + 1);
       }
     }

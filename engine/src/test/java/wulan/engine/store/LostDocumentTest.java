@@ -138,6 +138,52 @@ class LostDocumentTest {
     assertThat(store.findFault()).isNull();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aMergeKeepsTheDocumentLost(Part part) throws IOException {
+    loadAndCorruptDocument(part);
+    ShardStore replica = copyFiles();
+    replica.applyOperations(INDEX, List.of(history.addOperation("id1")));
+
+    replica.forceMerge(1);
+
+    assertThatThrownBy(() -> replica.getDocument(ID, true))
+        .isInstanceOf(LostDocumentException.class);
+    assertThat(replica.listLostDocuments()).containsExactly(ID);
+    assertThat(replica.findReplacedVersion(ID).version()).isEqualTo(10);
+    assertThat(replica.findFault()).isNull();
+    replica.applyOperations(INDEX, List.of(history.addOperation(ID)));
+    history.verifyDocuments(replica, history.getLastSeqNo());
+  }
+
+  /** The corrupt byte is in the header, which precedes the source, or in the source. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 3})
+  void aFileCopyConvertsASegmentOfTheFirstRelease(int offset, @TempDir Path root)
+      throws IOException {
+    TestIndices.corruptSegments(
+        ReleasedStore.extractStore(root), "{\"title\":\"small listing 77\"", offset);
+    provider.close();
+    provider = TestIndices.createProvider(root, FaultyDirectory::new);
+    store = provider.openStore(SHARD_ID, INDEX);
+    assertThatThrownBy(() -> store.getDocument("small77", true))
+        .isExactlyInstanceOf(CorruptRecordException.class);
+
+    ShardStore replica = copyFiles();
+
+    ListingHistory released = ReleasedStore.createHistory();
+    assertThatThrownBy(() -> replica.getDocument("small77", true))
+        .isInstanceOf(LostDocumentException.class);
+    assertThat(replica.listLostDocuments()).containsExactly("small77");
+    assertThat(replica.findReplacedVersion("small77"))
+        .returns(87L, StoredDocument::version)
+        .returns(87L, StoredDocument::externalVersion)
+        .returns("seller-small77", StoredDocument::routing);
+    replica.applyOperations(INDEX, List.of(released.addSource("small77", "{}")));
+    released.verifyDocuments(replica, released.getLastSeqNo());
+    assertThat(replica.findFault()).isNull();
+  }
+
   @Test
   void aCatchUpIsRefusedOnlyIfItNeedsTheDocument() throws IOException {
     loadAndCorruptDocument(Part.HEADER);

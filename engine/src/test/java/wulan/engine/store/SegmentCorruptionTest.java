@@ -110,11 +110,10 @@ class SegmentCorruptionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"tables", "dictionary", "tables.parity"})
-  void servesAndRewritesASegmentWithACorruptSection(String sectionName) throws IOException {
+  @ValueSource(strings = {"tables", "dictionary", "tables.parity", "tables,tables.parity"})
+  void servesAndRewritesASegmentWithACorruptSection(String sectionNames) throws IOException {
     String name = segmentFile.getFileName().toString();
-    SectionEntry section = findSection(sectionName);
-    flipBit(segmentFile, (int) (section.offset() + section.length() / 2));
+    corruptSections(sectionNames.split(",", -1));
 
     ShardStore store = provider.openStore(SHARD_ID, INDEX);
 
@@ -125,6 +124,24 @@ class SegmentCorruptionTest {
     }
     assertThat(store.findFault()).isNull();
     history.verifyDocuments(store, history.getLastSeqNo());
+  }
+
+  @Test
+  void readsACorruptDictionaryWithoutParityFromAnotherSegment() throws IOException {
+    try (ShardStore store = provider.openStore(SHARD_ID, INDEX)) {
+      // The heads are long enough for compression, and too few for a merge.
+      String source = "{\"title\":\"" + "motor ".repeat(160) + "\"}";
+      for (int number = 0; number < 80; number++) {
+        store.applyOperations(INDEX, List.of(history.addSource("new" + number, source)));
+      }
+      store.commitStore(new byte[0]);
+    }
+    corruptSections("dictionary", "dictionary.parity");
+
+    ShardStore store = provider.openStore(SHARD_ID, INDEX);
+
+    history.verifyDocuments(store, history.getLastSeqNo());
+    assertThat(store.findFault().kind()).isEqualTo(ShardStore.Fault.Kind.CORRUPT_RECORDS);
   }
 
   @Test
@@ -190,6 +207,13 @@ class SegmentCorruptionTest {
     assertThatThrownBy(() -> provider.openStore(SHARD_ID, INDEX))
         .isInstanceOf(CorruptDataException.class);
     assertThat(directory.listFiles()).isEqualTo(names);
+  }
+
+  private void corruptSections(String... sectionNames) throws IOException {
+    for (String sectionName : sectionNames) {
+      SectionEntry section = findSection(sectionName);
+      flipBit(segmentFile, (int) (section.offset() + section.length() / 2));
+    }
   }
 
   private SectionEntry findSection(String sectionName) throws IOException {

@@ -10,55 +10,70 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.replication.ShardStore;
 
-/** Corruption of a shard's last copy that costs more than the corrupt bytes. */
+/** Damage to a shard's last copy that costs more than the damaged bytes. */
 class StoreKnownIssuesTest {
-  @Test
-  @ExpectedToFail(
-      value = "A lost tombstone can be neither overwritten nor merged.",
-      withExceptions = AssertionError.class)
-  void mergesASegmentWithALostTombstone(@TempDir Path root) throws IOException {
-    try (LuceneStoreProvider provider = TestIndices.createProvider(root, FaultyDirectory::new)) {
-      try (ShardStore store = provider.openStore(SHARD_ID, INDEX)) {
-        store.applyOperations(INDEX, List.of(TestIndices.createOperation(INDEX, 0, "sold1", null)));
-        store.commitStore(new byte[0]);
-      }
-      try (Stream<Path> files = Files.walk(root)) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          String content = Files.readString(file, ISO_8859_1);
-          Files.writeString(file, content.replace("sold1", "sold2"), ISO_8859_1);
-        }
-      }
-      ShardStore store = provider.openStore(SHARD_ID, INDEX);
-      store.setSoleCopy(true);
-      var _ = catchThrowable(() -> store.getDocument("sold1", false));
-      store.pinLastCommit().close();
+  private static final String FIRST_SOURCE = "{\"price\":1}";
 
-      assertThatCode(() -> store.forceMerge(1)).doesNotThrowAnyException();
+  private LuceneStoreProvider provider;
+  private FaultyDirectory directory;
+
+  @BeforeEach
+  void createStore(@TempDir Path root) throws IOException {
+    provider = TestIndices.createProvider(root, path -> directory = new FaultyDirectory(path));
+    try (ShardStore store = provider.openStore(SHARD_ID, INDEX)) {
+      store.applyOperations(
+          INDEX,
+          List.of(
+              TestIndices.createOperation(INDEX, 0, "intact", FIRST_SOURCE),
+              TestIndices.createOperation(INDEX, 1, "damaged", "{\"price\":2}")));
+      store.commitStore(new byte[0]);
     }
+  }
+
+  @AfterEach
+  void closeProvider() throws IOException {
+    provider.close();
   }
 
   @Test
   @ExpectedToFail(
-      value =
-          "A corrupt live document in a segment of 0.1.0 prevents every file copy of its shard.",
+      value = "A segment whose index and one live record are corrupt cannot be opened.",
       withExceptions = AssertionError.class)
-  void copiesAnUnconvertedSegmentWithACorruptDocument(@TempDir Path root) throws IOException {
-    for (Path file : ReleasedStore.listReleasedSegments(ReleasedStore.extractStore(root))) {
-      String content = Files.readString(file, ISO_8859_1);
-      Files.writeString(file, content.replace("listing 77\"", "listing 78\""), ISO_8859_1);
-    }
-    try (LuceneStoreProvider provider = TestIndices.createProvider(root, FaultyDirectory::new)) {
-      ShardStore store = provider.openStore(SHARD_ID, INDEX);
-      store.setSoleCopy(true);
-      var _ = catchThrowable(() -> store.getDocument("small77", true));
+  void opensASegmentWithACorruptIndexAndACorruptRecord() throws IOException {
+    TestIndices.corruptSegments(directory.getPath(), "WulanSegment", 60);
+    TestIndices.corruptSegments(directory.getPath(), "{\"price\":2}", 1);
 
-      assertThatCode(() -> store.pinLastCommit().close()).doesNotThrowAnyException();
-    }
+    assertThatCode(() -> provider.openStore(SHARD_ID, INDEX).getDocument("intact", true))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An unreadable live document prevents every file copy of its shard.",
+      withExceptions = AssertionError.class)
+  void copiesASegmentWithAnUnreadableDocument() throws IOException {
+    ShardStore store = provider.openStore(SHARD_ID, INDEX);
+    String segmentName =
+        directory.listFiles().stream()
+            .filter(name -> name.startsWith("segment"))
+            .findAny()
+            .orElseThrow();
+    long recordOffset =
+        Files.readString(directory.getPath().resolve(segmentName), ISO_8859_1).indexOf(FIRST_SOURCE)
+            + (long) FIRST_SOURCE.length();
+    directory.isUnreadable = (name, offset) -> name.equals(segmentName) && offset == recordOffset;
+    store.setSoleCopy(true);
+    var _ = catchThrowable(() -> store.getDocument("damaged", true));
+    // A scan reads ahead from the first record.
+    directory.isUnreadable = (name, offset) -> name.equals(segmentName) && offset <= recordOffset;
+
+    assertThatCode(() -> store.pinLastCommit().close()).doesNotThrowAnyException();
   }
 }

@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -121,6 +123,20 @@ public final class TestIndices {
         }
       }
       receiver.installCommit(pinned.listFiles());
+    }
+  }
+
+  /** Flips a bit {@code offset} after the last {@code marker} of each segment file that has one. */
+  static void corruptSegments(Path indexPath, String marker, int offset) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(indexPath, "segment*")) {
+      for (Path file : files) {
+        byte[] content = Files.readAllBytes(file);
+        int markerOffset = new String(content, ISO_8859_1).lastIndexOf(marker);
+        if (markerOffset >= 0) {
+          content[markerOffset + offset] ^= 1;
+          Files.write(file, content);
+        }
+      }
     }
   }
 

@@ -4,10 +4,12 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,16 @@ public final class BlockFile implements Closeable {
   /** The table of contents of a file. */
   public record Contents(byte[] metadata, List<SectionEntry> sections) {}
 
+  /** Computes the bytes of a damaged section from other data. The caller verifies them. */
+  public interface Rebuilder {
+    Rebuilder NONE =
+        (_, section) -> {
+          throw new CorruptDataException("section [" + section.name() + "] cannot be rebuilt");
+        };
+
+    byte[] rebuildSection(BlockFile blocks, SectionEntry section) throws IOException;
+  }
+
   /** The size of a disk sector. This much padding separates data from its redundancy. */
   static final int PADDING_BYTES = 4096;
 
@@ -35,6 +47,8 @@ public final class BlockFile implements Closeable {
   private final Consumer<IOException> failureListener;
   private final Map<String, Section> sections = new LinkedHashMap<>();
   private final Map<String, SectionEntry> parityEntries = new HashMap<>();
+  private final Map<String, byte[]> rebuiltSections = new ConcurrentHashMap<>();
+  private volatile Rebuilder rebuilder = Rebuilder.NONE;
   private volatile @Nullable String damage;
 
   /**
@@ -126,7 +140,11 @@ public final class BlockFile implements Closeable {
     return new Contents(metadata, entries);
   }
 
-  /** Describes a corrupt block that has been restored from its parity, or returns null. */
+  public void setRebuilder(Rebuilder newRebuilder) {
+    rebuilder = newRebuilder;
+  }
+
+  /** Describes a corrupt block that has been restored, or returns null. */
   public @Nullable String getDamage() {
     return damage;
   }
@@ -184,11 +202,6 @@ public final class BlockFile implements Closeable {
 
   private void readOrRestoreBlock(SectionEntry entry, int blockIndex, ByteBuffer target)
       throws IOException {
-    SectionEntry parity = parityEntries.get(entry.name() + SectionParity.NAME_SUFFIX);
-    if (parity == null) {
-      readStoredBlock(entry, blockIndex, target);
-      return;
-    }
     boolean restored =
         RedundantRead.readWithFallback(
             () -> {
@@ -196,7 +209,10 @@ public final class BlockFile implements Closeable {
               return false;
             },
             () -> {
-              target.rewind().put(0, restoreBlock(entry, blockIndex, parity), 0, target.limit());
+              byte[] block =
+                  RedundantRead.readWithFallback(
+                      () -> restoreBlock(entry, blockIndex), () -> rebuildBlock(entry, blockIndex));
+              target.rewind().put(0, block, 0, target.limit());
               verifyBlock(entry, blockIndex, target);
               return true;
             });
@@ -207,8 +223,12 @@ public final class BlockFile implements Closeable {
   }
 
   /** Returns the block, padded with zeros. Throws if a block that it depends on is corrupt. */
-  private byte[] restoreBlock(SectionEntry entry, int blockIndex, SectionEntry parity)
-      throws IOException {
+  private byte[] restoreBlock(SectionEntry entry, int blockIndex) throws IOException {
+    SectionEntry parity = parityEntries.get(entry.name() + SectionParity.NAME_SUFFIX);
+    if (parity == null) {
+      throw new CorruptDataException(
+          "section [%s] of %s has no parity".formatted(entry.name(), file));
+    }
     int parityIndex = blockIndex % SectionParity.BLOCK_COUNT;
     byte[] restored = readPaddedBlock(parity, parityIndex);
     int blockCount = entry.blockChecksums().length;
@@ -221,6 +241,16 @@ public final class BlockFile implements Closeable {
       }
     }
     return restored;
+  }
+
+  private byte[] rebuildBlock(SectionEntry entry, int blockIndex) throws IOException {
+    byte[] bytes = rebuiltSections.get(entry.name());
+    if (bytes == null) {
+      bytes = rebuilder.rebuildSection(this, entry);
+      rebuiltSections.put(entry.name(), bytes);
+    }
+    int start = blockIndex << Section.BLOCK_SHIFT;
+    return Arrays.copyOfRange(bytes, start, start + Section.BLOCK_BYTES);
   }
 
   private byte[] readPaddedBlock(SectionEntry entry, int blockIndex) throws IOException {

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.CorruptRecordException;
+import wulan.replication.source.PartialSource;
 
 /**
  * Chooses the dictionary of the new segments of one index on this node. Its shards share one, so
@@ -123,15 +125,13 @@ public final class DictionarySelector {
     for (SegmentView input : inputs) {
       for (int record = 0; record < input.content().recordCount(); record++) {
         if (input.isLiveWrite(record) && writeIndex++ % interval == 0) {
-          // A head of layout 2 still has its large values.
-          byte[] json =
-              input
-                  .segment()
-                  .readRecord(record, true)
-                  .decodeHead()
-                  .omitLargeValues((_, _) -> true)
-                  .json();
-          samples.add(HeadDictionary.createSample(json));
+          try {
+            PartialSource head = input.segment().readRecord(record, true).decodeHead();
+            // A head of layout 2 still has its large values.
+            samples.add(HeadDictionary.createSample(head.omitLargeValues((_, _) -> true).json()));
+          } catch (CorruptRecordException _) {
+            // The merge decides whether the record is lost.
+          }
         }
       }
     }

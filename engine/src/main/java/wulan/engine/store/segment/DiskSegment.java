@@ -6,10 +6,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
@@ -40,10 +43,13 @@ import wulan.runtime.CorruptDataException;
 
 /**
  * A segment in one immutable file; see {@link SegmentLayout} and {@link Layout2Format}. A corrupt
- * block of a section fails the store, unless its parity restores it. A corrupt record fails only
- * the reads of that record.
+ * block of a section fails the store, unless it can be restored. A corrupt record fails only the
+ * reads of that record.
  */
 public final class DiskSegment extends Segment {
+  private static final String TOMBSTONE_REMEDY =
+      "it is a tombstone, which a write of its ID replaces and a force merge drops once [index.gc_deletes] has passed";
+
   private final ReadableFile file;
   private final long sizeBytes;
   private final boolean layout2;
@@ -55,6 +61,7 @@ public final class DiskSegment extends Segment {
   private final ReferenceCount references;
   private final RecordCache recordCache;
   private final Set<Long> lostRecords;
+  private final int lostTombstoneCount;
 
   /** Null if the segment has only tombstones, or needs reindexing. */
   private final @Nullable SegmentIndex index;
@@ -106,11 +113,15 @@ public final class DiskSegment extends Segment {
                 }
               });
       resources.addFirst(blocks);
+      if (!layout2) {
+        blocks.setRebuilder(new SectionRebuilder(files.getDirectory(), file, layout, sections));
+      }
       if (verifiesBlocks) {
         blocks.verifySection(SegmentTables.SECTION);
       }
       lostRecords = LostFrames.readIds(blocks);
       tables = new SegmentTables(layout, blocks.getSection(SegmentTables.SECTION), layout2);
+      lostTombstoneCount = countLostTombstones();
       cachedRecords =
           new CachedFrames(
               file, tables.getRecordOffset(0), layout.recordsEndOffset(), files.getCache());
@@ -224,6 +235,15 @@ public final class DiskSegment extends Segment {
     return lostRecords;
   }
 
+  public boolean hasLostTombstone() {
+    return lostTombstoneCount > 0;
+  }
+
+  /** Returns whether a write is lost, which can be a deleted one. */
+  public boolean hasLostWrite() {
+    return lostRecords.size() > lostTombstoneCount;
+  }
+
   BlockFile getBlocks() {
     return blocks;
   }
@@ -235,6 +255,16 @@ public final class DiskSegment extends Segment {
   /** Reads from the disk, because a cached copy can have been read wrongly. */
   byte[] readUnverifiedRecord(int record) throws IOException {
     return file.readBytes(tables.getRecordOffset(record), getRecordLength(record));
+  }
+
+  /** Returns whether a result of {@link #readUnverifiedRecord} matches its checksums. */
+  boolean isIntactRecord(byte[] bytes) throws IOException {
+    try {
+      decodeRecord((_, _) -> bytes, 0, bytes.length, true, null);
+      return true;
+    } catch (CorruptDataException _) {
+      return false;
+    }
   }
 
   int getDictionaryPopulationCount() {
@@ -284,13 +314,36 @@ public final class DiskSegment extends Segment {
     return doc == NONE || index == null ? null : IndexedHeaders.readHeader(index, doc, id);
   }
 
-  /** Returns the IDs that the index has for the writes among {@code records}. */
-  public List<String> findIndexedIds(List<Long> records) throws IOException {
+  /** Returns the ID that the index has for each write among {@code records}. */
+  public Map<Integer, String> findIndexedIds(Collection<? extends Number> records)
+      throws IOException {
     Set<Integer> docs = new HashSet<>();
-    for (long record : records) {
-      docs.add(getDoc((int) record));
+    for (Number record : records) {
+      docs.add(getDoc(record.intValue()));
     }
-    return index == null ? List.of() : IndexedHeaders.findTerms(index, MetaFields.ID, docs);
+    docs.remove(NONE);
+    Map<Integer, String> ids = new TreeMap<>();
+    if (index != null && !docs.isEmpty()) {
+      for (Map.Entry<Integer, String> term :
+          IndexedHeaders.findTerms(index, MetaFields.ID, docs).entrySet()) {
+        ids.put(getRecord(term.getKey()), term.getValue());
+      }
+    }
+    return ids;
+  }
+
+  @Override
+  String readWriteId(int record) throws IOException {
+    try {
+      return super.readWriteId(record);
+    } catch (CorruptRecordException _) {
+      return requireNonNull(findIndexedIds(List.of(record)).get(record));
+    }
+  }
+
+  /** See {@link SegmentTables#readHashes}. */
+  Map<Integer, Integer> readHashes(Set<Integer> records) throws IOException {
+    return tables.readHashes(records);
   }
 
   @Override
@@ -398,22 +451,44 @@ public final class DiskSegment extends Segment {
     int length = getRecordLength(record);
     HeadDictionary headDictionary = includeHead ? readDictionary() : null;
     try {
-      return layout2
-          ? Layout2Format.readRecord(source, offset, length, includeHead)
-          : RecordFormat.readRecord(source, offset, length, includeHead, headDictionary);
+      return decodeRecord(source, offset, length, includeHead, headDictionary);
     } catch (CorruptDataException exception) {
+      boolean isTombstone = getDoc(record) == NONE;
       String description = exception.getMessage() + " in " + file;
       if (lostRecords.contains((long) record)) {
-        throw new LostDocumentException(description);
+        throw isTombstone
+            ? new LostDocumentException(description, TOMBSTONE_REMEDY)
+            : new LostDocumentException(description);
       }
       corruptRecord = record;
       damage = description;
-      throw new CorruptRecordException(description);
+      throw new CorruptRecordException(
+          isTombstone ? description + "; " + TOMBSTONE_REMEDY : description);
     }
+  }
+
+  private StoredRecord decodeRecord(
+      ByteSource source,
+      long offset,
+      int length,
+      boolean includeHead,
+      @Nullable HeadDictionary headDictionary)
+      throws IOException {
+    return layout2
+        ? Layout2Format.readRecord(source, offset, length, includeHead)
+        : RecordFormat.readRecord(source, offset, length, includeHead, headDictionary);
   }
 
   private int getRecordLength(int record) throws IOException {
     return Math.toIntExact(tables.getRecordOffset(record + 1) - tables.getRecordOffset(record));
+  }
+
+  private int countLostTombstones() throws IOException {
+    int count = 0;
+    for (long record : lostRecords) {
+      count += tables.getDoc((int) record) == NONE ? 1 : 0;
+    }
+    return count;
   }
 
   private boolean hasNestedDocs() {

@@ -3,8 +3,8 @@ package wulan.engine.store.segment;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
@@ -29,13 +29,12 @@ final class IndexedHeaders {
         new SegmentReader(index, null, index.getMaxDoc())
             .getNumericDocValues(MetaFields.VERSION_DISTANCE);
     long distance = distances != null && distances.advanceExact(doc) ? distances.longValue() : 0;
-    List<String> routings = findTerms(index, MetaFields.ROUTING, Set.of(doc));
     Operation header =
         new Operation(
             requireNonNull(index.findColumn(MetaFields.PRIMARY_TERM)).readValue(doc),
             requireNonNull(index.findColumn(MetaFields.SEQ_NO)).readValue(doc),
             id,
-            routings.isEmpty() ? null : routings.getFirst(),
+            findTerms(index, MetaFields.ROUTING, Set.of(doc)).get(doc),
             version,
             StoredRecord.NO_SOURCE,
             0,
@@ -45,18 +44,18 @@ final class IndexedHeaders {
   }
 
   /**
-   * Returns the terms of {@code field} in any of {@code docs}. It reads all postings of that field.
+   * Returns the term of {@code field} in each of {@code docs}. It reads all postings of that field.
    */
-  static List<String> findTerms(SegmentIndex index, String field, Set<Integer> docs)
+  static Map<Integer, String> findTerms(SegmentIndex index, String field, Set<Integer> docs)
       throws IOException {
-    List<String> found = new ArrayList<>();
+    Map<Integer, String> found = new HashMap<>();
     Terms terms = index.findTerms(field);
     TermsEnum iterator = terms == null ? TermsEnum.EMPTY : terms.iterator();
     while (iterator.next() != null) {
       PostingsEnum postings = iterator.postings(null, PostingsEnum.NONE);
       while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
         if (docs.contains(postings.docID())) {
-          found.add(iterator.term().utf8ToString());
+          found.put(postings.docID(), iterator.term().utf8ToString());
         }
       }
     }

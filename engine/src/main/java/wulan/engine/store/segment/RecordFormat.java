@@ -14,6 +14,7 @@ import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.VersionMarker;
 import wulan.engine.store.file.ByteSource;
+import wulan.engine.store.file.Compression;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.value.ValueReference;
 import wulan.replication.Operation;
@@ -38,6 +39,12 @@ final class RecordFormat {
   private static final int PREFIX_LENGTH = 2 * Integer.BYTES;
   private static final int MAX_FIXED_HEADER_LENGTH = 112;
   private static final int MAX_VALUE_ENTRY_LENGTH = 56;
+
+  /** The fields that precede the ID. */
+  private static final int NUMBER_FIELD_COUNT = 6;
+
+  /** Bounds the allocation for a corrupt header length. */
+  private static final int MAX_MEASURED_HEADER_LENGTH = 32 << 20;
 
   private RecordFormat() {}
 
@@ -164,6 +171,26 @@ final class RecordFormat {
               copyHead(bytes, start, length - start, headChecksum, id), headLength, dictionary);
     }
     return new StoredRecord(header, head, values);
+  }
+
+  /** Returns the length of the record at {@code offset}, which ends by {@code endOffset}. */
+  static int measureRecord(ByteSource source, long offset, long endOffset) throws IOException {
+    int maxLength = Math.clamp(endOffset - offset, 0, MAX_MEASURED_HEADER_LENGTH);
+    if (maxLength < PREFIX_LENGTH) {
+      throw new CorruptDataException("no record can start at offset " + offset);
+    }
+    byte[] bytes = readWithHeader(source, offset, maxLength, false);
+    ByteArrayDataInput fields = openHeader(bytes);
+    for (int index = 0; index < NUMBER_FIELD_COUNT; index++) {
+      fields.readZLong();
+    }
+    fields.skipBytes(fields.readVInt());
+    fields.skipBytes(Math.max(0, fields.readVInt() - 1));
+    int headLength = fields.readVInt();
+    int headStart = PREFIX_LENGTH + readHeaderLength(bytes);
+    int frameLength =
+        headLength == 0 ? 0 : Compression.measureFrame(source, offset + headStart, endOffset);
+    return headStart + (frameLength > 0 ? frameLength : headLength);
   }
 
   /** Returns a prefix of a record, or all of it if {@code whole}, with a verified header. */

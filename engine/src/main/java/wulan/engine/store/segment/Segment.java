@@ -51,6 +51,10 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
     return record;
   }
 
+  String readWriteId(int record) throws IOException {
+    return readRecord(record, false).getHeader().id();
+  }
+
   /** Returns a reader for one thread, which is fastest for records in ascending order. */
   public abstract RecordReader openScanner();
 
@@ -112,7 +116,7 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
           doc -> {
             int record = input.isLive(doc) ? segment.getRecord(doc) : NONE;
             if (record != NONE) {
-              deleteRecord(findRecord(segment.readRecord(record, false).getHeader().id()));
+              deleteRecord(findRecord(segment.readWriteId(record)));
             }
           });
     }

@@ -11,12 +11,11 @@ import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.BlockFileWriter;
 import wulan.engine.store.file.LostFrames;
 import wulan.engine.store.file.StoreFiles;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.codec.FormatVersions;
 
 /**
- * Copies a damaged segment into a file that matches its checksums. Unlike a merge, it needs no
- * intact record: each keeps its bytes and its offset, and the corrupt ones are {@link LostFrames}.
+ * Copies a damaged segment into a file that matches its checksums. Unlike a merge, it builds no
+ * index. Each record keeps its bytes and its offset, and the corrupt ones are {@link LostFrames}.
  */
 public final class SegmentCopier {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCopier.class);
@@ -38,7 +37,7 @@ public final class SegmentCopier {
             "{} records of {} are lost, among them current or earlier versions of the documents {}",
             lostRecords.size(),
             files.getDirectory().getPath().resolve(input.getName()),
-            input.findIndexedIds(lostRecords));
+            input.findIndexedIds(lostRecords).values());
       }
       return writer.finishFile(
           SegmentLayout.CODEC.encodeVersioned(input.getLayout(), FormatVersions.BASE),
@@ -51,9 +50,7 @@ public final class SegmentCopier {
     List<Long> corruptRecords = new ArrayList<>();
     for (int record = 0; record < input.getRecordCount(); record++) {
       byte[] bytes = input.readUnverifiedRecord(record);
-      try {
-        RecordFormat.readRecord((_, _) -> bytes, 0, bytes.length, true, null);
-      } catch (CorruptDataException _) {
+      if (!input.isIntactRecord(bytes)) {
         corruptRecords.add((long) record);
       }
       output.writeBytes(bytes, bytes.length);

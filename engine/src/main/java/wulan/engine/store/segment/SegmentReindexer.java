@@ -73,7 +73,8 @@ public record SegmentReindexer(
             order,
             dictionaries,
             SegmentWriter.TombstoneExpiry.NONE);
-    DiskSegment written = new SegmentWriter(task, null, () -> {}).writeSegment(files);
+    DiskSegment written =
+        new SegmentWriter(task, LossPolicy.NONE, null, () -> {}).writeSegment(files);
     if (written != null) {
       output.accept(written);
     }

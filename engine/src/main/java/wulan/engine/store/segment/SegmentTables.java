@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import org.apache.lucene.store.IndexOutput;
+import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.StringHelper;
 import wulan.engine.store.file.Section;
@@ -57,6 +59,18 @@ final class SegmentTables {
     }
   }
 
+  /** Returns the hash of the ID of each of {@code records}. It reads all slots. */
+  Map<Integer, Integer> readHashes(Set<Integer> records) throws IOException {
+    Map<Integer, Integer> hashes = new HashMap<>();
+    for (int slot = 0; slot < layout.slotCount(); slot++) {
+      long entry = input.readLong((long) Long.BYTES * slot);
+      if (records.contains((int) entry - 1)) {
+        hashes.put((int) entry - 1, (int) (entry >>> Integer.SIZE));
+      }
+    }
+    return hashes;
+  }
+
   /** Returns where {@code record} starts, or where the last one ends for the record count. */
   long getRecordOffset(int record) throws IOException {
     return record == layout.recordCount()
@@ -72,7 +86,7 @@ final class SegmentTables {
     return input.readInt(recordsByDocOffset + (long) Integer.BYTES * doc);
   }
 
-  private static int computeHash(String id, int seed) {
+  static int computeHash(String id, int seed) {
     byte[] bytes = id.getBytes(UTF_8);
     return StringHelper.murmurhash3_x86_32(bytes, 0, bytes.length, seed);
   }
@@ -87,14 +101,15 @@ final class SegmentTables {
 
   /** Collects the tables of a new segment, record by record. */
   static final class Builder {
-    private final int hashSeed = ThreadLocalRandom.current().nextInt();
+    private final int hashSeed;
     private final long[] slots;
     private final long[] recordOffsets;
     private final int[] docsByRecord;
     private final int[] recordsByDoc;
     private int addedCount;
 
-    Builder(int recordCount, int docCount) {
+    Builder(int recordCount, int docCount, int hashSeed) {
+      this.hashSeed = hashSeed;
       slots = new long[recordCount + recordCount / 2 + 1];
       recordOffsets = new long[recordCount];
       docsByRecord = new int[recordCount];
@@ -110,15 +125,22 @@ final class SegmentTables {
       return hashSeed;
     }
 
-    /** {@code rootDoc} is {@code NONE} for a tombstone. */
-    void addRecord(String id, long offset, int rootDoc) {
+    /** Returns the new record. {@code rootDoc} is {@code NONE} for a tombstone. */
+    int addRecord(long offset, int rootDoc) {
       int record = addedCount++;
       recordOffsets[record] = offset;
       docsByRecord[record] = rootDoc;
       if (rootDoc != Segment.NONE) {
         recordsByDoc[rootDoc] = record;
       }
-      int hash = computeHash(id, hashSeed);
+      return record;
+    }
+
+    void addId(String id, int record) {
+      addHash(computeHash(id, hashSeed), record);
+    }
+
+    void addHash(int hash, int record) {
       int slot = getFirstSlot(hash, slots.length);
       while (slots[slot] != 0) {
         slot = getNextSlot(slot, slots.length);
@@ -126,7 +148,7 @@ final class SegmentTables {
       slots[slot] = (long) hash << Integer.SIZE | (record + 1);
     }
 
-    void writeTables(IndexOutput output) throws IOException {
+    void writeTables(DataOutput output) throws IOException {
       for (long[] table : List.of(slots, recordOffsets)) {
         for (long value : table) {
           output.writeLong(value);

@@ -95,18 +95,13 @@ public record SegmentView(
         .sum();
   }
 
-  /** Returns false if a merge would have to copy a record that is known to be corrupt. */
-  public boolean isMergeable() throws IOException {
+  /** Returns false if a merge with {@code policy} would fail on a known corrupt record. */
+  public boolean isMergeable(LossPolicy policy) throws IOException {
     if (!(segment instanceof DiskSegment file)) {
       return true;
     }
-    for (long lostRecord : file.getLostRecords()) {
-      if (isRecordLive((int) lostRecord)) {
-        return false;
-      }
-    }
     int record = file.getCorruptRecord();
-    return record == Segment.NONE || !isRecordLive(record);
+    return record == Segment.NONE || !isRecordLive(record) || policy.coversRecord(file, record);
   }
 
   /** Returns whether release 0.1.0 wrote the segment, which only a conversion may then merge. */

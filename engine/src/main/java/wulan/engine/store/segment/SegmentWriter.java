@@ -17,6 +17,7 @@ import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.file.BlockFileWriter;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.value.ValueAppender;
+import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
 import wulan.replication.job.CursorTable;
 import wulan.runtime.codec.FormatVersions;
@@ -48,15 +49,18 @@ public final class SegmentWriter {
     public static final TombstoneExpiry ALL = new TombstoneExpiry(Long.MAX_VALUE, Long.MAX_VALUE);
 
     boolean coversTombstone(Operation tombstone) {
-      return tombstone.elapsedMillis() < elapsedMillis
-          && tombstone.seqNo() <= seqNo
-          && !CursorTable.isRecordId(tombstone.id());
+      return coversPosition(tombstone) && !CursorTable.isRecordId(tombstone.id());
+    }
+
+    boolean coversPosition(Operation operation) {
+      return operation.elapsedMillis() < elapsedMillis && operation.seqNo() <= seqNo;
     }
   }
 
   private final Task task;
   private final @Nullable ValueAppender appender;
   private final IORunnable abortCheck;
+  private final LostRecordMerger lostRecords;
   private final List<FixedBitSet> keptRecords = new ArrayList<>();
   private int recordCount;
   private int tombstoneCount;
@@ -70,8 +74,10 @@ public final class SegmentWriter {
    * @param appender receives the values of inputs of layout 2; null if there is no such input
    * @param abortCheck called regularly, and throws to stop the merge
    */
-  public SegmentWriter(Task task, @Nullable ValueAppender appender, IORunnable abortCheck) {
+  public SegmentWriter(
+      Task task, LossPolicy lossPolicy, @Nullable ValueAppender appender, IORunnable abortCheck) {
     this.task = task;
+    this.lostRecords = new LostRecordMerger(task, lossPolicy);
     this.appender = appender;
     this.abortCheck = abortCheck;
   }
@@ -90,7 +96,8 @@ public final class SegmentWriter {
     try (BlockFileWriter writer =
         new BlockFileWriter(files.getDirectory(), name, SegmentLayout.FORMAT)) {
       int[][] docMaps = writeIndex(writer);
-      SegmentTables.Builder tables = new SegmentTables.Builder(recordCount, docCount);
+      SegmentTables.Builder tables =
+          new SegmentTables.Builder(recordCount, docCount, lostRecords.selectHashSeed());
       writeRecords(
           writer.getFrameOutput(),
           docMaps,
@@ -106,6 +113,7 @@ public final class SegmentWriter {
               writer.getFrameOutput().getFilePointer(),
               headBytes,
               selection == null ? 0 : selection.populationCount());
+      lostRecords.finishRecords(tables, writer);
       try (IndexOutput section = writer.createSectionWithParity(SegmentTables.SECTION)) {
         tables.writeTables(section);
       }
@@ -124,7 +132,7 @@ public final class SegmentWriter {
 
   /** Returns the highest sequence number of an expired tombstone that was dropped, or -1. */
   public long getDroppedSeqNo() {
-    return droppedSeqNo;
+    return Math.max(droppedSeqNo, lostRecords.getDroppedSeqNo());
   }
 
   private DiskSegment openWrittenSegment(StoreFiles files, String name) throws IOException {
@@ -144,14 +152,24 @@ public final class SegmentWriter {
   private FixedBitSet selectRecords(int inputIndex) throws IOException {
     SegmentView input = task.inputs().get(inputIndex);
     FixedBitSet kept = new FixedBitSet(input.content().recordCount());
+    List<Integer> corruptTombstones = new ArrayList<>();
     for (int record = 0; record < kept.length(); record++) {
       int doc = input.segment().getDoc(record);
-      if (doc == Segment.NONE ? isTombstoneNeeded(inputIndex, record) : input.isLive(doc)) {
-        kept.set(record);
-        recordCount++;
-        tombstoneCount += doc == Segment.NONE ? 1 : 0;
+      try {
+        if (doc == Segment.NONE ? isTombstoneNeeded(inputIndex, record) : input.isLive(doc)) {
+          kept.set(record);
+          tombstoneCount += doc == Segment.NONE ? 1 : 0;
+        }
+      } catch (CorruptRecordException exception) {
+        lostRecords.checkPolicy(input, record, exception);
+        corruptTombstones.add(record);
       }
     }
+    for (int record : lostRecords.selectTombstones(inputIndex, corruptTombstones)) {
+      kept.set(record);
+      tombstoneCount++;
+    }
+    recordCount += kept.cardinality();
     docCount += input.getLiveDocCount();
     return kept;
   }
@@ -213,11 +231,19 @@ public final class SegmentWriter {
             continue;
           }
           abortCheck.run();
-          StoredRecord stored = scanner.readRecord(record, true);
+          int doc = input.segment().getDoc(record);
+          int resultRecord =
+              tables.addRecord(
+                  output.getFilePointer(), doc == Segment.NONE ? doc : docMaps[inputIndex][doc]);
+          StoredRecord stored;
+          try {
+            stored = scanner.readRecord(record, true);
+          } catch (CorruptRecordException exception) {
+            lostRecords.copyRecord(input, record, resultRecord, exception, output);
+            continue;
+          }
           Operation header = stored.getHeader();
-          int rootDoc = Segment.NONE;
           if (!header.isDelete()) {
-            rootDoc = docMaps[inputIndex][input.segment().getDoc(record)];
             if (input.isLayout2()) {
               stored =
                   StoredRecord.storeSource(
@@ -230,7 +256,7 @@ public final class SegmentWriter {
                     ? stored.decompressHead()
                     : stored.withHead(dictionary.compressHead(requireNonNull(compressor), head));
           }
-          tables.addRecord(header.id(), output.getFilePointer(), rootDoc);
+          tables.addId(header.id(), resultRecord);
           RecordFormat.writeRecord(output, stored);
         }
       }
