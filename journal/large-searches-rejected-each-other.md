@@ -7,7 +7,10 @@
 **Fix.** `SearchRetries` releases what a rejected search holds, and repeats such searches one at a time after a random backoff. Reserving the
 whole response first is impossible, because its size is unknown. Waiting for memory while holding some would deadlock.
 
-**Cost.** Under memory pressure, a 429 can come up to 5 s later, and a search can run six times. The only search of a coordinating node is
-not repeated, so one that can never fit still fails at once on an idle node.
+**Cost.** Under memory pressure, a 429 can come up to 5 s later, and a search can run six times. A search with one reservation above a limit
+still fails at once. One whose reservations exceed a limit only together is repeated in vain.
 
-**Test.** `SearchMemoryTest.completesSeveralLargeSearchesThatEachFitAlone`.
+The first version did not repeat the only search of a coordinating node, nor one that the limit of aggregations or of the whole node had rejected, so searches
+of different coordinators still failed together. The rejecting node now says whether the reservation would fit alone.
+
+**Tests.** `SearchMemoryTest.completesSeveralLargeSearchesThatEachFitAlone` and `completesLargeSearchesOfDifferentCoordinators`.

@@ -19,6 +19,9 @@ public final class MemoryPool {
   /** A reservation holds this much outside the pool, so a small request is never rejected. */
   public static final long UNPOOLED_BYTES = 32 * 1024;
 
+  private static final String DURABILITY = "durability";
+  private static final String TRANSIENT = "TRANSIENT";
+
   private final Limit limit;
   private final boolean obeysSharedLimit;
   private final AtomicLong pooledBytes = new AtomicLong();
@@ -26,6 +29,13 @@ public final class MemoryPool {
   private MemoryPool(Limit limit, boolean obeysSharedLimit) {
     this.obeysSharedLimit = obeysSharedLimit;
     this.limit = limit;
+  }
+
+  /** Returns whether {@code failure}, from any node, rejects a reservation that would fit alone. */
+  public static boolean isTransientRejection(Failure failure) {
+    return failure.status() == 429
+        && (TRANSIENT.equals(failure.details().get(DURABILITY))
+            || (failure.cause() != null && isTransientRejection(failure.cause())));
   }
 
   /** Returns the bytes below the limit of this pool; negative if it is exceeded. */
@@ -65,14 +75,18 @@ public final class MemoryPool {
     /** Adds {@code byteCount}, or throws a 429 if the pool has no room. */
     public synchronized void reserveBytes(long byteCount) {
       if (!tryReserveBytes(byteCount)) {
-        if (pooledBytes.get() + byteCount <= limit.getValue()) {
-          throw NodeMemory.createRejection(heldBytes + byteCount);
-        }
-        throw new WulanException(
-            429,
-            "circuit_breaking_exception",
-            "the request needs at least [%d] bytes, and all requests on this node are limited to [%d] by %s"
-                .formatted(heldBytes + byteCount, limit.getValue(), limit));
+        long requiredBytes = heldBytes + byteCount;
+        Failure failure =
+            pooledBytes.get() + byteCount <= limit.getValue()
+                ? NodeMemory.createRejection(requiredBytes).getFailure()
+                : new Failure(
+                    429,
+                    "circuit_breaking_exception",
+                    "the request needs at least [%d] bytes, and all requests on this node are limited to [%d] by %s"
+                        .formatted(requiredBytes, limit.getValue(), limit));
+        boolean fitsAlone =
+            requiredBytes <= Math.min(limit.getValue(), Limit.RESERVED_MEMORY.getValue());
+        throw (fitsAlone ? failure.withDetail(DURABILITY, TRANSIENT) : failure).toException();
       }
     }
 

@@ -7,15 +7,14 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
-import wulan.runtime.Failure;
-import wulan.runtime.Limit;
+import wulan.runtime.MemoryPool;
 import wulan.runtime.Nanos;
 import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
 
 /**
- * Searches reserve response memory part by part, so concurrent large ones can all be rejected
- * although each fits alone. This class repeats such searches one at a time. Search loop only.
+ * Searches reserve memory part by part, so concurrent large ones can all be rejected although each
+ * fits alone. This class repeats such searches one at a time. Search loop only.
  */
 final class SearchRetries {
   private static final int MAX_QUEUE_LENGTH = 128;
@@ -31,8 +30,6 @@ final class SearchRetries {
   /** The search whose retry is running or due. */
   private @Nullable Search retriedSearch;
 
-  private int searchCount;
-
   SearchRetries(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
@@ -43,19 +40,12 @@ final class SearchRetries {
       long timeoutNanos,
       Consumer<Callback<SearchResponse>> attempt,
       Callback<SearchResponse> callback) {
-    searchCount++;
     new Search(
             task,
             scheduler.getNanos() + Math.min(MAX_WAIT_NANOS, timeoutNanos / 2),
             attempt,
             callback)
         .startAttempt();
-  }
-
-  private static boolean isMemoryRejection(Failure failure) {
-    return failure.status() == 429
-        && (failure.reason().contains(Limit.RESPONSE_MEMORY.toString())
-            || (failure.cause() != null && isMemoryRejection(failure.cause())));
   }
 
   private void retryNextSearch() {
@@ -75,6 +65,7 @@ final class SearchRetries {
     private final Consumer<WulanException> endListener = this::failQueuedSearch;
     private Cancellable queueTimer = () -> {};
     private int retryCount;
+    private long attemptStartNanos;
 
     Search(
         SearchTask task,
@@ -89,6 +80,7 @@ final class SearchRetries {
 
     /** Each attempt has a task of its own, whose end aborts the calls that still hold memory. */
     void startAttempt() {
+      attemptStartNanos = scheduler.getNanos();
       SearchTask attemptTask = new SearchTask();
       Consumer<WulanException> canceller = attemptTask::cancelSearch;
       task.addEndListener(canceller);
@@ -103,13 +95,13 @@ final class SearchRetries {
 
     private void handleFailure(WulanException failure) {
       long remainingNanos = retryDeadlineNanos - scheduler.getNanos();
-      if (!isMemoryRejection(failure.getFailure())
+      if (!MemoryPool.isTransientRejection(failure.getFailure())
           || remainingNanos <= 0
           || retryCount == MAX_RETRY_COUNT) {
         callback.onFailure(failure);
       } else if (retriedSearch == this) {
         scheduleRetry();
-      } else if (searchCount == 1 || queue.size() == MAX_QUEUE_LENGTH) {
+      } else if (queue.size() == MAX_QUEUE_LENGTH) {
         callback.onFailure(failure);
       } else {
         queue.add(this);
@@ -121,8 +113,13 @@ final class SearchRetries {
 
     void scheduleRetry() {
       retryCount++;
-      scheduler.scheduleTask(
-          scheduler.getRandom().nextLong(BACKOFF_NANOS << retryCount), this::startAttempt);
+      long nowNanos = scheduler.getNanos();
+      // A retry has collided with a search of another coordinator, which can take as long as this
+      // one.
+      long backoffNanos =
+          Math.max(BACKOFF_NANOS, retryCount == 1 ? 0 : nowNanos - attemptStartNanos);
+      long maxDelayNanos = Math.clamp(retryDeadlineNanos - nowNanos, 1, backoffNanos << retryCount);
+      scheduler.scheduleTask(scheduler.getRandom().nextLong(maxDelayNanos), this::startAttempt);
     }
 
     void leaveQueue() {
@@ -137,7 +134,6 @@ final class SearchRetries {
     }
 
     private void endSearch() {
-      searchCount--;
       if (retriedSearch == this) {
         retriedSearch = null;
         retryNextSearch();

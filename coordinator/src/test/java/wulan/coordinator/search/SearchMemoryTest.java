@@ -7,9 +7,12 @@ import static wulan.coordinator.search.SimulatedSearchCluster.createFacetRequest
 import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
 import wulan.runtime.Callback;
@@ -122,8 +125,27 @@ class SearchMemoryTest {
     cluster.bucketKey = "x".repeat(200_000);
     Node node = cluster.getClientNode();
     node.searchShards(createFacetRequest(0));
+
+    assertThat(runSearches(Collections.nCopies(16, node))).hasSize(16).containsOnly(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesLargeSearchesOfDifferentCoordinators(boolean limitsWholeNode) {
+    if (limitsWholeNode) {
+      Limit.RESERVED_MEMORY.setValue(NodeMemory.getReservedBytes() + MEBIBYTE);
+    } else {
+      Limit.RESPONSE_MEMORY.setValue(MEBIBYTE);
+    }
+    cluster.bucketKey = "x".repeat(150_000);
+
+    assertThat(runSearches(cluster.nodes)).hasSize(cluster.nodes.size()).containsOnly(200);
+  }
+
+  /** Starts one search on each of {@code coordinators} at once, and returns the statuses. */
+  private List<Integer> runSearches(List<Node> coordinators) {
     List<Integer> statuses = new ArrayList<>();
-    for (int i = 0; i < 16; i++) {
+    for (Node node : coordinators) {
       node.runtime
           .getLane(Lane.Kind.DATA)
           .scheduler()
@@ -136,7 +158,7 @@ class SearchMemoryTest {
                           failure -> statuses.add(failure.getFailure().status()))));
     }
     cluster.simulation.runFor(Nanos.ofSeconds(20));
-    assertThat(statuses).hasSize(16).containsOnly(200);
+    return statuses;
   }
 
   private void assertStatus(int expectedStatus, SearchRequest request) {
