@@ -4,16 +4,54 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import wulan.api.query.Query;
 
 /**
  * Parses {@code more_like_this}. In a search, each item with an {@code _id} has been given its
- * {@code doc} as a {@link POJONode}, which no request body can contain.
+ * {@code doc} as a {@link LikedDocument}, which no request body can contain.
  */
 final class MoreLikeThisParser {
   private MoreLikeThisParser() {}
 
   static Query parseMoreLikeThis(JsonOptions options) {
+    Set<String> indexNames = new TreeSet<>();
+    for (JsonNode like : JsonOptions.toList(options.getNode("like"), element -> element)) {
+      if (like.get("doc") instanceof POJONode node
+          && node.getPojo() instanceof LikedDocument liked) {
+        indexNames.addAll(liked.sourcesByIndex().keySet());
+      }
+    }
+    Query defaultQuery = parseQuery(options, LikedDocument::source);
+    if (indexNames.isEmpty()) {
+      return defaultQuery;
+    }
+    List<Query> clauses = new ArrayList<>();
+    for (String name : indexNames) {
+      Query query =
+          parseQuery(options, liked -> liked.sourcesByIndex().getOrDefault(name, liked.source()));
+      clauses.add(
+          new Query.Bool(
+              List.of(query),
+              List.of(new Query.Term("_index", name, false)),
+              List.of(),
+              List.of(),
+              null));
+    }
+    clauses.add(
+        new Query.Bool(
+            List.of(defaultQuery),
+            List.of(),
+            List.of(),
+            List.of(new Query.Terms("_index", List.copyOf(indexNames))),
+            null));
+    return new Query.Bool(List.of(), List.of(), clauses, List.of(), null);
+  }
+
+  private static Query parseQuery(
+      JsonOptions options, Function<LikedDocument, JsonNode> sourceSelector) {
     List<String> texts = new ArrayList<>();
     List<JsonNode> documents = new ArrayList<>();
     List<String> ids = new ArrayList<>();
@@ -25,8 +63,8 @@ final class MoreLikeThisParser {
       }
       JsonOptions item = new JsonOptions("like", like);
       JsonNode document = item.getNode("doc");
-      if (document instanceof POJONode stored) {
-        documents.add(storedDocumentCount++, (JsonNode) stored.getPojo());
+      if (document instanceof POJONode node && node.getPojo() instanceof LikedDocument liked) {
+        documents.add(storedDocumentCount++, sourceSelector.apply(liked));
       } else {
         documents.add(document);
       }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -16,10 +17,15 @@ import wulan.api.document.DocumentRead;
 import wulan.api.document.SourcePaths;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.ReadOutcome;
+import wulan.coordinator.search.SearchCoordinator;
+import wulan.coordinator.search.SearchScope;
+import wulan.coordinator.search.SearchedShard;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.query.JsonOptions;
+import wulan.rest.query.LikedDocument;
+import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
@@ -28,25 +34,42 @@ import wulan.runtime.WulanException;
  * Fills in the documents that {@code terms} and {@code more_like_this} queries refer to, before a
  * search is parsed.
  */
-record DocumentLookups(DocumentCoordinator coordinator) {
+record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator searchCoordinator) {
   /** Bounds the memory and the time that parsing takes on the data loop. */
   private static final int MAX_VALUE_COUNT = 1 << 18;
 
   /** {@code filler} copies from the source into the body, and returns how many values it copied. */
   private record Lookup(DocumentRead read, ToLongFunction<JsonNode> filler) {}
 
+  /** An item of {@code more_like_this} with an {@code _id}. */
+  private record LikedItem(String id, @Nullable String routing, LikedDocument document) {
+    Lookup createLookup(String index, boolean appliesToAllIndices) {
+      return new Lookup(
+          new DocumentRead(index, id, routing, true),
+          source -> {
+            if (appliesToAllIndices) {
+              document.source().setAll((ObjectNode) source);
+            } else {
+              document.sourcesByIndex().put(index, (ObjectNode) source);
+            }
+            return source.size();
+          });
+    }
+  }
+
   /** The body of one search, its lookups, and their failure. */
   static final class Search {
     private final JsonNode body;
-    private final @Nullable String defaultIndex;
+    private final RestRequest request;
+    private final List<LikedItem> itemsWithoutIndex = new ArrayList<>(0);
     private final List<Lookup> lookups = new ArrayList<>(0);
     private @Nullable WulanException failure;
     private boolean filled;
 
-    /** {@code defaultIndex} is the index of a {@code like} item without {@code _index}. */
-    Search(JsonNode body, @Nullable String defaultIndex) {
+    /** {@code request} names the indices of the search. */
+    Search(JsonNode body, RestRequest request) {
       this.body = body;
-      this.defaultIndex = defaultIndex;
+      this.request = request;
     }
 
     /** Returns the body, or throws the failure of a lookup. */
@@ -66,7 +89,7 @@ record DocumentLookups(DocumentCoordinator coordinator) {
   /** As {@link #prepareSearches}, for a request that fails if a lookup of {@code body} fails. */
   RestHandler.Action prepareSearch(
       RestRequest request, JsonNode body, Supplier<RestHandler.Action> preparer) {
-    Search search = new Search(body, request.getString("index"));
+    Search search = new Search(body, request);
     return prepareSearches(
         request,
         List.of(search),
@@ -84,27 +107,34 @@ record DocumentLookups(DocumentCoordinator coordinator) {
    */
   RestHandler.Action prepareSearches(
       RestRequest request, List<Search> searches, Supplier<RestHandler.Action> preparer) {
-    List<Lookup> lookups = new ArrayList<>(0);
+    boolean hasLookups = false;
     for (Search search : searches) {
       extractLookups(search.body, search);
-      lookups.addAll(search.lookups);
+      hasLookups |= !search.lookups.isEmpty() || !search.itemsWithoutIndex.isEmpty();
     }
     RestHandler.Action action = preparer.get();
-    if (lookups.isEmpty()) {
+    if (!hasLookups) {
       return action;
     }
-    if (lookups.size() > Limit.CLAUSE_COUNT.getCount()) {
-      throw WulanException.createIllegalArgument(
-          "a request can have at most "
-              + Limit.CLAUSE_COUNT.getCount()
-              + " document lookups, but had "
-              + lookups.size());
+
+    checkLookupCount(
+        searches.stream()
+            .mapToLong(search -> (long) search.lookups.size() + search.itemsWithoutIndex.size())
+            .sum());
+    Map<Search, SearchScope> scopes = new LinkedHashMap<>();
+    for (Search search : searches) {
+      search.lookups.forEach(
+          lookup -> request.getAuthorizer().authorizeRequest(Access.READ, lookup.read().index()));
+      if (search.failure == null && !search.itemsWithoutIndex.isEmpty()) {
+        SearchScope scope = SearchParameters.parseScope(search.request);
+        request.getAuthorizer().authorizeRequest(Access.READ, scope.toIndexExpression());
+        scopes.put(search, scope);
+      }
     }
-    lookups.forEach(
-        lookup -> request.getAuthorizer().authorizeRequest(Access.READ, lookup.read().index()));
     return callback ->
-        coordinator.readDocuments(
-            lookups.stream().map(Lookup::read).toList(),
+        readDocuments(
+            searches,
+            scopes.entrySet().iterator(),
             callback.onResult(
                 outcomes -> {
                   RestHandler.Action resolvedAction;
@@ -117,6 +147,65 @@ record DocumentLookups(DocumentCoordinator coordinator) {
                   }
                   resolvedAction.executeAction(callback);
                 }));
+  }
+
+  /** Adds the lookups in the indices of {@code scopes}, and then reads all of {@code searches}. */
+  private void readDocuments(
+      List<Search> searches,
+      Iterator<Map.Entry<Search, SearchScope>> scopes,
+      Callback<List<ReadOutcome>> callback) {
+    List<DocumentRead> reads =
+        searches.stream().flatMap(search -> search.lookups.stream()).map(Lookup::read).toList();
+    if (!scopes.hasNext()) {
+      if (reads.isEmpty()) {
+        callback.onSuccess(List.of());
+      } else {
+        coordinator.readDocuments(reads, callback);
+      }
+      return;
+    }
+    Map.Entry<Search, SearchScope> entry = scopes.next();
+    searchCoordinator.resolveShards(
+        entry.getValue(),
+        Callback.createCallback(
+            shards -> {
+              try {
+                addIndexLookups(entry.getKey(), entry.getValue(), shards, reads.size());
+              } catch (WulanException failure) {
+                callback.onFailure(failure);
+                return;
+              }
+              readDocuments(searches, scopes, callback);
+            },
+            failure -> {
+              entry.getKey().failure = failure;
+              readDocuments(searches, scopes, callback);
+            }));
+  }
+
+  private static void addIndexLookups(
+      Search search, SearchScope scope, List<SearchedShard> shards, int otherLookupCount) {
+    List<String> names = shards.stream().map(shard -> shard.index().name()).distinct().toList();
+    if (names.size() == 1
+        && shards.getFirst().index().aliases().containsKey(scope.toIndexExpression())) {
+      names = List.of(scope.toIndexExpression()); // The alias can have a routing.
+    }
+    checkLookupCount(otherLookupCount + (long) names.size() * search.itemsWithoutIndex.size());
+    for (String name : names) {
+      for (LikedItem item : search.itemsWithoutIndex) {
+        search.lookups.add(item.createLookup(name, names.size() == 1));
+      }
+    }
+  }
+
+  private static void checkLookupCount(long lookupCount) {
+    if (lookupCount > Limit.CLAUSE_COUNT.getCount()) {
+      throw WulanException.createIllegalArgument(
+          "a request can have at most "
+              + Limit.CLAUSE_COUNT.getCount()
+              + " document lookups, but had "
+              + lookupCount);
+    }
   }
 
   private static void extractLookups(JsonNode node, Search search) {
@@ -151,7 +240,7 @@ record DocumentLookups(DocumentCoordinator coordinator) {
         JsonOptions.toList(node.path("more_like_this").get("like"), element -> element)) {
       if (like instanceof ObjectNode item && item.has("_id") && !item.has("doc")) {
         try {
-          search.lookups.add(extractLikedDocument(item, search.defaultIndex));
+          extractLikedDocument(item, search);
         } catch (WulanException failure) {
           search.failure = failure;
         }
@@ -164,18 +253,22 @@ record DocumentLookups(DocumentCoordinator coordinator) {
     }
   }
 
-  private static Lookup extractLikedDocument(ObjectNode item, @Nullable String defaultIndex) {
-    JsonOptions options = new JsonOptions("like", item);
+  private static void extractLikedDocument(ObjectNode json, Search search) {
+    JsonOptions options = new JsonOptions("like", json);
     String index =
-        defaultIndex == null
-            ? options.getString("_index")
-            : options.getString("_index", defaultIndex);
-    DocumentRead read =
-        new DocumentRead(index, options.getString("_id"), options.findString("routing"), true);
-    item.remove("routing");
-    ObjectNode document = item.objectNode();
-    item.putPOJO("doc", document);
-    return new Lookup(read, source -> document.<JsonNode>setAll((ObjectNode) source).size());
+        search.body.has("pit") ? options.getString("_index") : options.findString("_index");
+    LikedItem item =
+        new LikedItem(
+            options.getString("_id"),
+            options.findString("routing"),
+            new LikedDocument(json.objectNode(), new LinkedHashMap<>()));
+    json.remove("routing");
+    json.putPOJO("doc", item.document());
+    if (index == null) {
+      search.itemsWithoutIndex.add(item);
+    } else {
+      search.lookups.add(item.createLookup(index, true));
+    }
   }
 
   /** A missing document leaves no values; a failed read fails its search. */

@@ -66,7 +66,7 @@ final class MultiSearchHandler implements RestHandler {
     for (int i = 0; i + 1 < lines.size(); i += 2) {
       RestRequest header = applyHeader(request, lines.get(i));
       headers.add(header);
-      searches.add(new DocumentLookups.Search(lines.get(i + 1), header.getString("index")));
+      searches.add(new DocumentLookups.Search(lines.get(i + 1), header));
     }
     if (searches.isEmpty()) {
       throw WulanException.createValidationError("no requests added");

@@ -12,7 +12,7 @@ public final class SearchRoutes {
   public static void registerRoutes(
       RestRouter router, SearchCoordinator coordinator, DocumentCoordinator documents) {
     SearchCoordinator searches = coordinator.bindToSearchLoop();
-    DocumentLookups lookups = new DocumentLookups(documents);
+    DocumentLookups lookups = new DocumentLookups(documents, coordinator);
     router.registerRoute(
         "GET,POST", null, new SearchHandler(searches, lookups), "/_search", "/{index}/_search");
     router.registerRoute(

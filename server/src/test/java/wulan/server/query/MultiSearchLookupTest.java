@@ -10,6 +10,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.server.TestCluster;
 
 /** The document lookups of one search of an {@code _msearch} do not affect the other searches. */
@@ -25,7 +27,13 @@ class MultiSearchLookupTest {
     cluster = new TestCluster(directory, 1);
     sendJson("PUT", "/listings/_doc/1", "{'title':'sepeda','seller':{'city':'bogor'}}");
     sendJson("PUT", "/listings/_doc/2", "{'title':'sepeda'}");
-    sendJson("POST", "/listings/_refresh", "");
+    sendJson("PUT", "/drafts/_doc/1", "{'title':'kursi'}");
+    sendJson("PUT", "/drafts/_doc/3", "{'title':'kursi'}");
+    sendJson("PUT", "/drafts/_doc/4", "{'title':'sepeda'}");
+    sendJson("PUT", "/sales/_doc/5", "{'title':'sepeda'}");
+    sendJson("PUT", "/sales/_doc/6", "{'title':'meja'}");
+    sendJson("PUT", "/listings,drafts,sales/_alias/offers", "");
+    sendJson("POST", "/offers/_refresh", "");
   }
 
   @AfterAll
@@ -55,9 +63,34 @@ class MultiSearchLookupTest {
     assertThat(runSearches("/missing/_msearch", "{}", SIMILAR_LISTINGS, HEADER, SIMILAR_LISTINGS))
         .containsExactly("index_not_found_exception", "1 hits");
     assertThat(runSearches("/_msearch", "{}", SIMILAR_LISTINGS, HEADER, SIMILAR_LISTINGS))
-        .containsExactly("parsing_exception", "1 hits");
+        .containsExactly("2 hits", "1 hits");
     assertThat(runSearches("/_msearch", "{}", SIMILAR_LISTINGS, HEADER, "{}"))
-        .containsExactly("parsing_exception", "2 hits");
+        .containsExactly("2 hits", "2 hits");
+    assertThat(
+            runSearches(
+                "/_msearch",
+                "{'index':['listings','drafts']}",
+                SIMILAR_LISTINGS,
+                "{'index':['listings','missing']}",
+                SIMILAR_LISTINGS,
+                "{'index':'missing*'}",
+                SIMILAR_LISTINGS))
+        .containsExactly("2 hits", "index_not_found_exception", "0 hits");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"listings,drafts,sales|2 3 6", "offers|2 3 6", "_all|2 3 6", "list*|2"})
+  void comparesEachIndexWithItsOwnLikedDocument(String expression, String expectedIds) {
+    JsonNode response =
+        sendJson(
+            "POST",
+            "/" + expression + "/_search",
+            SIMILAR_LISTINGS.replace("'like':[", "'like':['meja',"));
+
+    assertThat(response.at("/hits/hits").findValuesAsText("_id"))
+        .containsExactlyInAnyOrder(expectedIds.split(" "));
   }
 
   private static String createLookup(String index, String path) {
