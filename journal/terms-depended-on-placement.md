@@ -23,10 +23,13 @@ With a `min_doc_count` above 1 and more than 65,535 omitted terms, the sum inclu
 
 **Fix.** If two nodes have each of their terms once, the sum for `min_doc_count: 2` tells whether their sets of terms intersect, which takes messages in proportion
 to the number of terms. A longer list would only move the limit, so `CountingRounds` repeats the search for one partition of the terms at a time. Nodes return
-each count of that partition by a 64-bit hash, in 16 bytes. A checksum of all counts shows whether a write came between two rounds; the error bound then stays above 0.
-So it does if the rounds are skipped because they would not fit in the timeout or in memory.
+each count of that partition by a 64-bit hash, in 16 bytes. A checksum of all counts shows whether a write came between two rounds.
+
+The first version then returned a mixed sum with an error bound, and it skipped the rounds if they might not fit in the timeout or in memory. Now a write or a failed shard
+restarts the rounds on pinned readers, and a memory limit restarts them with smaller partitions. They get as much time as the other rounds of a search, after which it has timed out.
+Pinning the readers from the start would have cost every such search its failover.
 
 **Cost.** Such a search runs once more for every 2 million terms, or more often with little memory. `Terms` and `TermBuckets` each have one more component
-in format version 3.
+in format version 3. A search that had an inexact sum now takes longer, or is a timeout or a 429.
 
-**Tests.** `OtherDocCountTest`, `LargeTermsTest.reportsAnExactOtherCountBesideManyRareTerms` and `AggregationReducerTest`.
+**Tests.** `OtherDocCountTest`, `CountingRoundsTest`, `LargeTermsTest.reportsAnExactOtherCountBesideManyRareTerms` and `AggregationReducerTest`.

@@ -39,6 +39,9 @@ public final class CountingRounds {
 
   private record PartitionSum(long docCount, long checksum) {}
 
+  private static final int PARTITION_SHRINK_FACTOR = 4;
+  private static final int MAX_PARTITION_DIVISOR = 64;
+
   private final Map<Path, Map<Partition, PartitionSum>> sumsByPath = new HashMap<>();
   private final IdentityHashMap<TermBuckets, Total> totals = new IdentityHashMap<>(0);
   private long maxPartitionBytes;
@@ -47,7 +50,8 @@ public final class CountingRounds {
   /** The aggregations before the first round. */
   private @Nullable List<Aggregation> uncountedAggregations;
 
-  private boolean abandoned;
+  private int partitionDivisor = 1;
+  private boolean countsChanged;
 
   /**
    * Records the counts in {@code merged}, and returns the aggregations of the next round, or null
@@ -56,14 +60,18 @@ public final class CountingRounds {
   public @Nullable List<Aggregation> planRound(
       List<Aggregation> aggregations, List<AggregationResult> merged) {
     int aggregationCount = countAffectedAggregations(aggregations);
-    if (aggregationCount == 0 || abandoned) {
+    if (aggregationCount == 0) {
       return null;
     }
     // Growing and merging the arrays takes a multiple of their size.
     long memoryBytes =
         Math.min(ResponseBudget.getMaxResponseBytes() / 4, Limit.AGGREGATION_MEMORY.getValue() / 8);
     maxPartitionBytes =
-        Math.max(1, Math.min(TermsRefinement.MAX_ADDED_BYTES, memoryBytes) / aggregationCount);
+        Math.max(
+            1,
+            Math.min(TermsRefinement.MAX_ADDED_BYTES, memoryBytes)
+                / aggregationCount
+                / partitionDivisor);
     remainingRoundCount = 0;
     totals.clear();
     List<Aggregation> planned = planAll(aggregations, List.of(new Parent(null, merged, true)));
@@ -73,12 +81,27 @@ public final class CountingRounds {
     return remainingRoundCount == 0 ? null : planned;
   }
 
-  /** Ends the rounds, and returns the aggregations to run instead, or null if none was planned. */
-  public @Nullable List<Aggregation> abandonRounds() {
+  /** Returns whether two of the recorded rounds have read different documents. */
+  public boolean hasChangedCounts() {
+    return countsChanged;
+  }
+
+  /** Discards the rounds, and returns the aggregations to run next, or null if none was planned. */
+  public @Nullable List<Aggregation> restartRounds() {
     List<Aggregation> aggregations = uncountedAggregations;
     uncountedAggregations = null;
-    abandoned |= aggregations != null;
+    sumsByPath.clear();
+    countsChanged = false;
     return aggregations;
+  }
+
+  /** As {@link #restartRounds}, but also null once the partitions have their smallest size. */
+  public @Nullable List<Aggregation> restartWithSmallerPartitions() {
+    if (partitionDivisor == MAX_PARTITION_DIVISOR) {
+      return null;
+    }
+    partitionDivisor *= PARTITION_SHRINK_FACTOR;
+    return restartRounds();
   }
 
   /** Returns the number of rounds that the last {@link #planRound} has found necessary. */
@@ -193,12 +216,15 @@ public final class CountingRounds {
     Map<Partition, PartitionSum> sums = sumsByPath.computeIfAbsent(path, _ -> new HashMap<>());
     long docCount = Arrays.stream(counts.counts()).filter(count -> count >= minDocCount).sum();
     sums.put(partition, new PartitionSum(docCount, counts.checksum()));
+    boolean hasEqualChecksums =
+        sums.values().stream().allMatch(sum -> sum.checksum() == counts.checksum());
+    // A result lacks an earlier partition if its parent bucket was not selected in that round.
+    countsChanged |= !hasEqualChecksums || sums.size() <= partition.index();
     if (sums.size() == partition.count()) {
       totals.put(
           terms,
           new Total(
-              sums.values().stream().mapToLong(PartitionSum::docCount).sum(),
-              sums.values().stream().allMatch(sum -> sum.checksum() == counts.checksum())));
+              sums.values().stream().mapToLong(PartitionSum::docCount).sum(), hasEqualChecksums));
     }
   }
 }

@@ -47,6 +47,7 @@ import wulan.state.IndexBlock;
 final class SearchContexts {
 
   private static final long OPEN_TIMEOUT_NANOS = Nanos.ofSeconds(30);
+  private static final long PIN_RENEWAL_INTERVAL_NANOS = Nanos.ofSeconds(10);
   private static final long DELIVERY_CHECK_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
   private static final class Context {
@@ -135,6 +136,29 @@ final class SearchContexts {
         targets,
         keepAliveNanos,
         callback.onResult(context -> callback.onSuccess(context.toInfo())));
+  }
+
+  /** Returns {@code targets} with readers that are held until {@code task} ends. */
+  void pinReaders(
+      SearchTask task, SearchScope scope, SearchTargets targets, Callback<SearchTargets> callback) {
+    openContext(
+        scope,
+        targets,
+        0,
+        callback.onResult(
+            context -> {
+              contexts.remove(context.id); // No client can list or close it.
+              renewPin(context);
+              task.addEndListener(_ -> closeContext(context));
+              callback.onSuccess(context.targets);
+            }));
+  }
+
+  private void renewPin(Context context) {
+    context.expiryTimer.cancelTask();
+    context.leases.extendLeases(PIN_RENEWAL_INTERVAL_NANOS);
+    context.expiryTimer =
+        lane.scheduler().scheduleTask(PIN_RENEWAL_INTERVAL_NANOS, () -> renewPin(context));
   }
 
   void openScroll(
@@ -378,6 +402,7 @@ final class SearchContexts {
         };
     SearchExecution.executeSearch(
         services,
+        this,
         task,
         context.targets,
         completeRequest,

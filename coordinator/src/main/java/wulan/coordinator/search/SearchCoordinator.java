@@ -153,6 +153,7 @@ public final class SearchCoordinator {
           ClientSortValues converter = ClientSortValues.createConverter(targets, request);
           SearchExecution.executeSearch(
               services,
+              contexts,
               task,
               targets,
               converter.convertRequest(request),

@@ -1,5 +1,7 @@
 package wulan.coordinator.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -75,7 +77,7 @@ final class SearchExecution {
   private final Lane lane;
   private final SearchServices services;
   private final SearchTask task;
-  private final SearchTargets targets;
+  private final SearchContexts contexts;
   private final SearchRequest request;
   private final Callback<SearchResponse> callback;
   private final long startNanos;
@@ -85,7 +87,11 @@ final class SearchExecution {
   private final ResponseBudget budget = new ResponseBudget();
   private final Consumer<WulanException> endListener = this::failSearch;
   private final CountingRounds countingRounds = new CountingRounds();
+  private SearchTargets targets;
   private SearchJob job;
+
+  /** The size of {@link #failures} when the counting rounds last restarted. */
+  private int restartFailureCount;
 
   /** When the latest query of all shards started. */
   private long queryStartNanos;
@@ -101,6 +107,7 @@ final class SearchExecution {
 
   private SearchExecution(
       SearchServices services,
+      SearchContexts contexts,
       SearchTask task,
       SearchTargets targets,
       SearchRequest request,
@@ -109,6 +116,7 @@ final class SearchExecution {
       Callback<SearchResponse> callback) {
     this.lane = services.lane();
     this.services = services;
+    this.contexts = contexts;
     this.task = task;
     this.targets = targets;
     this.request = request;
@@ -129,6 +137,7 @@ final class SearchExecution {
   /** Runs a search, and repeats it if {@link SearchRetries} says so. */
   static void executeSearch(
       SearchServices services,
+      SearchContexts contexts,
       SearchTask task,
       SearchTargets targets,
       SearchRequest request,
@@ -142,7 +151,14 @@ final class SearchExecution {
             request.timeoutNanos(),
             attemptCallback ->
                 new SearchExecution(
-                        services, task, targets, request, nowMillis, startNanos, attemptCallback)
+                        services,
+                        contexts,
+                        task,
+                        targets,
+                        request,
+                        nowMillis,
+                        startNanos,
+                        attemptCallback)
                     .startSearch(),
             callback);
   }
@@ -399,9 +415,12 @@ final class SearchExecution {
 
   /** Merges the aggregations of {@code body} in {@code results}, and completes or refines them. */
   private void reduceAggregations(SearchBody body, Hits page, List<NodeResult> results) {
-    boolean mayRefine =
-        lane.scheduler().getNanos() < startNanos + request.timeoutNanos() + getExtraNanos();
-    long maxCountingRoundCount = estimateMaxCountingRoundCount();
+    long nowNanos = lane.scheduler().getNanos();
+    boolean mayRefine = nowNanos < startNanos + request.timeoutNanos() + getExtraNanos();
+    boolean supportsCounting = services.format().getVersion() >= 3;
+    // A round that times out loses the buckets, so it needs at least the time of the latest one.
+    boolean mayCount = mayRefine && nowNanos - queryStartNanos < computeDeadlineNanos() - nowNanos;
+    boolean mayRestartCounting = targets.contextId() == 0 || failures.size() > restartFailureCount;
     reduceResults(
         !body.aggregations().isEmpty()
             && (areLarge(results) || fillsEmptyChildren(body.aggregations())),
@@ -419,15 +438,14 @@ final class SearchExecution {
               zeroCountTerms.completeResults(merged.aggregations());
           List<Aggregation> refined =
               AggregationReducer.planRefinement(body.aggregations(), aggregations);
-          if (refined == null) {
-            List<Aggregation> nextRound =
-                countingRounds.planRound(body.aggregations(), aggregations);
-            if (nextRound != null
-                && countingRounds.getRemainingRoundCount() <= maxCountingRoundCount) {
-              return new Reduction(merged.terminatedEarly(), nextRound, List.of(), false);
+          boolean fitsTimeout = refined == null ? mayCount : mayRefine;
+          if (refined == null && supportsCounting) {
+            refined = countingRounds.planRound(body.aggregations(), aggregations);
+            if (mayRestartCounting && countingRounds.hasChangedCounts()) {
+              refined = body.aggregations();
             }
           }
-          return refined != null && mayRefine
+          return refined != null && fitsTimeout
               ? new Reduction(merged.terminatedEarly(), refined, List.of(), false)
               : new Reduction(
                   merged.terminatedEarly(),
@@ -437,7 +455,9 @@ final class SearchExecution {
                   refined != null);
         },
         result -> {
-          if (result.refined() != null) {
+          if (result.refined() != null && mayRestartCounting && countingRounds.hasChangedCounts()) {
+            restartCounting();
+          } else if (result.refined() != null) {
             refineAggregations(result.refined());
           } else {
             reduction = result;
@@ -446,13 +466,29 @@ final class SearchExecution {
         });
   }
 
-  /** Returns how many rounds fit in the timeout, if each takes twice as long as the latest one. */
-  private long estimateMaxCountingRoundCount() {
-    long nowNanos = lane.scheduler().getNanos();
-    return services.format().getVersion() < 3
-        ? 0
-        : (startNanos + request.timeoutNanos() - nowNanos)
-            / Math.max(1, 2 * (nowNanos - queryStartNanos));
+  /**
+   * Repeats the counting rounds after a write or a shard failure between two of them. Readers are
+   * pinned only now, because the search of a pinned shard cannot fail over to another copy.
+   */
+  private void restartCounting() {
+    List<Aggregation> aggregations = requireNonNull(countingRounds.restartRounds());
+    restartFailureCount = failures.size();
+    if (targets.contextId() != 0) {
+      refineAggregations(aggregations);
+      return;
+    }
+    contexts.pinReaders(
+        task,
+        request.scope(),
+        targets.withShards(listShardsOfResults(nodeResults)),
+        Callback.createCallback(
+            pinnedTargets ->
+                runStep(
+                    () -> {
+                      targets = pinnedTargets.withShards(targets.shards());
+                      refineAggregations(aggregations);
+                    }),
+            this::failSearch));
   }
 
   /** Fetches the deferred hits that {@code result} lacks, or else continues with inner hits. */
@@ -506,6 +542,7 @@ final class SearchExecution {
     SearchExecution execution =
         new SearchExecution(
             services,
+            contexts,
             task,
             targets.withShards(listShardsOfResults(nodeResults)),
             groupRequest,
@@ -563,7 +600,7 @@ final class SearchExecution {
             outcome ->
                 runStep(
                     () -> {
-                      if (peerHint == null && tryAbandonCounting(shards, outcome)) {
+                      if (peerHint == null && tryCountInSmallerPartitions(shards, outcome)) {
                         return;
                       }
                       failures.addAll(outcome.failures());
@@ -573,15 +610,16 @@ final class SearchExecution {
         .startRound(shards, peerHint);
   }
 
-  /** Repeats the search without counts if a counting round has exceeded a memory limit. */
-  private boolean tryAbandonCounting(
+  /** Restarts the counting rounds if one of them has exceeded a memory limit. */
+  private boolean tryCountInSmallerPartitions(
       List<SearchTargets.Shard> shards, ScatterRound.Outcome outcome) {
     boolean exceedsMemory = false;
     for (ShardFailure failure : outcome.failures()) {
       exceedsMemory |=
           failure.reason().status() == 429 || ResponseBudget.isSizeFailure(failure.reason());
     }
-    List<Aggregation> aggregations = exceedsMemory ? countingRounds.abandonRounds() : null;
+    List<Aggregation> aggregations =
+        exceedsMemory ? countingRounds.restartWithSmallerPartitions() : null;
     if (aggregations == null) {
       return false;
     }

@@ -46,19 +46,6 @@ class SearchMemoryTest {
   }
 
   @Test
-  void answersWithoutCountsIfACountingRoundIsRejected() {
-    long reservedBytes = NodeMemory.getReservedBytes();
-    // The simulated network encodes in a format version without counting rounds.
-    cluster.simulation.getNetwork().setEncodingMessages(false);
-    cluster.getClientNode().runtime.getFormat().raiseVersion(1, 3);
-    cluster.unlistedDocCount = 1;
-    assertThat(cluster.getClientNode().searchShards(createFacetRequest(0, 2)).failures()).isEmpty();
-    assertThat(cluster.rejectedCountingRoundCount).isPositive();
-    cluster.simulation.runFor(Nanos.ofSeconds(10));
-    assertThat(NodeMemory.getReservedBytes()).isEqualTo(reservedBytes);
-  }
-
-  @Test
   void doesNotRepeatARejectedSearchForHitsOnEachShard() {
     cluster.maxSearchedShardCount = 0;
     assertStatus(429, createPageRequest(5));

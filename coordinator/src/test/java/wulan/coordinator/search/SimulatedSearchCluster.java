@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -99,10 +100,9 @@ final class SimulatedSearchCluster {
   /** The key of the only bucket of a terms aggregation. */
   String bucketKey = "cars";
 
-  /** The count of the terms that a node neither returns nor lists. */
-  long unlistedDocCount;
-
-  int rejectedCountingRoundCount;
+  /** Computes a node's result of an aggregation. */
+  BiFunction<Aggregation, List<NodeSearcher.Shard>, AggregationResult> aggregator =
+      this::countTerms;
 
   private ClusterState state = ClusterState.EMPTY;
 
@@ -192,10 +192,6 @@ final class SimulatedSearchCluster {
       if (shards.size() > maxSearchedShardCount) {
         throw NodeMemory.createRejection(0);
       }
-      if (job.body().aggregations().stream().anyMatch(SimulatedSearchCluster::isCountingRound)) {
-        rejectedCountingRoundCount++;
-        throw NodeMemory.createRejection(0);
-      }
       List<Hits> parts = new ArrayList<>();
       for (Shard shard : shards) {
         if (failingShards.contains(shard.ordinal())
@@ -231,7 +227,7 @@ final class SimulatedSearchCluster {
       return new PartialResult(
           new Hits(count, hits.maxScore(), hits.hits()),
           job.body().aggregations().stream()
-              .map(aggregation -> countTerms(aggregation, shards))
+              .map(aggregation -> aggregator.apply(aggregation, shards))
               .toList(),
           false);
     }
@@ -498,12 +494,8 @@ final class SimulatedSearchCluster {
     return new AggregationResult.TermBuckets(
         ValueFormat.UNMAPPED,
         List.of(new Bucket(bucketKey, count, 0, List.of())),
-        unlistedDocCount,
+        0,
         isRefined(aggregation) ? 0 : 1);
-  }
-
-  private static boolean isCountingRound(Aggregation aggregation) {
-    return ((AggregationType.Terms) aggregation.type()).countedPartition() != null;
   }
 
   private static boolean isRefined(Aggregation aggregation) {
