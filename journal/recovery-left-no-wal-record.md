@@ -13,4 +13,4 @@ A replica answers its primary only after that fsync. The record type is that of 
 
 **Cost.** One small record for each recovery.
 
-**Tests.** `CatchUpTest.catchUpAdvancesTheWalPositionBeforeTheCopyIsInSync` and `recoveredCopyWithoutItsStoreLeavesTheInSyncSet`.
+**Tests.** `CatchUpTest.catchUpAdvancesTheWalPositionBeforeTheCopyIsInSync` and `recoveredCopyWithoutItsStoreIsFailed`.

@@ -228,13 +228,15 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
     StoreApplier applier = findApplier();
     long closedBytes =
         lifecycle.getState() instanceof Closed(var files) && files != null ? files.sizeBytes() : 0;
+    // An operator who promotes a mismatched store gets none of the log.
+    StoreLifecycle.CommitPosition commit = lifecycle.getMismatchedCommit();
     return new CopyStats(
         shardId,
         assignment == null ? 0 : assignment.allocationId(),
         getPhase(),
-        log.getLastTerm(),
-        log.getLastSeqNo(),
-        log.getCommitPoint(),
+        commit == null ? log.getLastTerm() : commit.terms().getTerm(commit.seqNo()),
+        commit == null ? log.getLastSeqNo() : commit.seqNo(),
+        commit == null ? log.getCommitPoint() : commit.seqNo(),
         applier == null ? -1 : applier.getRefreshedSeqNo(),
         storeStats != null ? storeStats : new ShardStore.Stats(0, 0, closedBytes),
         lifecycle.findRecovery());
@@ -352,7 +354,9 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
       } else if (!failures.mustStayClosed(state, routing, copy)) {
         // No request waits for a copy that is still recovering, so it opens at low priority.
         lifecycle.openStore(
-            index, copy.isInSync() ? context.backgroundExecutor : context.copyExecutor);
+            index,
+            copy.isInSync() && !isVerified(copy) && !hasActivePeer(),
+            copy.isInSync() ? context.backgroundExecutor : context.copyExecutor);
       }
     } else if (files == null) {
       lifecycle.inspectStore();
@@ -492,7 +496,9 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
     if (retention.isRetained(routing)) {
       return routing.findRetainedFiles(context.identity.id()) == null ? Status.RETAINED : null;
     } else if (copy != null && failures.isFailingAs(copy)) {
-      return failures.isUnopenable() ? Status.CORRUPT : Status.FAILED;
+      return failures.isUnopenable() || lifecycle.getMismatchedCommit() != null
+          ? Status.CORRUPT
+          : Status.FAILED;
     } else if (copy == null || !copy.isInSync() || isVerified(copy) || getStore() == null) {
       return null;
     } else if (log.isDamaged()) {

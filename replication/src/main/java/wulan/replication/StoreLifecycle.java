@@ -71,7 +71,7 @@ final class StoreLifecycle {
     boolean isCurrent(Header header);
   }
 
-  private record CommitPosition(long seqNo, TermHistory terms) {
+  record CommitPosition(long seqNo, TermHistory terms) {
     static CommitPosition readPosition(ShardStore.Commit commit) throws IOException {
       return new CommitPosition(commit.seqNo(), TermHistory.fromMetadata(commit.metadata()));
     }
@@ -96,6 +96,8 @@ final class StoreLifecycle {
   private long lastTransferNanos;
 
   private int failedCatchUpCount;
+
+  private @Nullable CommitPosition mismatchedCommit;
 
   /** Whether an unfinished file copy, also of an earlier process, can have left files. */
   private boolean mayHaveReceivedFiles = true;
@@ -138,7 +140,18 @@ final class StoreLifecycle {
     completedTransfers = lastRecovery;
   }
 
-  void openStore(IndexMetadata index, BlockingExecutor executor) {
+  /** Returns the commit for which the last {@link #openStore} has refused the store, or null. */
+  @Nullable CommitPosition getMismatchedCommit() {
+    return mismatchedCommit;
+  }
+
+  /**
+   * Opens the store, and joins the log to its commit.
+   *
+   * @param preservesLog whether to refuse a store that an intact log does not continue. Joining
+   *     them discards the entries, which the right store needs if it returns.
+   */
+  void openStore(IndexMetadata index, boolean preservesLog, BlockingExecutor executor) {
     leaveClosed(new Opening());
     boolean hasActivePeer = listener.hasActivePeer();
     executor.submitTask(
@@ -146,12 +159,21 @@ final class StoreLifecycle {
             () -> readCommit(context.stores.openStore(shardId, index), hasActivePeer)),
         Callback.createCallback(
             opened -> {
+              CommitPosition commit = opened.position;
+              if (preservesLog
+                  && !log.isDamaged()
+                  && !log.continuesCommit(commit.seqNo, commit.terms)) {
+                closeDetached(opened.store, () -> refuseCommit(commit));
+                return;
+              }
+              mismatchedCommit = null;
               if (failures.recordOpen()) {
                 log.markDamaged();
               }
               startDriver(opened, index);
             },
             failure -> {
+              mismatchedCommit = null;
               failures.setUnopenable(failures.showsDamage(failure, context.scheduler.getNanos()));
               failTransition(failure);
             }));
@@ -209,6 +231,7 @@ final class StoreLifecycle {
                 },
                 _ -> {
                   failures.clearFailure();
+                  mismatchedCommit = null;
                   state = new Closed(null);
                   onDeleted.run();
                 });
@@ -301,6 +324,19 @@ final class StoreLifecycle {
       }
       return new InspectedStore(new Files(false, 0), null);
     }
+  }
+
+  private void refuseCommit(CommitPosition commit) {
+    mismatchedCommit = commit;
+    failures.setUnopenable(false);
+    failTransition(
+        new WulanException(
+            500,
+            WulanException.IO_FAILURE,
+            ("its directory ends at seqNo %d of term %d, and the WAL continues another commit, at seqNo %d;"
+                    + " stop the node and restore or mount the current directory")
+                .formatted(
+                    commit.seqNo, commit.terms.getTerm(commit.seqNo), log.getFlushedSeqNo())));
   }
 
   private void startDriver(OpenedStore opened, IndexMetadata index) {

@@ -18,6 +18,7 @@ import wulan.replication.log.ShardLog;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.Nanos;
 import wulan.runtime.Rpc;
+import wulan.state.ShardCopy;
 
 /** A copy that is behind the primary's WAL receives the changes from the primary's store. */
 final class CatchUpTest {
@@ -75,7 +76,7 @@ final class CatchUpTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void recoveredCopyWithoutItsStoreLeavesTheInSyncSet(boolean copiesFiles) throws IOException {
+  void recoveredCopyWithoutItsStoreIsFailed(boolean copiesFiles) throws IOException {
     second.crashNode();
     recovery.rollOverWal(SHARD);
     fixture.flushCopy(first);
@@ -91,7 +92,10 @@ final class CatchUpTest {
     second.startNode();
     fixture.runForMillis(5000);
 
-    assertThat(fixture.getCopy(second).isInSync()).isFalse();
+    assertThat(fixture.getCopy(second).getSyncState()).isEqualTo(ShardCopy.SyncState.STORE_FAILED);
+    first.forgetNode();
+    fixture.runForMillis(60_000);
+    assertThat(fixture.findPrimary()).isNull();
   }
 
   @Test

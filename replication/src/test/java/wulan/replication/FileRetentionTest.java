@@ -17,7 +17,6 @@ import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
 import wulan.state.StateChange;
-import wulan.state.shard.AcceptDataLossRequest;
 
 /** Files are deleted, replaced or truncated only on evidence. */
 final class FileRetentionTest {
@@ -80,7 +79,7 @@ final class FileRetentionTest {
     first.startNode();
     fixture.waitUntil(() -> fixture.getRouting().findRetainedFiles(first.getId()) != null);
 
-    acceptDataLoss(second);
+    fixture.acceptDataLoss(second);
     fixture.addCopy(first, null);
 
     fixture.assertConverges(List.of(first, second));
@@ -225,7 +224,7 @@ final class FileRetentionTest {
         .returns(1L, CopyStats::lastTerm)
         .returns(1L, CopyStats::lastSeqNo);
 
-    acceptDataLoss(first);
+    fixture.acceptDataLoss(first);
 
     assertThat(fixture.findPrimary()).isSameAs(first);
     assertThat(fixture.getDocument("a")).isEqualTo("2");
@@ -236,12 +235,5 @@ final class FileRetentionTest {
     second.machine.losePower();
     fixture.master.commitBatch(
         builder -> List.of(first, second).forEach(node -> node.markOnline(builder, false)));
-  }
-
-  private void acceptDataLoss(DataNode node) {
-    AcceptDataLossRequest request =
-        AcceptDataLossRequest.createRequest(fixture.master.getState(), SHARD, node.getId());
-    fixture.master.commitBatch(
-        builder -> fixture.master.executeRequest(builder, node.runtime.getIdentity(), request));
   }
 }

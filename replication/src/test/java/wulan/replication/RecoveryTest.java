@@ -36,7 +36,6 @@ import wulan.simulation.SimulatedDisk;
 import wulan.state.Settings;
 import wulan.state.StateChange;
 import wulan.state.admin.CapacityReport;
-import wulan.state.shard.AcceptDataLossRequest;
 
 /** Restarts, catch-up, and damaged, full, empty and old disks. */
 final class RecoveryTest {
@@ -342,7 +341,7 @@ final class RecoveryTest {
     fixture.runForMillis(120_000);
     assertThat(fixture.findPrimary()).isNull();
 
-    acceptDataLoss(second);
+    fixture.acceptDataLoss(second);
 
     assertThat(fixture.getDocument("a")).isEqualTo("1");
   }
@@ -362,7 +361,7 @@ final class RecoveryTest {
 
     assertThat(fixture.findPrimary()).isNull();
     assertThat(ShardDescriptions.explainMissingPrimary(fixture.master.getState(), SHARD))
-        .contains("no in-sync copy remains");
+        .contains("failed copy");
   }
 
   @Test
@@ -381,7 +380,7 @@ final class RecoveryTest {
     assertThat(ShardDescriptions.explainMissingPrimary(fixture.master.getState(), SHARD))
         .contains("failed copy");
 
-    acceptDataLoss(first);
+    fixture.acceptDataLoss(first);
 
     assertThat(fixture.putDocument("b", "1").seqNo()).isZero();
   }
@@ -393,12 +392,12 @@ final class RecoveryTest {
     fixture.flushCopy(first);
     first.crashNode();
     second.startNode();
-    acceptDataLoss(second);
+    fixture.acceptDataLoss(second);
     fixture.putDocument("b", "1");
 
     first.startNode();
     fixture.waitUntil(() -> fixture.getRouting().findRetainedFiles(first.getId()) != null);
-    acceptDataLoss(second);
+    fixture.acceptDataLoss(second);
     fixture.addCopy(first, null);
 
     fixture.assertConverges(List.of(first, second));
@@ -465,15 +464,5 @@ final class RecoveryTest {
     fixture.simulation.getNetwork().healPartitions();
     first.startNode();
     second.startNode();
-  }
-
-  private void acceptDataLoss(DataNode node) {
-    fixture.master.commitBatch(
-        builder ->
-            fixture.master.executeRequest(
-                builder,
-                node.runtime.getIdentity(),
-                AcceptDataLossRequest.createRequest(
-                    fixture.master.getState(), SHARD, node.getId())));
   }
 }

@@ -40,6 +40,7 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.StateChange;
 import wulan.state.mapping.Mapping;
+import wulan.state.shard.AcceptDataLossRequest;
 
 /** One shard on simulated data nodes, with a client that sends single attempts. */
 final class ShardFixture {
@@ -284,6 +285,13 @@ final class ShardFixture {
         new MaintenanceRequest(
             getKnownState(node).version(), TIMEOUT_NANOS, action, List.of(SHARD)),
         response -> response.shards().getFirst());
+  }
+
+  void acceptDataLoss(DataNode node) {
+    AcceptDataLossRequest request =
+        AcceptDataLossRequest.createRequest(master.getState(), SHARD, node.getId());
+    master.commitBatch(
+        builder -> master.executeRequest(builder, node.runtime.getIdentity(), request));
   }
 
   void refreshShard() {

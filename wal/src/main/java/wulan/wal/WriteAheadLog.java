@@ -180,6 +180,11 @@ public final class WriteAheadLog {
     return durablePosition;
   }
 
+  /** Returns the start of the oldest segment that has not been released. */
+  public long getStartPosition() {
+    return Positions.encodePosition(firstRetainedSegment, 0);
+  }
+
   /** Returns the end of the oldest segment that has not been released. */
   public long getOldestSegmentEnd() {
     return Positions.encodePosition(firstRetainedSegment + 1, 0);

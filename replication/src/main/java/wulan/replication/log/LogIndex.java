@@ -1,6 +1,8 @@
 package wulan.replication.log;
 
 import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The in-memory description of the entries of one shard in the WAL: their positions, terms and
@@ -12,6 +14,15 @@ final class LogIndex {
   TermHistory terms = TermHistory.EMPTY;
   long commitPoint = -1;
   long flushedSeqNo = -1;
+
+  /**
+   * The end of the log by a replayed record without entries, until later entries or the commit are
+   * compared with it; otherwise -1.
+   */
+  long recordedLastSeqNo = -1;
+
+  /** The last replayed summary, until a commit is attached. */
+  WalRecord.@Nullable Summary replayedSummary;
 
   /** Whether the log may lack entries that were durable. */
   boolean damaged;
@@ -67,6 +78,7 @@ final class LogIndex {
     requests.truncateAfter(getLastSeqNo());
     terms = terms.truncateAfter(lastSeqNo);
     commitPoint = Math.min(commitPoint, lastSeqNo);
+    recordedLastSeqNo = Math.min(recordedLastSeqNo, lastSeqNo);
   }
 
   /** Forgets all entries; the next one has {@code seqNo}. */
@@ -75,14 +87,37 @@ final class LogIndex {
     requests.restartAt(seqNo, nowNanos);
     terms = TermHistory.EMPTY;
     commitPoint = -1;
+    recordedLastSeqNo = -1;
     lastRewrittenSeqNo = -1;
+  }
+
+  /** Returns whether an operation is neither in the log nor in a commit at {@code commitSeqNo}. */
+  boolean lacksEntriesAfter(long commitSeqNo) {
+    return positions.getStart() > commitSeqNo + 1
+        || Math.max(commitSeqNo, getLastSeqNo()) < Math.max(flushedSeqNo, recordedLastSeqNo);
+  }
+
+  /** Returns the term of {@code seqNo}, or 0 if it is unknown. */
+  long findTerm(long seqNo) {
+    if (replayedSummary != null && replayedSummary.flushedSeqNo() == seqNo) {
+      return replayedSummary.flushedTerm();
+    }
+    return seqNo <= getLastSeqNo() ? terms.getTerm(seqNo) : 0;
+  }
+
+  /** Returns whether a commit has another operation than the log at some sequence number. */
+  boolean divergesFrom(long commitSeqNo, TermHistory commitTerms) {
+    return LongStream.of(flushedSeqNo, getLastSeqNo())
+        .map(seqNo -> Math.min(seqNo, commitSeqNo))
+        .anyMatch(seqNo -> findTerm(seqNo) != 0 && findTerm(seqNo) != commitTerms.getTerm(seqNo));
   }
 
   /** Joins the entries to the commit of the store; a gap between the two is damage. */
   void attachCommit(long commitSeqNo, TermHistory commitTerms, long nowNanos) {
-    boolean gap = positions.getStart() > commitSeqNo + 1;
-    damaged |= gap || (commitSeqNo < flushedSeqNo && getLastSeqNo() < flushedSeqNo);
-    if (gap || getLastSeqNo() < commitSeqNo) {
+    damaged |= lacksEntriesAfter(commitSeqNo);
+    recordedLastSeqNo = -1;
+    replayedSummary = null;
+    if (positions.getStart() > commitSeqNo + 1 || getLastSeqNo() < commitSeqNo) {
       restartAt(commitSeqNo + 1, nowNanos);
     }
     TermHistory joinedTerms = commitTerms.truncateAfter(commitSeqNo);

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 import wulan.replication.Operation;
 import wulan.replication.ShardStoreProvider;
 import wulan.runtime.ShardId;
+import wulan.wal.Positions;
 import wulan.wal.WriteAheadLog;
 
 /** Rebuilds the index of each shard's log from the records of the WAL at startup. */
@@ -29,6 +30,9 @@ final class LogReplay implements WriteAheadLog.Visitor {
   private final Map<ShardId, LogIndex> partialRewrites = new TreeMap<>();
 
   private @Nullable IOException readFailure;
+
+  /** The position of the last replayed release, which can be unknown. */
+  private long releasedPosition = Positions.encodePosition(1, 0);
 
   LogReplay(long nowNanos, int requestTableSize) {
     this.requestTableSize = requestTableSize;
@@ -60,15 +64,15 @@ final class LogReplay implements WriteAheadLog.Visitor {
       case WalRecord.Entries entries -> replayEntries(entries, position);
       case WalRecord.RewriteBatch batch -> replayRewriteBatch(batch, position);
       case WalRecord.Truncation(ShardId shardId, long lastSeqNo) ->
-          getIndex(shardId).truncateAfter(lastSeqNo);
-      case WalRecord.Repair(ShardId shardId, long lastSeqNo) -> {
-        LogIndex index = getIndex(shardId);
-        index.truncateAfter(lastSeqNo);
-        index.flushedSeqNo = -1;
-        index.damaged = false;
-      }
+          replayTruncation(getIndex(shardId), lastSeqNo);
+      case WalRecord.Repair repair -> replayRepair(repair);
       case WalRecord.Reset(ShardId shardId) -> indexes.put(shardId, new LogIndex(requestTableSize));
-      case WalRecord.Checkpoint(List<WalRecord.Summary> logs) -> logs.forEach(this::replaySummary);
+      case WalRecord.Checkpoint checkpoint -> {
+        checkpoint.logs().forEach(this::replaySummary);
+        if (checkpoint.releasedPosition() != WalRecord.Checkpoint.NO_RELEASE) {
+          releasedPosition = checkpoint.releasedPosition();
+        }
+      }
     }
   }
 
@@ -82,6 +86,20 @@ final class LogReplay implements WriteAheadLog.Visitor {
   @Override
   public void onReadFailure(IOException failure) {
     readFailure = failure;
+  }
+
+  /**
+   * Counts the segments before {@code startPosition} that were never released as corrupt. A shard
+   * that has a later record is checked against its commit instead.
+   */
+  void checkStartPosition(long startPosition) {
+    if (releasedPosition != WalRecord.Checkpoint.UNKNOWN_POSITION
+        && releasedPosition < startPosition) {
+      LOG.error(
+          "the WAL starts at segment {}, and has no record of a release of the preceding one",
+          Positions.getSegment(startPosition));
+      corruptRanges.add(new CorruptRangeFile.Range(releasedPosition, startPosition));
+    }
   }
 
   /**
@@ -100,7 +118,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
       long commitSeqNo = store == null ? -1 : store.commit().seqNo();
       if (index == null
           ? !corruptRanges.isEmpty()
-          : index.damaged || index.positions.getStart() > commitSeqNo + 1) {
+          : index.damaged || index.lacksEntriesAfter(commitSeqNo)) {
         throw new IOException(
             "%s; shard %s can have operations there".formatted(readFailure.getMessage(), shardId),
             readFailure);
@@ -125,13 +143,13 @@ final class LogReplay implements WriteAheadLog.Visitor {
       index.restartAt(first.seqNo(), nowNanos);
     }
     index.damaged = false;
+    index.recordedLastSeqNo = -1;
     index.addEntries(record.entries(), position, nowNanos);
     index.commitPoint = Math.max(index.commitPoint, record.commitPoint());
   }
 
   /** If earlier batches are released or corrupt, the store must cover their entries. */
   private void replayRewriteBatch(WalRecord.RewriteBatch batch, long position) {
-    LogIndex index = getIndex(batch.shardId());
     LogIndex rewritten = partialRewrites.remove(batch.shardId());
     if (rewritten == null || rewritten.positions.getLastValue() != batch.previousPosition()) {
       rewritten = new LogIndex(requestTableSize);
@@ -140,7 +158,10 @@ final class LogReplay implements WriteAheadLog.Visitor {
     rewritten.addEntries(batch.entries(), position, nowNanos);
     if (!batch.last()) {
       partialRewrites.put(batch.shardId(), rewritten);
-    } else if (!index.damaged
+      return;
+    }
+    LogIndex index = getIndex(batch.shardId());
+    if (!index.damaged
         && rewritten.positions.getStart() >= index.positions.getStart()
         && rewritten.getLastSeqNo() <= index.getLastSeqNo()) {
       index.moveEntries(rewritten.positions);
@@ -148,13 +169,35 @@ final class LogReplay implements WriteAheadLog.Visitor {
     } else {
       rewritten.recordRewrite(rewritten.positions);
       rewritten.flushedSeqNo = index.flushedSeqNo;
+      rewritten.replayedSummary = index.replayedSummary;
       rewritten.commitPoint = batch.commitPoint();
       indexes.put(batch.shardId(), rewritten);
     }
   }
 
+  private static void replayTruncation(LogIndex index, long lastSeqNo) {
+    index.truncateAfter(lastSeqNo);
+    index.recordedLastSeqNo = lastSeqNo;
+  }
+
+  /**
+   * Earlier records can have become corrupt since the repair, so the log must still end where it
+   * did then.
+   */
+  private void replayRepair(WalRecord.Repair repair) {
+    LogIndex index = getIndex(repair.shardId());
+    replayTruncation(index, repair.lastSeqNo());
+    index.flushedSeqNo = -1;
+    index.damaged &=
+        repair.lastTerm() != 0
+            && index.getLastSeqNo() == repair.lastSeqNo()
+            && index.terms.getTerm(repair.lastSeqNo()) != repair.lastTerm();
+  }
+
   private void replaySummary(WalRecord.Summary summary) {
     LogIndex index = getIndex(summary.shardId());
+    index.replayedSummary = summary;
+    index.recordedLastSeqNo = summary.lastSeqNo();
     index.flushedSeqNo = summary.flushedSeqNo();
     if (summary.damaged()) {
       index.damaged = true;

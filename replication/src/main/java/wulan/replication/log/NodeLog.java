@@ -45,6 +45,7 @@ public final class NodeLog {
     this.segmentBytes = segmentBytes;
     replay = new LogReplay(scheduler.getNanos(), requestTableSize);
     wal = new WriteAheadLog(runtime, segmentBytes, replay);
+    replay.checkStartPosition(wal.getStartPosition());
     replay.checkReadFailure(stores);
     currentBootId = runtime.getIdentity().bootId();
     replayedShards = new TreeSet<>(replay.getIndexes().keySet());
@@ -116,7 +117,8 @@ public final class NodeLog {
     long position = wal.getOldestSegmentEnd();
     logs.values().forEach(log -> log.forgetBefore(position));
     appendRecord(
-        new WalRecord.Checkpoint(logs.values().stream().map(ShardLog::summarizeLog).toList()));
+        new WalRecord.Checkpoint(
+            logs.values().stream().map(ShardLog::summarizeLog).toList(), position));
     wal.awaitDurable(
         () -> {
           releasing = false;

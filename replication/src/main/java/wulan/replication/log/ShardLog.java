@@ -59,18 +59,33 @@ public final class ShardLog {
   /**
    * Joins the log to the commit at which its store has opened. Call it before any append. A commit
    * of which the WAL knows nothing, as after a recovery or a restore, gets a record, so that a
-   * later process detects a missing store or an earlier image of the disk.
+   * later process detects a missing store or an earlier image of the disk. A commit of another
+   * history discards the entries, and leaves the log damaged.
    */
   public void attachCommit(long commitSeqNo, TermHistory commitTerms) {
+    boolean diverged = index.divergesFrom(commitSeqNo, commitTerms);
+    if (diverged) {
+      nodeLog.appendRecord(new WalRecord.Reset(shardId));
+      markDamaged();
+    }
     long previousLastSeqNo = getLastSeqNo();
     boolean unrecorded = commitSeqNo > Math.max(previousLastSeqNo, index.flushedSeqNo);
     index.attachCommit(commitSeqNo, commitTerms, nodeLog.getNanos());
     if (getLastSeqNo() != previousLastSeqNo) {
       discardCache();
     }
-    if (unrecorded && !index.damaged) {
-      nodeLog.appendRecord(new WalRecord.Checkpoint(List.of(summarizeLog())));
+    if (diverged || (unrecorded && !index.damaged)) {
+      appendSummary();
     }
+  }
+
+  /**
+   * Returns whether the log continues a commit, which is then neither too old nor of another
+   * history.
+   */
+  public boolean continuesCommit(long commitSeqNo, TermHistory commitTerms) {
+    boolean outdated = commitSeqNo < index.flushedSeqNo && index.lacksEntriesAfter(commitSeqNo);
+    return !outdated && !index.divergesFrom(commitSeqNo, commitTerms);
   }
 
   /** Returns the first sequence number that can be read. */
@@ -204,9 +219,9 @@ public final class ShardLog {
 
   /** Accepts a damaged log as it is. The copy must no longer count as holding what it lost. */
   public void repairLog() {
-    nodeLog.appendRecord(new WalRecord.Repair(shardId, getLastSeqNo()));
+    nodeLog.appendRecord(new WalRecord.Repair(shardId, getLastSeqNo(), getLastTerm()));
     index.damaged = false;
-    nodeLog.appendRecord(new WalRecord.Checkpoint(List.of(summarizeLog())));
+    appendSummary();
   }
 
   /** Discards the whole log. The store can be deleted or replaced once {@code onDurable} runs. */
@@ -214,6 +229,7 @@ public final class ShardLog {
     nodeLog.appendRecord(new WalRecord.Reset(shardId));
     index.restartAt(0, nodeLog.getNanos());
     index.flushedSeqNo = -1;
+    index.replayedSummary = null;
     index.damaged = false;
     discardCache();
     awaitDurable(onDurable);
@@ -374,7 +390,17 @@ public final class ShardLog {
   }
 
   WalRecord.Summary summarizeLog() {
-    return new WalRecord.Summary(shardId, index.flushedSeqNo, getLastSeqNo(), index.damaged);
+    return new WalRecord.Summary(
+        shardId,
+        index.flushedSeqNo,
+        Math.max(getLastSeqNo(), index.recordedLastSeqNo),
+        index.damaged,
+        index.findTerm(index.flushedSeqNo));
+  }
+
+  private void appendSummary() {
+    nodeLog.appendRecord(
+        new WalRecord.Checkpoint(List.of(summarizeLog()), WalRecord.Checkpoint.NO_RELEASE));
   }
 
   private List<LogEntry> readFromWal(long firstSeqNo, long[] positions) throws IOException {

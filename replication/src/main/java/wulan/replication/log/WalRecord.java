@@ -33,18 +33,39 @@ sealed interface WalRecord {
   @TypeId(34025)
   record Truncation(ShardId shardId, long lastSeqNo) implements WalRecord {}
 
-  /** Declares that a damaged log continues from {@code lastSeqNo}. */
+  /**
+   * Declares that a damaged log continues from {@code lastSeqNo}, which has {@code lastTerm}, or 0
+   * if that is unknown.
+   */
   @TypeId(2989)
-  record Repair(ShardId shardId, long lastSeqNo) implements WalRecord {}
+  record Repair(ShardId shardId, long lastSeqNo, @Since(value = 3, droppable = true) long lastTerm)
+      implements WalRecord {}
 
   /** Discards the whole log, before the store is deleted or replaced. */
   @TypeId(11567)
   record Reset(ShardId shardId) implements WalRecord {}
 
-  /** Preserves what must be known of each log after older segments are released. */
+  /**
+   * Preserves what must be known of each log after older segments are released.
+   *
+   * @param releasedPosition the position before which the WAL is released, so that a lost segment
+   *     differs from a released one
+   */
   @TypeId(12712)
-  record Checkpoint(List<Summary> logs) implements WalRecord {}
+  record Checkpoint(List<Summary> logs, @Since(value = 3, droppable = true) long releasedPosition)
+      implements WalRecord {
+    static final long UNKNOWN_POSITION = 0;
+    static final long NO_RELEASE = -1;
+  }
 
-  /** A store that opens below {@code flushedSeqNo} has lost data. */
-  record Summary(ShardId shardId, long flushedSeqNo, long lastSeqNo, boolean damaged) {}
+  /**
+   * A store has lost data unless it has the operation {@code flushedSeqNo} of {@code flushedTerm},
+   * which is 0 if unknown.
+   */
+  record Summary(
+      ShardId shardId,
+      long flushedSeqNo,
+      long lastSeqNo,
+      boolean damaged,
+      @Since(value = 3, droppable = true) long flushedTerm) {}
 }
