@@ -72,6 +72,14 @@ final class PendingWrite {
     return jobId == 0 && knownResults.length > 1;
   }
 
+  boolean isPartlyExecuted() {
+    return nextItemIndex > 0 && !isExecuted();
+  }
+
+  boolean isExecuted() {
+    return nextItemIndex == knownResults.length;
+  }
+
   List<WriteItem> listRemainingItems() {
     return request.items().subList(nextItemIndex, knownResults.length);
   }

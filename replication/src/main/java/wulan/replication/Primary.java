@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
+import wulan.api.write.RefreshPolicy;
 import wulan.replication.protocol.GetRequest;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.source.ValueSelector;
@@ -12,6 +13,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.ResponseBudget;
+import wulan.runtime.Unit;
 import wulan.state.ClusterState;
 import wulan.state.MasterClient;
 import wulan.state.NodeInfo;
@@ -26,6 +28,7 @@ import wulan.state.shard.HandOverRequest;
 final class Primary {
   private static final long HAND_OVER_TIMEOUT_NANOS = Nanos.ofSeconds(1);
   private static final long HAND_OVER_RETRY_NANOS = Nanos.ofSeconds(3);
+  private static final long SHUTDOWN_POSTPONEMENT_NANOS = Nanos.ofSeconds(2);
   private static final int MAX_SHARED_TASK_IDS = 32;
 
   final ReplicationGroup group;
@@ -41,6 +44,9 @@ final class Primary {
 
   private long nextHandOverNanos;
 
+  /** When a node that is shutting down stops postponing its hand-over for unanswered writes. */
+  private long postponementDeadlineNanos = Long.MAX_VALUE;
+
   Primary(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
     this.context = context;
     this.group = group;
@@ -53,6 +59,12 @@ final class Primary {
   void applyRouting(ClusterState state, ShardRouting routing) {
     group.applyRouting(state, routing);
     successorAllocationId = findSuccessor(state, routing);
+    if (isShuttingDown(state, context.identity.id())) {
+      postponementDeadlineNanos =
+          Math.min(
+              postponementDeadlineNanos,
+              context.scheduler.getNanos() + SHUTDOWN_POSTPONEMENT_NANOS);
+    }
     handOverTo(successorAllocationId);
     writes.handleNewState();
   }
@@ -194,26 +206,75 @@ final class Primary {
    * allocationId}, unless that is 0 or the last attempt is recent. A promotion is safe at any time;
    * the pause only prevents unknown outcomes. So writes resume if a step takes longer than {@link
    * #HAND_OVER_TIMEOUT_NANOS}.
+   *
+   * <p>A copy that has just recovered cannot verify the retry of an older request. So such a
+   * request is answered first, unless none of its items has been executed.
    */
   void handOverTo(long allocationId) {
     long nowNanos = context.scheduler.getNanos();
     if (allocationId == 0 || nowNanos < nextHandOverNanos || group.isClosed()) {
       return;
     }
+    long matchedSeqNo = nowNanos < postponementDeadlineNanos ? findMatchedSeqNo(allocationId) : -1;
+    if (writes.hasUnverifiableWrite(matchedSeqNo, PendingWrite::isPartlyExecuted)) {
+      return;
+    }
     nextHandOverNanos = nowNanos + HAND_OVER_RETRY_NANOS;
+    long deadlineNanos = nowNanos + HAND_OVER_TIMEOUT_NANOS;
     HandOverRequest request = new HandOverRequest(group.shardId, group.primaryTerm, allocationId);
     Callback<ClusterState> resume =
         Callback.createCallback(_ -> writes.setPaused(false), _ -> writes.setPaused(false));
-    writes.setPaused(true);
-    group.awaitCondition(
-        () -> group.isActive() && writes.isDrained(),
-        nowNanos + HAND_OVER_TIMEOUT_NANOS,
+    Callback<Unit> promote =
         resume.onResult(
             _ ->
                 context.masterClient.submitRequest(
                     request,
                     MasterClient.Completion.APPLIED_LOCALLY,
                     HAND_OVER_TIMEOUT_NANOS,
-                    resume)));
+                    resume));
+    writes.setPaused(true);
+    group.awaitCondition(
+        () -> group.isActive() && writes.isDrained(),
+        deadlineNanos,
+        resume.onResult(
+            _ -> {
+              if (writes.hasUnverifiableWrite(matchedSeqNo, PendingWrite::isPartlyExecuted)) {
+                writes.setPaused(false);
+              } else {
+                answerExecutedWrites(matchedSeqNo, deadlineNanos, promote);
+              }
+            }));
+  }
+
+  /** Returns -1 in format version 2, in which a first attempt names no commit point. */
+  private long findMatchedSeqNo(long allocationId) {
+    return context.clusterView.getState().formatVersion() < 3
+        ? -1
+        : group.inSync.getReplicas().stream()
+            .filter(replica -> replica.allocationId == allocationId)
+            .mapToLong(ReplicaProgress::getMatchedSeqNo)
+            .max()
+            .orElse(-1);
+  }
+
+  /** Waits for the visibility of the unverifiable writes, and forces the refresh that they need. */
+  private void answerExecutedWrites(
+      long matchedSeqNo, long deadlineNanos, Callback<Unit> callback) {
+    if (!writes.hasUnverifiableWrite(matchedSeqNo, PendingWrite::isExecuted)) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    writes.awaitDrain(
+        deadlineNanos,
+        callback.onResult(
+            done -> {
+              if (writes.hasUnverifiableWrite(
+                  matchedSeqNo,
+                  write -> write.isExecuted() && write.call.refresh != RefreshPolicy.NONE)) {
+                group.awaitRefresh(group.log.getCommitPoint(), true, deadlineNanos, callback);
+              } else {
+                callback.onSuccess(done);
+              }
+            }));
   }
 }

@@ -81,6 +81,7 @@ final class ReplicaProgress {
   // What the primary has sent.
   private final Deque<SentBatch> unacknowledgedBatches = new ArrayDeque<>();
   private long unacknowledgedBytes;
+  private long matchedSeqNo = -1;
   private long nextSeqNo;
   private long lastSendTime;
   private long rewindSendTime;
@@ -239,9 +240,15 @@ final class ReplicaProgress {
   void startStreaming(long lastSeqNo) {
     checkTransition(mode == Mode.PROBING || mode == Mode.DIVERGED, "start streaming");
     matchedEmptyLog = lastSeqNo < 0;
+    matchedSeqNo = lastSeqNo;
     mode = Mode.STREAMING;
     stalledLogTicks = 0;
     rewindTo(lastSeqNo + 1);
+  }
+
+  /** Returns where the copy's log last matched. It can lack the request IDs up to there. */
+  long getMatchedSeqNo() {
+    return matchedSeqNo;
   }
 
   /** Returns whether the probe of the current session has shown that the copy had no operation. */

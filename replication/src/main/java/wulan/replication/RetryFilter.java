@@ -46,6 +46,11 @@ final class RetryFilter {
         && matches.size() < write.knownResults.length
         && !requests.coversRequest(
             requestId, Math.max(write.request.knownCommitPoint(), write.filteredSeqNo))) {
+      if (write.writtenCount > 0) {
+        return new WriteResponse.Unknown(
+            ShardFailures.createUnknownOutcome(
+                shardId, "the primary evicted request IDs between two parts of the attempt"));
+      }
       // A failover can discard an uncommitted horizon, and assign its sequence number again.
       return requests.getHorizon() <= log.getCommitPoint()
           ? new WriteResponse.RetryUnverified(

@@ -3,9 +3,11 @@ package wulan.replication;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
@@ -54,6 +56,7 @@ final class WritePipeline {
   private final WriteQueue smallWrites;
   private final WriteQueue imports;
   private final ImportParts importParts;
+  private final Set<PendingWrite> unansweredWrites = new LinkedHashSet<>();
   private boolean batchScheduled;
   private boolean resolving;
   private boolean awaitingCapacity;
@@ -82,6 +85,7 @@ final class WritePipeline {
       write.completeWrite(new WriteResponse.NotExecuted(rejection));
       return;
     }
+    unansweredWrites.add(write);
     write.arrivalNanos = context.scheduler.getNanos();
     getQueue(write).addLast(write);
     if (write.call.paced && write.call.queuedShardCount++ == 0) {
@@ -111,6 +115,16 @@ final class WritePipeline {
   /** A new cluster state can end the hold of a swap. */
   void handleNewState() {
     resolveNextBatch();
+  }
+
+  /**
+   * Returns whether an unanswered write satisfies {@code condition}, and a copy without the request
+   * IDs up to {@code seqNo} could not verify its retry. A job's retry needs only its cursor.
+   */
+  boolean hasUnverifiableWrite(long seqNo, Predicate<PendingWrite> condition) {
+    return unansweredWrites.stream()
+        .filter(write -> write.jobId == 0 && write.request.knownCommitPoint() < seqNo)
+        .anyMatch(condition);
   }
 
   boolean isDrained() {
@@ -508,6 +522,7 @@ final class WritePipeline {
   }
 
   private void completeWrite(PendingWrite write, WriteResponse.Outcome outcome) {
+    unansweredWrites.remove(write);
     admission.releaseBytes(write, write.bytes);
     if (write.call.paced && --write.call.queuedShardCount == 0) {
       context.pacer.recordCompletion();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Json;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedNetwork;
 import wulan.simulation.Simulation;
@@ -31,9 +33,14 @@ import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexSettings;
 import wulan.state.Settings;
+import wulan.state.ShardRouting;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.admin.MoveCopyRequest;
 
-/** Blocks and retried bulk items in a whole cluster. Each test ends with all checks of a run. */
+/**
+ * Blocks, relocations and retried bulk items in a whole cluster. Each test ends with all checks of
+ * a run.
+ */
 class WriteScenarioTest {
   private final CheckedCluster checked =
       new CheckedCluster(new Simulation(1), ClusterShape.createShape(3, 1));
@@ -168,6 +175,110 @@ class WriteScenarioTest {
 
     assertThat(blockAcknowledged).isTrue();
     assertThat(((WriteResult.Failed) write.getResult()).failure().status()).isEqualTo(403);
+  }
+
+  @Test
+  void writeThatWaitsForARefreshSucceedsAcrossARelocation() {
+    releaseStartOfLog();
+    WriteCall write = sendItems(RefreshPolicy.WAIT_FOR, new WriteItem.Delete()).getFirst();
+    simulation.runFor(Nanos.ofMillis(100));
+    assertThat(write.getResult()).isNull();
+
+    relocatePrimary();
+
+    assertThat(write.getResult()).isInstanceOf(WriteResult.Success.class);
+  }
+
+  /** The write names a commit point from before the recovery, and reaches the paused primary. */
+  @Test
+  void writeThatIsQueuedDuringAHandOverSucceeds() {
+    releaseStartOfLog();
+    sendItems(RefreshPolicy.NONE, new WriteItem.Index(createSource(1)));
+    checked.waitUntilAnswered();
+    sendImport(getPrimary().getProcess(), 1);
+    checked.waitUntilAnswered();
+    List<WriteCall> writes = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addDelayRule(
+            (_, _, message) -> {
+              String kind = MessageKinds.computeKind(message);
+              if (kind.endsWith("HandOverRequest") && writes.isEmpty()) {
+                writes.addAll(sendItems(RefreshPolicy.NONE, new WriteItem.Delete()));
+              }
+              return kind.endsWith("HandOverRequest") || kind.endsWith("WriteResponse")
+                  ? Nanos.ofMillis(200)
+                  : 0;
+            });
+
+    relocatePrimary();
+
+    assertThat(writes.getFirst().getResult()).isInstanceOf(WriteResult.Success.class);
+  }
+
+  /** The new field of the last item delays its part, until the master receives the change. */
+  @Test
+  void importOfSeveralPartsSucceedsAcrossARelocation() {
+    releaseStartOfLog();
+    long lossEndNanos = simulation.getNanos() + Nanos.ofSeconds(3);
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                simulation.getNanos() > lossEndNanos
+                    || !MessageKinds.computeKind(message).endsWith("MappingRequest"));
+    List<WriteItem> items = new ArrayList<>(createImport(100));
+    byte[] source = Json.toBytes(Json.createObject().put("added", 1));
+    items.add(new WriteItem("last", null, new WriteItem.Index(source), WriteItem.Condition.NONE));
+    List<WriteCall> writes =
+        checked.documents.sendItems(getClient(), indices.getFirst(), items, WriteOptions.DEFAULT);
+    simulation.runFor(Nanos.ofMillis(200));
+
+    relocatePrimary();
+
+    assertThat(writes).allMatch(write -> write.getResult() instanceof WriteResult.Success);
+  }
+
+  /** A new copy then recovers from files, which hold no request IDs. */
+  private void releaseStartOfLog() {
+    for (int i = 0; i < 5; i++) {
+      sendImport(getClient(), 20);
+      simulation.runFor(Nanos.ofSeconds(1));
+    }
+  }
+
+  private void sendImport(NodeProcess process, int itemCount) {
+    checked.documents.sendItems(
+        process, indices.getFirst(), createImport(itemCount), WriteOptions.DEFAULT);
+  }
+
+  private static List<WriteItem> createImport(int itemCount) {
+    byte[] source = Json.toBytes(Json.createObject().put("text", "x".repeat(4000)));
+    return IntStream.range(0, itemCount)
+        .mapToObj(
+            i ->
+                new WriteItem(
+                    "item-" + i, null, new WriteItem.Index(source), WriteItem.Condition.NONE))
+        .toList();
+  }
+
+  private void relocatePrimary() {
+    ShardId shardId = new ShardId(indices.getFirst().uuid(), 0);
+    ShardRouting routing = getState().getShard(shardId);
+    NodeId targetId =
+        checked.cluster.listDataNodes().stream()
+            .map(node -> node.getProcess().getIdentity().id())
+            .filter(id -> routing.copies().stream().noneMatch(copy -> copy.nodeId().equals(id)))
+            .findFirst()
+            .orElseThrow();
+    checked.admin.submitRequest(
+        getClient(),
+        new MoveCopyRequest(shardId, routing.primaryAllocationId(), targetId),
+        _ -> {});
+    simulation.runUntil(
+        () -> getState().getShard(shardId).primaryTerm() > routing.primaryTerm(),
+        Nanos.ofSeconds(10));
+    checked.waitUntilAnswered();
   }
 
   private List<WriteCall> sendItems(RefreshPolicy refresh, WriteItem.Action... actions) {

@@ -22,6 +22,7 @@ import wulan.state.ClusterState;
 import wulan.state.DocumentRouting;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexResolver;
+import wulan.state.NodeInfo;
 import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 
@@ -45,13 +46,19 @@ abstract class PrimaryDispatch<I, R extends Message> {
 
   /** An unanswered call, which is cancelled when no shard waits for it any more. */
   static final class Call {
+    private final NodeId nodeId;
     private Cancellable handle = () -> {};
     private int batchCount;
+
+    private Call(NodeId nodeId) {
+      this.nodeId = nodeId;
+    }
   }
 
   protected final DispatchContext context;
   protected final long deadlineNanos;
   private final Map<ShardId, ShardBatch<I>> batches = new LinkedHashMap<>();
+  private final List<Call> abandonedCalls = new ArrayList<>(0);
   private int finishedCount;
   private boolean completed;
   private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -78,6 +85,16 @@ abstract class PrimaryDispatch<I, R extends Message> {
   protected @Nullable String findDelayReason(
       ShardBatch<I> batch, ShardRouting shard, ClusterState state) {
     return null;
+  }
+
+  /** Returns whether {@link #resumeAbandonedAttempt} can be used. */
+  protected boolean keepsAbandonedCalls() {
+    return false;
+  }
+
+  /** As {@link #handleOutcome}, for the only attempt that can have been executed. */
+  protected void handleLateOutcome(ShardBatch<I> batch, R response, int outcomeIndex) {
+    handleOutcome(batch, response, outcomeIndex);
   }
 
   /** Returns whether the failure of a call ends its shards, instead of being retried. */
@@ -160,11 +177,10 @@ abstract class PrimaryDispatch<I, R extends Message> {
       Call call = batch.call;
       if (call != null) {
         ShardRouting shard = state.getShard(batch.shardId);
-        if (shard == null || shard.primaryTerm() != batch.primaryTerm) {
-          markAttemptLost(batch, "the primary was replaced before it answered");
-          if (--call.batchCount == 0) {
-            call.handle.cancelTask();
-          }
+        if (call == batch.abandonedCall
+            ? !isOnline(call)
+            : shard == null || shard.primaryTerm() != batch.primaryTerm) {
+          abandonAttempt(batch, call);
         }
       }
       anyWaiting |= isWaiting(batch);
@@ -173,6 +189,46 @@ abstract class PrimaryDispatch<I, R extends Message> {
       backoffNanos = MIN_BACKOFF_NANOS;
       sendWaitingBatches();
     }
+  }
+
+  private void abandonAttempt(ShardBatch<I> batch, Call call) {
+    boolean keepsCall =
+        keepsAbandonedCalls() && !batch.possiblyExecuted && !batch.preparing && isOnline(call);
+    markAttemptLost(batch, "the primary was replaced before it answered");
+    if (keepsCall) {
+      batch.abandonedCall = call;
+      abandonedCalls.add(call);
+    } else if (--call.batchCount == 0) {
+      call.handle.cancelTask();
+    }
+  }
+
+  /**
+   * Takes the outcome of {@code batch} from its former primary, now or when that answers. Requires
+   * that the latest attempt has executed nothing. Returns false if no such answer can decide it.
+   */
+  protected final boolean resumeAbandonedAttempt(ShardBatch<I> batch) {
+    Runnable handler = batch.lateOutcomeHandler;
+    if (handler != null) {
+      forgetAbandonedCall(batch);
+      handler.run();
+      return true;
+    }
+    if (batch.abandonedCall == null || !isOnline(batch.abandonedCall)) {
+      return false;
+    }
+    batch.call = batch.abandonedCall;
+    return true;
+  }
+
+  private static void forgetAbandonedCall(ShardBatch<?> batch) {
+    batch.abandonedCall = null;
+    batch.lateOutcomeHandler = null;
+  }
+
+  private boolean isOnline(Call call) {
+    NodeInfo node = context.clusterView().getState().getNode(call.nodeId);
+    return node != null && node.online();
   }
 
   private void sendWaitingBatches() {
@@ -226,7 +282,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
 
   private void sendCall(
       ClusterState state, NodeId nodeId, List<ShardBatch<I>> nodeBatches, long timeoutNanos) {
-    Call call = new Call();
+    Call call = new Call(nodeId);
     call.batchCount = nodeBatches.size();
     nodeBatches.forEach(batch -> batch.call = call);
     call.handle =
@@ -245,7 +301,14 @@ abstract class PrimaryDispatch<I, R extends Message> {
     boolean anyPrepared = false;
     for (int i = 0; i < nodeBatches.size(); i++) {
       ShardBatch<I> batch = nodeBatches.get(i);
-      if (batch.call == call) {
+      if (batch.abandonedCall == call) {
+        int outcomeIndex = i;
+        batch.lateOutcomeHandler = () -> handleLateOutcome(batch, response, outcomeIndex);
+        if (batch.call == call) {
+          batch.call = null;
+          resumeAbandonedAttempt(batch);
+        }
+      } else if (batch.call == call) {
         batch.call = null;
         handleOutcome(batch, response, i);
         anyPrepared |= batch.prepared;
@@ -267,6 +330,8 @@ abstract class PrimaryDispatch<I, R extends Message> {
         failBatch(batch, failure);
       } else if (batch.call == call) {
         markAttemptLost(batch, failure.reason());
+      } else if (batch.abandonedCall == call) {
+        forgetAbandonedCall(batch);
       }
     }
     completeOrScheduleRetry();
@@ -283,6 +348,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
 
   protected final void markAttemptLost(ShardBatch<I> batch, String problem) {
     batch.call = null;
+    forgetAbandonedCall(batch);
     batch.possiblyExecuted |= !batch.preparing;
     batch.lastProblem = problem;
   }
@@ -294,6 +360,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
     if (finishedCount == batches.size()) {
       completed = true;
       context.activeDispatches().remove(this);
+      abandonedCalls.forEach(call -> call.handle.cancelTask());
       if (retryTimer != null) {
         retryTimer.cancelTask();
       }

@@ -18,6 +18,15 @@ final class ShardBatch<I> {
   /** The call that carries the current attempt; null between attempts and when finished. */
   PrimaryDispatch.@Nullable Call call;
 
+  /**
+   * The call to a former primary whose attempt is the only one that can have been executed, or
+   * null.
+   */
+  PrimaryDispatch.@Nullable Call abandonedCall;
+
+  /** Handles the response of {@link #abandonedCall}; null until that has arrived. */
+  @Nullable Runnable lateOutcomeHandler;
+
   /** The primary term of the latest attempt; 0 before the first. */
   long primaryTerm;
 

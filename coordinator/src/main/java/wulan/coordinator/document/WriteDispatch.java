@@ -268,7 +268,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
           batch.commitPoint = createCommitPoint(batch, unverified.seqNo());
           // The primary keeps evicting request IDs, so the answer is soon out of date.
           resetBackoff();
-        } else {
+        } else if (!resumeAbandonedAttempt(batch)) {
           failBatch(
               batch,
               new Failure(
@@ -278,6 +278,20 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         }
       }
     }
+  }
+
+  /** A primary of release 0.2.0 can report an unverified retry of which it has executed a part. */
+  @Override
+  protected boolean keepsAbandonedCalls() {
+    return usesCommitPoints;
+  }
+
+  @Override
+  protected void handleLateOutcome(
+      ShardBatch<WriteItem> batch, WriteResponse response, int outcomeIndex) {
+    batch.possiblyExecuted =
+        !(response.shards().get(outcomeIndex) instanceof WriteResponse.NotExecuted);
+    handleOutcome(batch, response, outcomeIndex);
   }
 
   @Override

@@ -65,6 +65,9 @@ class DocumentCoordinatorTest {
       new WriteOptions(Nanos.ofSeconds(10), RefreshPolicy.NONE, 1);
   private static final WriteResult CREATED =
       new WriteResult.Success(WriteResult.Kind.CREATED, 1, 0, 1, 2, 2, null);
+  private static final WriteResponse.Outcome UNVERIFIED = new WriteResponse.RetryUnverified(41, 0);
+  private static final WriteResponse.Outcome TERM_ENDED =
+      new WriteResponse.NotExecuted(ShardFailures.createNotPrimary(SHARD_ID, "the term has ended"));
   private static final StoredDocument DOCUMENT_OF_MAPPING_VERSION_1 =
       new StoredDocument(1, 0, 1, false, null, "{}".getBytes(UTF_8), 1, 0, 0);
 
@@ -343,6 +346,58 @@ class DocumentCoordinatorTest {
 
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
     assertThat(attempts).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsAnUnverifiedRetryAgainIfTheFormerPrimaryRefusedTheWrite(boolean refusalArrivesFirst) {
+    abandonFirstAttempt();
+
+    for (int attemptIndex : refusalArrivesFirst ? List.of(1, 2) : List.of(2, 1)) {
+      awaitAttempt(attemptIndex).sendReply(attemptIndex == 1 ? TERM_ENDED : UNVERIFIED);
+      simulation.runFor(Nanos.ofMillis(100));
+    }
+
+    awaitAttempt(3).sendReply(new WriteResponse.CommitPoint(41));
+    assertThat(awaitAttempt(4).getShard().retry()).isFalse();
+    awaitAttempt(4).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void takesTheResultOfTheFormerPrimaryOnlyAfterItsRetryHasEnded() {
+    abandonFirstAttempt();
+    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    simulation.runFor(Nanos.ofMillis(100));
+    assertThat(outcomes).isEmpty();
+
+    awaitAttempt(2).sendReply(UNVERIFIED);
+
+    assertThat(awaitResult()).isEqualTo(CREATED);
+    assertThat(attempts).hasSize(3);
+  }
+
+  @Test
+  void ignoresTheRefusalOfTheFormerPrimaryIfARetryCanHaveBeenExecuted() {
+    abandonFirstAttempt();
+    awaitAttempt(1).sendReply(TERM_ENDED);
+    awaitAttempt(2)
+        .sendReply(new WriteResponse.Unknown(ShardFailures.createUnknownOutcome(SHARD_ID, "lost")));
+
+    awaitAttempt(3).sendReply(UNVERIFIED);
+
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
+    assertThat(attempts).hasSize(4);
+  }
+
+  /** Leaves attempt 1 unanswered on the former primary, and attempt 2 on the new one. */
+  private void abandonFirstAttempt() {
+    view.applyChange(new StateChange.SetFormatVersion(3));
+    promoteCopy(0, 1);
+    submitWrite();
+    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(40));
+    awaitAttempt(1);
+    promoteCopy(1, 2);
   }
 
   @Test

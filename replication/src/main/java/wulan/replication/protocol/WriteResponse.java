@@ -32,9 +32,10 @@ public record WriteResponse(List<Outcome> shards) implements Message {
 
   /**
    * A retry was not executed, because the primary remembers only the request IDs after {@code
-   * seqNo}, which is committed and above {@code knownCommitPoint}. The outcome is unknown for good.
-   * Only a coordinator in format version 2, which cannot ask for a {@link CommitPoint}, resends
-   * with {@code seqNo} as the known commit point if {@link #precedesFirstAttempt} holds.
+   * seqNo}, which is committed and above {@code knownCommitPoint}. Only the response to an earlier
+   * attempt can still tell the outcome. Only a coordinator in format version 2, which cannot ask
+   * for a {@link CommitPoint}, resends with {@code seqNo} as the known commit point if {@link
+   * #precedesFirstAttempt} holds.
    *
    * @param ageNanos a lower bound on the time since {@code seqNo} was assigned
    */
