@@ -15,4 +15,5 @@ their answers are the same as after a crash at that time. A node that joined lat
 **Cost.** While a sole master reaches none of its witnesses, a metadata request waits for its timeout and answers `"acknowledged": false`; a change of a credential
 answers 503. Both take effect. Format version 3 adds `AwaitAcknowledgement.needsMark`, so the rule applies once an upgrade is finalized.
 
-**Test.** `SoleMasterTest.changeWithoutAMarkIsAcknowledgedOnceAWitnessReturns`.
+**Test.** `SoleMasterTest.changeWithoutAMarkIsAcknowledgedOnceAWitnessReturns`. The undetected case is
+`oldDiskIsDetectedAlthoughItsWitnessesHaveNotRunSince`, which is expected to fail.

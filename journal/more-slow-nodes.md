@@ -14,7 +14,7 @@ pings of two data nodes, and the best path counts. The master is not one of them
 **Cost.** Up to a third of the nodes can have their copies out of sync. A node with late heartbeats sends five pings a second.
 
 **Left.** Writes wait for slow nodes beyond a third, for a link that loses too few packets to delay most windows of 20 pings, and for loss between one pair of nodes. The
-lossy link was tested only in simulation.
+lossy link was tested only in simulation. `SlowNodeKnownIssuesTest` has a test of each of the three, which is expected to fail.
 
 **Tests.** In `SlowNodeScenarioTest`: `writesRecoverFromTwoSlowNodes`, `atMostAThirdOfTheNodesAreMarkedAsSlow`, `nodeWithALossyLinkLosesItsCopies` and
 `nodeWhoseLinkLosesOnlyPacketsOfTheMastersIsNotSlow`.

@@ -20,6 +20,9 @@ The figures are the longest wait of another request to the master, in single run
 | 100,000 synonym rules for 998 templates | 24 s, in an earlier test | 0.3 s |
 
 **Cost.** Such a request takes one more batch, and waits for earlier background work. Before an upgrade is finalized, an entry still repeats the fields.
-The largest change of distinct mappings was not measured, and a restore with changed settings still validates its indices on the state loop.
+The largest change of distinct mappings was not measured.
 
-**Tests.** `DeferredValidationTest` and `MetadataComponentTest.refusesOver200000ChangedFieldsOnlyInDistinctMappings`.
+A code review found that a restore with changed settings still validated its indices on the state loop. It now does that once in the background.
+A result for each index did not work there: each execution decodes the request again, so the indices were validated four times, and the last time inline.
+
+**Tests.** `DeferredValidationTest`, `AnalysisLimitsTest.retainsNoSchemaOfAValidatedIndex` and `MetadataComponentTest.refusesOver200000ChangedFieldsOnlyInDistinctMappings`.

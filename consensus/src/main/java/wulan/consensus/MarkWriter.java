@@ -3,6 +3,7 @@ package wulan.consensus;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,6 +32,7 @@ final class MarkWriter {
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(3);
 
   private final Lane lane;
+  private final RaftLog log;
   private final MarkTargets targets;
   private final MarkStore.StoreMark request;
   private final Consumer<MarkWriter> onStored;
@@ -49,12 +51,14 @@ final class MarkWriter {
 
   private MarkWriter(
       Lane lane,
+      RaftLog log,
       MarkTargets targets,
       long sequence,
       boolean witnessesOffline,
       Consumer<MarkWriter> onStored) {
     probeTimeoutNanos = witnessesOffline ? RETRY_NANOS : PROBE_TIMEOUT_NANOS;
     this.lane = lane;
+    this.log = log;
     this.targets = targets;
     this.onStored = onStored;
     request = new MarkStore.StoreMark(sequence);
@@ -67,11 +71,12 @@ final class MarkWriter {
    */
   static MarkWriter storeMark(
       Lane lane,
+      RaftLog log,
       MarkTargets targets,
       long sequence,
       boolean witnessesOffline,
       Consumer<MarkWriter> onStored) {
-    MarkWriter writer = new MarkWriter(lane, targets, sequence, witnessesOffline, onStored);
+    MarkWriter writer = new MarkWriter(lane, log, targets, sequence, witnessesOffline, onStored);
     if (targets.witnesses().isEmpty()) {
       onStored.accept(writer);
     } else {
@@ -103,8 +108,23 @@ final class MarkWriter {
     if (retryCount % RETRIES_PER_WARNING == FIRST_WARNING_RETRY_COUNT) {
       LOGGER.warn("cannot vote or commit: {}", findWaitReason());
     }
+    List.copyOf(remainingVoters).forEach(this::updateAddress);
     remainingVoters.forEach(voter -> sendMark(voter.address()));
     sendToWitnesses();
+  }
+
+  /** A voter that has moved keeps its marks, and never answers at its previous address. */
+  private void updateAddress(Member voter) {
+    Configuration configuration = log.getConfiguration();
+    Member current = configuration == null ? null : configuration.findVoter(voter.id());
+    if (current != null && !current.equals(voter)) {
+      remainingVoters.remove(voter);
+      remainingVoters.add(current);
+      Cancellable earlierCall = calls.remove(current.address());
+      if (earlierCall != null) {
+        earlierCall.cancelTask();
+      }
+    }
   }
 
   /** Returns the holders that an overdue mark waits for, or null if it is not overdue. */

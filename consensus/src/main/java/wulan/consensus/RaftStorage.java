@@ -250,7 +250,12 @@ final class RaftStorage {
               syncedSequence = record.sequence();
               markWriter =
                   MarkWriter.storeMark(
-                      lane, markTargets, syncedSequence, witnessesOffline, this::completeWrite);
+                      lane,
+                      log,
+                      markTargets,
+                      syncedSequence,
+                      witnessesOffline,
+                      this::completeWrite);
             },
             failure -> runtime.haltNode("cannot write the Raft log: " + failure.getMessage())));
   }

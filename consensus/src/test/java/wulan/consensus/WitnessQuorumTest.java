@@ -93,6 +93,38 @@ class WitnessQuorumTest {
   }
 
   @Test
+  void absentVoterRejoinsAfterItsWitnessesWereReplacedAndAVoterMoved() {
+    RaftGroup group = new RaftGroup(1, 5, 3);
+    Voter absent = group.listFollowers().getFirst();
+    Voter original = group.listFollowers().getLast();
+    absent.machine.killProcess();
+    for (SimulatedMachine witness : group.witnesses) {
+      witness.killProcess();
+      witness.replaceDisk(new SimulatedDisk());
+      group.startWitness(witness);
+      group.commitEntry("replaced " + witness.getAddress());
+      group.runSeconds(1);
+    }
+    original.machine.killProcess();
+    Voter moved = group.new Voter("voter-moved");
+    group.voters.set(group.voters.indexOf(original), moved);
+    moved.restartWithDisk(original.machine.getDisk().copyDisk());
+    List<Voter> others =
+        group.voters.stream().filter(voter -> voter != absent && voter != moved).toList();
+    for (Voter voter : others) {
+      voter.restartWithDisk(voter.machine.getDisk());
+      group.runSeconds(10);
+    }
+    group.commitEntry("moved");
+
+    absent.startVoter();
+    group.runSeconds(20);
+    others.subList(0, 2).forEach(voter -> voter.machine.killProcess());
+
+    group.commitEntry("with the absent voter");
+  }
+
+  @Test
   void everyReadQuorumRevealsAnOldDisk() {
     for (int seed = 0; seed < 9; seed++) {
       RaftGroup group = new RaftGroup(seed, 3, 3);

@@ -100,7 +100,10 @@ public final class MetadataLimits {
     }
     long newBoundBytes =
         upperBoundBytes < 0 ? -1 : upperBoundBytes + estimateGrowth(changes, after);
-    if ((newBoundBytes < 0 || newBoundBytes > limit) && addsDefinitions(request)) {
+    // Before that version, a cluster that exceeds the default could not raise the limit.
+    if (before.formatVersion() >= ClusterSettings.METADATA_SIZE_FORMAT_VERSION
+        && (newBoundBytes < 0 || newBoundBytes > limit)
+        && addsDefinitions(request)) {
       newBoundBytes = MetadataSize.estimateState(after);
       long oldBytes = newBoundBytes > limit ? MetadataSize.estimateState(before) : Long.MAX_VALUE;
       if (newBoundBytes > oldBytes) {

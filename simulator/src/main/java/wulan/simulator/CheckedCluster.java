@@ -171,7 +171,10 @@ final class CheckedCluster {
    * away.
    */
   void verifyAvailabilityWithout(SimulatedNode node, List<IndexMetadata> indices) {
-    supervisor.holdNode(node);
+    // The next write can remove the copies of a slow node, and leave a shard only on the lost one.
+    waitUntilSolved(() -> ClusterHealth.findSlowNode(checker.getLatestState()));
+    waitUntilGreen(shardId -> !checker.getDamage().getRolledBackShards().contains(shardId));
+    Runnable restart = supervisor.holdNode(node);
     node.getMachine().losePower();
     simulation.runFor(FAILOVER_TIMEOUT_NANOS);
     for (IndexMetadata index : indices) {
@@ -181,29 +184,32 @@ final class CheckedCluster {
       }
     }
     checker.checkHistory(history);
+    restart.run();
   }
 
   /**
    * From now on, acts as the operator who gives up retained files. The history check finds any
-   * acknowledged write that only those files held. A shard with one history must need no operator.
+   * acknowledged write that only those files held. A shard with one history must need no operator,
+   * unless two old disks have proven its promotion.
    */
   private void discardRetainedFiles() {
     ClusterState state = checker.getLatestState();
     for (IndexState index : state.indices().values()) {
       for (int number = 0; number < index.shards().size(); number++) {
         ShardRouting routing = index.shards().get(number);
+        ShardId shardId = new ShardId(index.metadata().uuid(), number);
         ShardCopy primary = routing.findActivePrimary(state);
         if (primary != null
             && !cluster.listProcesses().isEmpty()
             && routing.retainedFiles().stream().anyMatch(RetainedFiles::awaitsOperator)) {
           checkCondition(
-              routing.getHistoryStartTerm() > 0,
+              routing.getHistoryStartTerm() > 0
+                  || checker.getDamage().getRolledBackShards().contains(shardId),
               () -> "liveness: files are retained, but every promotion was proven: " + routing);
           history.countEvent("discards of retained files");
           admin.submitRequest(
               cluster.drawElement(cluster.listProcesses()),
-              AcceptDataLossRequest.createRequest(
-                  state, new ShardId(index.metadata().uuid(), number), primary.nodeId()),
+              AcceptDataLossRequest.createRequest(state, shardId, primary.nodeId()),
               _ -> {});
         }
       }

@@ -147,6 +147,31 @@ class OldDiskScenarioTest {
     assertPromoted(replica, true);
   }
 
+  /** Two old disks are outside the promises, so the final checks must accept these files. */
+  @Test
+  void intactCopyRetainsItsFilesAfterTwoOldDisksHaveElectedAPrimary() {
+    createShard(2);
+    SimulatedNode third = findNodeOtherThan(primary, replica);
+    Map<SimulatedNode, SimulatedDisk> images =
+        Map.of(replica, copyDisk(replica), third, copyDisk(third));
+    writeWithoutMasters();
+    writeDocument();
+    simulation.runFor(Nanos.ofSeconds(2));
+    stopNodes(primary, replica, third);
+    cluster.listMasters().forEach(this::startNode);
+    for (SimulatedNode node : List.of(replica, third)) {
+      checked.checker.getDamage().recordDamage(node.listIdentities(), false, getState());
+      restoreDisk(node, images.get(node));
+    }
+    simulation.runFor(Nanos.ofSeconds(30));
+
+    startNode(primary);
+    simulation.runFor(Nanos.ofSeconds(30));
+
+    assertThat(getRouting().getHistoryStartTerm()).isZero();
+    assertThat(getRouting().retainedFiles()).hasSize(1);
+  }
+
   @Test
   void emptyDiskWithTheSameNameAndAddressIsAReport() {
     createShard(1);

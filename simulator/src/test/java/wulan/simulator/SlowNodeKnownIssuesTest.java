@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeAddress;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedNode;
@@ -14,27 +16,81 @@ import wulan.state.IndexMetadata;
 import wulan.state.Settings;
 
 class SlowNodeKnownIssuesTest {
+  private final CheckedCluster checked =
+      new CheckedCluster(new Simulation(1), ClusterShape.createShape(4, 2));
+  private final List<SimulatedNode> nodes = checked.cluster.listDataNodes();
+  private SteadyLoad load;
+
   @Test
   @ExpectedToFail(
       value =
           "At most a third of the data nodes are marked as slow, so writes wait for further ones.",
       withExceptions = AssertionError.class)
   void writesRecoverFromTwoSlowNodesOfFour() {
-    CheckedCluster checked = new CheckedCluster(new Simulation(1), ClusterShape.createShape(4, 2));
+    startLoad(nodes);
+
+    nodes.stream()
+        .filter(node -> node.getZone().equals("zone-0"))
+        .forEach(node -> node.getMachine().setSyncNanos(Nanos.ofSeconds(1)));
+    assertThatWritesRecover();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A link is probed only after a late heartbeat to the master.",
+      withExceptions = AssertionError.class)
+  void writesRecoverFromPacketLossBetweenTwoNodes() {
+    startLoad(nodes.subList(0, 1));
+    List<NodeAddress> pair = List.of(nodes.get(0).getAddress(), nodes.get(1).getAddress());
+    addRetransmissions(
+        10, (source, destination) -> pair.contains(source) && pair.contains(destination));
+
+    assertThatWritesRecover();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A rare loss delays too few pings to mark the node as slow.",
+      withExceptions = AssertionError.class)
+  void writesRecoverFromRarePacketLossOfOneNode() {
+    startLoad(nodes.subList(0, 1));
+    NodeAddress address = nodes.getLast().getAddress();
+    addRetransmissions(
+        50, (source, destination) -> source.equals(address) || destination.equals(address));
+
+    assertThatWritesRecover();
+  }
+
+  private void startLoad(List<SimulatedNode> clients) {
     checked.supervisor.superviseNodes();
     checked.waitUntilGreen(_ -> true);
-    List<SimulatedNode> nodes = checked.cluster.listDataNodes();
     List<IndexMetadata> indices = new ArrayList<>();
     checked.admin.createIndex(
         nodes.getFirst().getProcess(),
         checked.admin.describeIndex("listings", 8, 1, Settings.EMPTY),
         indices::add);
     checked.waitUntilGreen(_ -> true);
-    SteadyLoad load = new SteadyLoad(checked, indices.getFirst(), nodes, 20);
+    load = new SteadyLoad(checked, indices.getFirst(), clients, 20);
+  }
 
-    nodes.stream()
-        .filter(node -> node.getZone().equals("zone-0"))
-        .forEach(node -> node.getMachine().setSyncNanos(Nanos.ofSeconds(1)));
+  /**
+   * Delays one of {@code messageCount} messages on the selected links, as TCP does after a loss.
+   */
+  private void addRetransmissions(
+      int messageCount, BiPredicate<NodeAddress, NodeAddress> selectsLink) {
+    checked
+        .simulation
+        .getNetwork()
+        .addDelayRule(
+            (source, destination, _) ->
+                !source.equals(destination)
+                        && selectsLink.test(source, destination)
+                        && checked.simulation.getRandom().nextInt(messageCount) == 0
+                    ? Nanos.ofMillis(210)
+                    : 0);
+  }
+
+  private void assertThatWritesRecover() {
     checked.simulation.runFor(Nanos.ofSeconds(60));
     load.takeMaxWriteMillis();
     checked.simulation.runFor(Nanos.ofSeconds(10));

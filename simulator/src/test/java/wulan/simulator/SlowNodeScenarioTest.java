@@ -207,6 +207,20 @@ class SlowNodeScenarioTest {
   }
 
   @Test
+  void checkOfAvailabilityWaitsUntilNoNodeIsSlow() {
+    SimulatedNode slowNode = dataNodes.getLast();
+    SimulatedNode partner = findPartner(slowNode);
+    startLoad(dataNodes, 10);
+    slowNode.getMachine().setSyncNanos(Nanos.ofSeconds(1));
+    runSeconds(30);
+    load.stopLoad();
+    endFaults();
+    assertThat(listSlowNodes()).containsExactly(slowNode.getName());
+
+    checked.verifyAvailabilityWithout(partner, indices);
+  }
+
+  @Test
   void noNodeIsSlowIfAllDisksAre() {
     startLoad(dataNodes, 50);
     dataNodes.forEach(node -> node.getMachine().setSyncNanos(Nanos.ofMillis(500)));

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
+import wulan.master.backup.BackupComponent;
 import wulan.master.job.JobComponent;
 import wulan.master.metadata.MetadataComponent;
 import wulan.master.service.MasterService;
@@ -232,6 +233,7 @@ final class ControlPlaneCluster {
       return List.of(
           new TestComponent(context, indexCount),
           new MetadataComponent(context, validator),
+          new BackupComponent(context, validator),
           new JobComponent(context, _ -> {}));
     }
 

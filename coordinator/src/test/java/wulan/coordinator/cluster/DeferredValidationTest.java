@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,11 @@ import wulan.state.StateChange;
 import wulan.state.Template;
 import wulan.state.admin.AliasAction;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.state.backup.ShardOutcome;
+import wulan.state.mapping.Mapping;
 
 /** The master commits other changes while the slow part of a validation runs. */
 class DeferredValidationTest {
@@ -119,6 +126,52 @@ class DeferredValidationTest {
     finishBackgroundWork(master);
     assertThat(outcomes).containsExactly("component created");
     assertThat(validatedNames).containsExactly("template-2", "template-3", "template-4");
+  }
+
+  @Test
+  void validatesTheChangedSettingsOfARestoreInTheBackground() {
+    Node master = startRecordingMaster();
+    master.submitRequest(
+        new BackupRequest.PutRepository(
+            1, "backups", new RepositoryDefinition("backups", "fs", Settings.EMPTY)),
+        MasterClient.Completion.ACKNOWLEDGED);
+    List<IndexMetadata> indices = new ArrayList<>();
+    SortedMap<IndexUuid, BackupRun.RestoredIndex> members = new TreeMap<>();
+    for (String name : List.of("a", "b", "c")) {
+      IndexUuid uuid = new IndexUuid(100 + indices.size());
+      indices.add(
+          new IndexMetadata(uuid, name, 1, 0, Settings.EMPTY, Mapping.EMPTY, new TreeMap<>()));
+      members.put(
+          uuid,
+          new BackupRun.RestoredIndex(
+              name, uuid, List.of(ShardOutcome.createFailure("absent")), null));
+    }
+    master.machine.setPoolStalled(NodeRuntime.Pool.BACKGROUND, true);
+
+    submitRequest(
+        master,
+        "restore",
+        new BackupRequest.StartRestore(
+            new BackupRun.Restore(2, "backups", "monday", 3, 0, members),
+            indices,
+            Settings.EMPTY.withSetting("index.refresh_interval", "2s"),
+            null,
+            List.of(),
+            0));
+    master.addIndex("other");
+    assertThat(validatedNames).isEmpty();
+
+    finishBackgroundWork(master);
+    assertThat(outcomes).containsExactly("restore created");
+    assertThat(validatedNames).containsExactly("a", "b", "c");
+    assertThat(
+            master
+                .getState()
+                .getIndex("c")
+                .metadata()
+                .settings()
+                .getString("index.refresh_interval"))
+        .isEqualTo("2s");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package wulan.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,10 +11,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.master.MetadataLimits;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Message;
@@ -28,6 +31,7 @@ import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
 import wulan.state.PutMappingRequest;
 import wulan.state.Settings;
+import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.StateSnapshot;
 import wulan.state.Template;
@@ -52,6 +56,33 @@ class MetadataLimitsTest {
     client.addIndex("final");
     cluster.awaitConvergence();
     assertThat(cluster.nodes).allMatch(node -> node.machine.isRunning());
+  }
+
+  @Test
+  void boundsTheTotalSizeOnlyIfTheLimitCanBeRaised() {
+    MasterRequest request =
+        new CreateIndexRequest(
+            new IndexUuid(nextId++),
+            "large",
+            createSynonyms("word", 26_000),
+            Json.createObject(),
+            List.of());
+    StateChange change =
+        new StateChange.PutIndex(submitRequest(request).getIndex("large").metadata());
+    IntConsumer checkChange =
+        formatVersion -> {
+          StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+          builder.applyChange(new StateChange.SetFormatVersion(formatVersion));
+          builder.applyChange(
+              new StateChange.PutSettings(
+                  Settings.EMPTY.withSetting(LIMIT, "1mb"), Settings.EMPTY));
+          ClusterState before = builder.getState();
+          builder.applyChange(change);
+          new MetadataLimits().checkChanges(request, List.of(change), before, builder.getState());
+        };
+
+    assertThatCode(() -> checkChange.accept(2)).doesNotThrowAnyException();
+    assertThatCode(() -> checkChange.accept(3)).hasMessageContaining(LIMIT);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedDisk;
@@ -177,6 +178,26 @@ class SoleMasterTest {
     }
 
     cluster.runUntil(() -> first.seesOnline(moved) && second.seesOnline(moved));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The witnesses that the old disk names have no mark of the later change.",
+      withExceptions = AssertionError.class)
+  void oldDiskIsDetectedAlthoughItsWitnessesHaveNotRunSince() {
+    cluster.dataNodes.forEach(this::stopCleanly);
+    cluster.runSeconds(15);
+    SimulatedDisk backup = master.machine.getDisk().copyDisk();
+    master.submitRequest(
+        new ForgetNodeRequest(
+            cluster.dataNodes.stream().map(node -> node.runtime.getIdentity().id()).toList(), true),
+        Completion.APPLIED_LOCALLY);
+    master.addIndex("listings");
+
+    master.restartWithDisk(backup);
+    cluster.dataNodes.forEach(Node::startNode);
+
+    assertOldDiskIsDetected();
   }
 
   private Node startAtNewAddress() {

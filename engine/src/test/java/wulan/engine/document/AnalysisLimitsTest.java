@@ -9,6 +9,8 @@ import static wulan.engine.document.TestSchemas.toBytes;
 import static wulan.engine.document.TestSchemas.toJson;
 import static wulan.engine.document.TestSchemas.validateWrite;
 
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -225,6 +227,25 @@ class AnalysisLimitsTest {
     Object analyzers = validator.findPreparation(index, true).get();
     assertThat(validator.findPreparation(index, true)).isNull();
     assertThat(SCHEMAS.getSchema(index).getAnalyzers()).isSameAs(analyzers);
+  }
+
+  /** A request holds all its indices at once, and a retained schema would hold its analyzers. */
+  @Test
+  void retainsNoSchemaOfAValidatedIndex() {
+    IndexMetadata index = createPatternIndex("filter", "pattern_replace", "pattern", "retained");
+    validator.validateIndex(index);
+    WeakReference<?> analyzers = new WeakReference<>(SCHEMAS.getAnalyzers(index));
+
+    validator.validateIndex(createPatternIndex("filter", "pattern_replace", "pattern", "next"));
+    try {
+      for (int attempt = 0; attempt < 10 && !analyzers.refersTo(null); attempt++) {
+        System.gc();
+      }
+
+      assertThat(analyzers.get()).isNull();
+    } finally {
+      Reference.reachabilityFence(index);
+    }
   }
 
   private static IndexMetadata createPatternIndex(

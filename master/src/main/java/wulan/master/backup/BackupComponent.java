@@ -410,7 +410,7 @@ public final class BackupComponent implements MasterComponent {
     BackupRun.Restore run = start.run();
     state.backups().getRepository(run.repository());
     checkRunCount(state, run.repository(), run.snapshotName());
-    return RestoreStart.computeChanges(state, start, validator);
+    return RestoreStart.computeChanges(state, start, context, validator);
   }
 
   private static void recordOutcome(

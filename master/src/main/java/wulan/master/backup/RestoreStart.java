@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import wulan.master.MasterContext;
 import wulan.master.metadata.IndexCreation;
 import wulan.master.metadata.TemplateUpdate;
 import wulan.runtime.IndexUuid;
@@ -43,7 +44,7 @@ final class RestoreStart {
   private RestoreStart() {}
 
   static List<StateChange> computeChanges(
-      ClusterState state, StartRestore start, IndexValidator validator) {
+      ClusterState state, StartRestore start, MasterContext context, IndexValidator validator) {
     checkNotDeleted(state, start);
     StateBuilder changes = new StateBuilder(state);
     SortedMap<IndexUuid, IndexMetadata> closedByRestored = findClosedIndices(state, start);
@@ -60,13 +61,13 @@ final class RestoreStart {
         .values()
         .forEach(closed -> result.applyChange(new StateChange.RemoveIndex(closed.uuid())));
     Set<String> aliasNames = IndexReplacement.listAliasNames(start.indices());
-    for (IndexMetadata stored : start.indices()) {
+    for (IndexMetadata stored :
+        IndexCreation.changeRestoredSettings(
+            start.indices(), start.settingChanges(), context, validator)) {
       IndexMetadata closed = closedByRestored.get(stored.uuid());
       IndexCreation.addRestoredIndex(
           result,
-          closed == null ? stored : IndexReplacement.inheritAliases(stored, closed, aliasNames),
-          start.settingChanges(),
-          validator);
+          closed == null ? stored : IndexReplacement.inheritAliases(stored, closed, aliasNames));
     }
     BackupRun.Restore run = start.run();
     if (closedByRestored.isEmpty() || state.formatVersion() < StagedIndex.MIN_FORMAT_VERSION) {

@@ -1,7 +1,12 @@
 package wulan.master.metadata;
 
+import java.util.List;
+import java.util.function.Function;
+import wulan.master.DeferredRequestException;
+import wulan.master.MasterContext;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
@@ -19,19 +24,35 @@ public final class IndexCreation {
   private IndexCreation() {}
 
   /**
-   * Adds an index of a snapshot with {@code settingChanges}, or throws a 400. Its definition is
-   * validated only if it changes, so that no rule of a later release refuses a stored index.
+   * Returns the {@code indices} of a snapshot with {@code settingChanges}, or throws a 400 or a
+   * {@link DeferredRequestException}. They are validated only if they change, so that no rule of a
+   * later release refuses a stored index.
    */
-  public static void addRestoredIndex(
-      StateBuilder builder,
-      IndexMetadata stored,
+  public static List<IndexMetadata> changeRestoredSettings(
+      List<IndexMetadata> indices,
       Settings settingChanges,
+      MasterContext context,
       IndexValidator validator) {
-    IndexMetadata metadata = stored;
-    if (!settingChanges.values().isEmpty()) {
-      metadata = IndexSettingsUpdate.applyChanges(stored, settingChanges, false);
-      IndexValidation.validateChange(validator, stored, metadata);
+    if (settingChanges.values().isEmpty()) {
+      return indices;
     }
+    Function<IndexMetadata, IndexMetadata> change =
+        stored ->
+            DeferredRequestException.runWithPreparations(
+                () -> {
+                  IndexMetadata updated =
+                      IndexSettingsUpdate.applyChanges(stored, settingChanges, false);
+                  IndexValidation.validateChange(validator, stored, updated);
+                  return updated;
+                });
+    // The input is a constant, because each execution decodes new instances of the indices.
+    return context
+        .computeInBackground(List.of(Unit.INSTANCE), _ -> indices.stream().map(change).toList())
+        .getFirst();
+  }
+
+  /** Adds an index of a snapshot, or throws a 400. */
+  public static void addRestoredIndex(StateBuilder builder, IndexMetadata metadata) {
     checkName(builder.getState(), metadata.name());
     addIndex(builder, metadata);
   }

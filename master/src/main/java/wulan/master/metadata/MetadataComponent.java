@@ -245,8 +245,10 @@ public final class MetadataComponent implements MasterComponent {
 
   private static List<StateChange> updateClusterSettings(
       ClusterState state, MetadataRequest.UpdateClusterSettings request) {
-    ClusterSettings.REGISTRY.validateSettings(request.persistentChanges());
-    ClusterSettings.REGISTRY.validateSettings(request.transientChanges());
+    for (Settings changes : List.of(request.persistentChanges(), request.transientChanges())) {
+      ClusterSettings.REGISTRY.validateSettings(changes);
+      ClusterSettings.checkFormatVersion(changes, state.formatVersion());
+    }
     return List.of(
         new StateChange.PutSettings(
             state.persistentSettings().applyChanges(request.persistentChanges()),

@@ -239,6 +239,7 @@ public record AdminContext(
 
   /** Submits {@code request}, and once it is committed passes on whether it was acknowledged. */
   public void submitUpdate(MasterRequest request, long timeoutNanos, Callback<Boolean> callback) {
+    AliasCompatibility.checkRequest(request, clusterView.getState().formatVersion());
     masterClient.submitRequest(
         request,
         MasterClient.Completion.ACKNOWLEDGED,

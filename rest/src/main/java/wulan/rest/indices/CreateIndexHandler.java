@@ -72,7 +72,7 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
                         AdminContext.createAcknowledgement(
                             acknowledged,
                             Json.createObject()
-                                .put("shards_acknowledged", started)
+                                .put("shards_acknowledged", acknowledged && started)
                                 .put("index", name)))));
   }
 

@@ -1,0 +1,64 @@
+package wulan.rest.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import wulan.runtime.codec.FormatVersions;
+import wulan.state.Alias;
+import wulan.state.CreateIndexRequest;
+import wulan.state.MasterRequest;
+import wulan.state.admin.AliasAction;
+import wulan.state.admin.MetadataRequest;
+
+/**
+ * Refuses a new alias filter that release 0.2.0 cannot parse, until the upgrade is finalized. The
+ * state holds a filter as JSON, so no codec detects its new options.
+ */
+final class AliasCompatibility {
+  private static final int MIN_FORMAT_VERSION = 3;
+
+  /** Each query type with an option that it has gained in that version. */
+  private static final List<Map.Entry<String, String>> NEW_OPTIONS =
+      List.of(
+          Map.entry("regexp", "flags_value"),
+          Map.entry("more_like_this", "fail_on_unsupported_field"));
+
+  private AliasCompatibility() {}
+
+  /** Throws a 400 if {@code request} stores a filter that needs a later {@code formatVersion}. */
+  static void checkRequest(MasterRequest request, int formatVersion) {
+    if (formatVersion >= MIN_FORMAT_VERSION) {
+      return;
+    }
+    for (Alias alias : listAliases(request)) {
+      JsonNode filter = alias.filter();
+      for (Map.Entry<String, String> option : NEW_OPTIONS) {
+        if (filter != null
+            && filter.findValues(option.getKey()).stream()
+                .anyMatch(query -> query.findValue(option.getValue()) != null)) {
+          throw FormatVersions.createNotFinalizedError(
+              "[%s] in the filter of alias [%s]".formatted(option.getValue(), alias.name()),
+              MIN_FORMAT_VERSION,
+              formatVersion);
+        }
+      }
+    }
+  }
+
+  private static List<Alias> listAliases(MasterRequest request) {
+    return switch (request) {
+      case CreateIndexRequest create -> create.aliases();
+      case MetadataRequest.PutTemplate put -> put.template().aliases();
+      case MetadataRequest.UpdateAliases update ->
+          update.actions().stream()
+              .flatMap(
+                  action ->
+                      action instanceof AliasAction.Add add
+                          ? Stream.of(add.alias())
+                          : Stream.empty())
+              .toList();
+      default -> List.of();
+    };
+  }
+}
