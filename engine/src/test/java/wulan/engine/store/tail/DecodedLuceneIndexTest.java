@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.document.Document;
@@ -24,11 +25,13 @@ import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.store.ByteBuffersDirectory;
+import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.NumericUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
 import wulan.engine.index.Column;
@@ -93,10 +96,11 @@ class DecodedLuceneIndexTest {
   }
 
   @Test
-  void opensColumnsOfManyValuesWithoutCopyingThemToTheHeap() throws IOException {
+  void opensColumnsOfManyValuesWithoutCopyingThemToTheHeap(@TempDir Path path) throws IOException {
     int docCount = 2000;
     int valueCount = 50;
-    ByteBuffersDirectory directory = new ByteBuffersDirectory();
+    // A ByteBuffersDirectory allocates for each read, until the JIT compiler removes that.
+    MMapDirectory directory = new MMapDirectory(path);
     try (IndexWriter writer =
         new IndexWriter(directory, new IndexWriterConfig().setRAMBufferSizeMB(256))) {
       for (int doc = 0; doc < docCount; doc++) {
