@@ -13,7 +13,6 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 import wulan.runtime.codec.Codec;
@@ -85,11 +84,8 @@ public final class FrameFile<T> {
     disk.syncDirectory();
     int layoutVersion = bytes.limit() < Integer.BYTES ? 0 : bytes.getInt(0);
     // The marker of the data directory has already refused the layouts of later releases.
-    if (layoutVersion != 1
-        && layoutVersion != LAYOUT_VERSION
-        && measureFrame(bytes, Integer.BYTES) > 0) {
-      throw new CorruptDataException(
-          "file " + name + " has the invalid layout version " + layoutVersion);
+    if (layoutVersion != 1 && layoutVersion != LAYOUT_VERSION) {
+      return new Content<>(List.of(), true);
     }
     List<T> records = new ArrayList<>();
     int offset = Integer.BYTES;

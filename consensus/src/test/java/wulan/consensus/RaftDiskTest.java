@@ -133,6 +133,20 @@ class RaftDiskTest {
     group.awaitConvergence();
   }
 
+  @Test
+  void voterWithACorruptLayoutVersionIsRepaired() throws IOException {
+    RaftGroup group = new RaftGroup(3, 3, 1);
+    group.commitEntry("committed");
+    Voter corrupted = group.listFollowers().getFirst();
+    corrupted.machine.killProcess();
+    corruptLog(corrupted.machine.getDisk(), "\2");
+
+    corrupted.startVoter();
+
+    group.awaitConvergence();
+    assertThat(corrupted.appliedIndex).isEqualTo(group.awaitLeader().appliedIndex);
+  }
+
   /** Scenario 8. */
   @Test
   void soleVoterWithACorruptEntryStops() throws IOException {
