@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.backup.BackupAccess;
 import wulan.replication.backup.StoreExport;
@@ -47,6 +48,12 @@ record LocalBackupAccess(ReplicationContext context, LocalCopies copies) impleme
                   deadlineNanos,
                   callback.onResult(_ -> store.awaitFlush(flushed)));
             }));
+  }
+
+  @Override
+  public OptionalLong findRestoredTerm(ShardId shardId) {
+    LocalCopy copy = copies.findCopy(shardId);
+    return copy == null ? OptionalLong.empty() : copy.findRestoredTerm();
   }
 
   @Override

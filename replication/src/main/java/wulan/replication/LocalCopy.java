@@ -2,6 +2,7 @@ package wulan.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,7 +89,28 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
 
   /** See {@link BackupAccess#holdClosedStore}. */
   @Nullable Cancellable holdClosedStore() {
-    return !removed && lifecycle.getState() instanceof Closed ? lifecycle.holdFiles() : null;
+    return !removed && lifecycle.getState() instanceof Closed(var files) && !needsInspection(files)
+        ? lifecycle.holdFiles()
+        : null;
+  }
+
+  /** See {@link BackupAccess#findRestoredTerm}. */
+  OptionalLong findRestoredTerm() {
+    return lifecycle.getState() instanceof Closed(var files)
+            && files != null
+            && mayHaveLostChanges()
+            && log.getLastSeqNo() >= 0
+        ? OptionalLong.of(log.getLastTerm())
+        : OptionalLong.empty();
+  }
+
+  /** Returns whether a restore must wait until the log has been joined to the store's commit. */
+  private boolean needsInspection(StoreLifecycle.@Nullable Files files) {
+    return files == null && mayHaveLostChanges();
+  }
+
+  private boolean mayHaveLostChanges() {
+    return context.clusterView.getState().mayHaveLostChanges(shardId.index());
   }
 
   /** Takes the next step toward what the applied cluster state asks for. */
@@ -345,7 +367,10 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
     if (copy != null
         && index != null
         && state.backups().findAwaitedRestore(shardId, routing) != null) {
-      return; // The restore supplies the first store, here or on the node that becomes the primary.
+      // The restore supplies the first store, here or on the node that becomes the primary.
+      if (needsInspection(files)) {
+        lifecycle.inspectStore();
+      }
     } else if (index == null && state.isIndexDeleted(shardId.index())) {
       lifecycle.deleteStore(true, this::removeIfUnassigned);
     } else if (index != null && copy != null && !failures.needsReplacement(copy)) {

@@ -294,7 +294,7 @@ class OperatorRecoveryTest {
     return AdminCommandTest.runAdmin(cluster, arguments);
   }
 
-  private static void copyDirectory(Path source, Path target) throws IOException {
+  static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
         Files.copy(

@@ -78,6 +78,15 @@ public record ClusterState(
     return name.isEmpty() ? initialName : name;
   }
 
+  /**
+   * Returns whether the index predates a rollback of the masters, so that lost versions can have
+   * started its shards or deleted it.
+   */
+  public boolean mayHaveLostChanges(IndexUuid uuid) {
+    IndexState index = getIndex(uuid);
+    return index != null && lineage.precedesRollback(index.createdVersion());
+  }
+
   /** Returns whether a recent deletion of the index is committed, so that its files can go. */
   public boolean isIndexDeleted(IndexUuid uuid) {
     return !indices.containsKey(uuid) && deletedIndices.contains(uuid);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -239,14 +240,23 @@ public final class ShardTransfers {
 
     private void startDownload(BackupRun.Restore restore) {
       ShardId shardId = assignment.shardId;
+      BackupRun.RestoredIndex index = requireNonNull(restore.indices().get(shardId.index()));
+      ShardOutcome stored = index.shards().get(shardId.number());
+      OptionalLong restoredTerm = copies.findRestoredTerm(shardId);
+      if (restoredTerm.isPresent()) {
+        LOG.warn("shard {}: the restore keeps the files that predate force-master", shardId);
+        long lastTerm = Math.max(stored.lastTerm(), restoredTerm.getAsLong());
+        reportOutcome(
+            new ShardOutcome(
+                "", lastTerm, stored.total(), ShardOutcome.Size.ZERO, startMillis, 0, null));
+        return;
+      }
       Cancellable hold = copies.holdClosedStore(shardId);
       if (hold == null) {
         retryAfter(POLL_NANOS);
         return;
       }
       runningJobs.add(this);
-      BackupRun.RestoredIndex index = requireNonNull(restore.indices().get(shardId.index()));
-      ShardOutcome stored = index.shards().get(shardId.number());
       releaseResources =
           next ->
               client.closeResource(

@@ -100,6 +100,8 @@ final class IndexReplacement {
       IndexState closed = state.getIndex(staged.replacement().closedIndex());
       if (closed == null || !IndexBlock.CLOSED.isSet(closed.metadata())) {
         builder.applyChange(new StateChange.RemoveIndex(staged.getUuid()));
+      } else if (mustKeepBothIndices(state, staged)) {
+        detachIndex(builder, staged);
       } else if (state.backups().isFinished(run) && !staged.hasFailed(state.backups())) {
         try {
           IndexBlock.READ_ONLY.checkNotSet(closed.metadata());
@@ -117,6 +119,38 @@ final class IndexReplacement {
     } catch (WulanException conflict) {
       whole.forEach(staged -> failReplacement(builder, staged, conflict));
     }
+  }
+
+  /**
+   * Lost state versions can have opened either index for writes, by completing or by aborting the
+   * replacement. Only a write to the staged index proves its completion.
+   */
+  private static boolean mustKeepBothIndices(ClusterState state, StagedIndex staged) {
+    return state.mayHaveLostChanges(staged.getUuid())
+        && (staged.hasFailed(state.backups())
+            || (state.backups().isFinished(staged.run())
+                && !staged.hasLaterWrites(state.backups())));
+  }
+
+  /** Makes {@code staged} an ordinary closed index without aliases, which replaces nothing. */
+  private static void detachIndex(StateBuilder builder, StagedIndex staged) {
+    String name = "restored-" + staged.getUuid();
+    while (builder.getState().getIndex(name) != null
+        || builder.getState().aliasIndices().containsKey(name)) {
+      name += "-1";
+    }
+    LOG.warn(
+        "restore of [{}:{}]: force-master can have lost its end, so the closed index [{}] is kept, and the restored index is named [{}]",
+        staged.run().repository(),
+        staged.run().snapshotName(),
+        staged.getFinalName(),
+        name);
+    builder.applyChange(
+        new StateChange.PutIndex(
+            unstageIndex(builder.getState(), staged)
+                .withName(name)
+                .withBlock(IndexBlock.CLOSED)
+                .withAliases(new TreeMap<>())));
   }
 
   private static void failReplacement(

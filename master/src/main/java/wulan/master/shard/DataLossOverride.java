@@ -1,7 +1,5 @@
 package wulan.master.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -117,13 +115,6 @@ final class DataLossOverride {
     }
   }
 
-  /** Returns whether lost state versions can have given a primary to a shard of term 0. */
-  static boolean mayHaveLostStart(ClusterState state, ShardId shardId) {
-    return state
-        .lineage()
-        .precedesRollback(requireNonNull(state.getIndex(shardId.index())).createdVersion());
-  }
-
   /**
    * Applies {@link #skipLostTerms} to a shard that gets its first primary in {@code builder}, if
    * the lost versions can have started it too. Otherwise returns {@code routing} itself.
@@ -136,7 +127,7 @@ final class DataLossOverride {
     }
     ClusterState state = builder.getState();
     long generation = state.lineage().position().generation();
-    return mayHaveLostStart(state, shardId)
+    return state.mayHaveLostChanges(shardId.index())
             && routing.getHistoryStartTerm() < skipLostNumbers(0, generation)
         ? skipLostTerms(routing, generation)
         : routing;

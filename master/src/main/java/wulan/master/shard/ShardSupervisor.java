@@ -357,7 +357,7 @@ public final class ShardSupervisor implements MasterComponent {
     ShardCopy primary = findSuccessor(state, updated, 0);
     if (primary == null) {
       return routing;
-    } else if (DataLossOverride.mayHaveLostStart(state, shardId)) {
+    } else if (state.mayHaveLostChanges(shardId.index())) {
       updated = RoutingChanges.updateCopy(routing, primary);
     }
     if (state.formatVersion() >= WalWitnesses.MIN_FORMAT_VERSION

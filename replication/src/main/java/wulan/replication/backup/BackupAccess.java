@@ -2,6 +2,7 @@ package wulan.replication.backup;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
@@ -20,8 +21,15 @@ public interface BackupAccess {
   void exportPrimary(ShardId shardId, Callback<StoreExport> callback);
 
   /**
-   * Keeps the copy's store closed and its files untouched until the result is cancelled. Returns
-   * null if the store is not closed now.
+   * Returns the last term of a closed copy that a restore must not replace: it has operations, and
+   * the masters can have lost the end of that restore. Call it before {@link #holdClosedStore}.
+   */
+  OptionalLong findRestoredTerm(ShardId shardId);
+
+  /**
+   * Keeps the copy's store closed and its files untouched until the result is cancelled, which
+   * discards its log. Returns null if the store is not closed now, or {@link #findRestoredTerm}
+   * awaits its inspection.
    */
   @Nullable Cancellable holdClosedStore(ShardId shardId);
 

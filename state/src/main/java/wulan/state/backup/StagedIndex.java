@@ -41,7 +41,7 @@ public record StagedIndex(
               BackupRun.Replacement replacement = restored.replacement();
               if (replacement != null
                   && index != null
-                  && !index.metadata().name().equals(restored.name())) {
+                  && index.metadata().name().equals(formatName(uuid))) {
                 staged.add(new StagedIndex(run, index, replacement));
               }
             });
@@ -71,6 +71,19 @@ public record StagedIndex(
 
   public String getFinalName() {
     return requireNonNull(run.indices().get(getUuid())).name();
+  }
+
+  /** Returns whether a shard was restored from local files with a later term than its snapshot. */
+  public boolean hasLaterWrites(BackupState backups) {
+    Map<ShardId, ShardOutcome> outcomes = backups.getOutcomes(run.id());
+    List<ShardOutcome> stored = requireNonNull(run.indices().get(getUuid())).shards();
+    for (ShardId shardId : run.listShardIds(getUuid())) {
+      ShardOutcome outcome = outcomes.get(shardId);
+      if (outcome != null && outcome.lastTerm() > stored.get(shardId.number()).lastTerm()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether a shard has failed. One that a partial snapshot lacks does not count. */
