@@ -12,4 +12,4 @@ A first fix of the second row compared routings instead of shards. An independen
 
 **Cost.** Such a document is written once more. Both fixes need format version 3.
 
-**Test.** `ReroutedReindexTest`.
+**Test.** `ReroutedReindexTest`. With the comparison of routings restored, its cases of another index and of `dest.routing` fail.

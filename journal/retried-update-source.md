@@ -14,6 +14,7 @@ An update that returns no large value is logged as before.
 
 **Not fixed.** A no-op logs nothing. If a later item of its bulk replaces a large value that the log omits, a retry has no source for the no-op;
 `WriteKnownIssuesTest` shows that. Keeping the source in `UnwrittenItem` was rejected, because every copy holds those in its heap.
-A retry also has no source if the document has changed and the WAL has released the operation.
+A retry also has no source if the document has changed and the WAL has released the operation; that class has a test for this too.
+Logging the no-op's source only in the WAL would fix the first case, but one entry could then hold the sources of a whole bulk response. It was not built.
 
 **Tests.** `RetriedBulkTest.retriedUpdatesReturnTheirOwnSourcesAfterLaterWrites` and `retriedUpdateReturnsASourceWhoseLargeValueWasReplaced`.

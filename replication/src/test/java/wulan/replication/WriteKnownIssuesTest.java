@@ -37,4 +37,25 @@ final class WriteKnownIssuesTest extends WriteTestBase {
 
     assertThat(((WriteResult.Success) retried).source()).as("the returned source").isNotNull();
   }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A retried update returns no source if its document has changed and the WAL lacks it.",
+      withExceptions = AssertionError.class)
+  void retriedUpdateReturnsASourceThatTheWalHasReleased() {
+    fixture.putDocument("a", "0");
+    long requestId = fixture.createRequestId();
+    WriteItem update = createItem("a", new WriteItem.Update(toSource("1"), null, true, true));
+    awaitResults(startAttempt(primary, requestId, 1, update));
+    fixture.putDocument("a", "2");
+    fixture.rollOverWal();
+
+    WriteResult retried =
+        getResults(fixture.awaitReply(startAttempt(primary, requestId, 2, update))).getFirst();
+
+    assertThat(((WriteResult.Success) retried).source())
+        .as("the returned source")
+        .isEqualTo(toSource("1"));
+  }
 }
