@@ -134,6 +134,7 @@ final class DocumentVersions {
       }
       boolean repeatsLastWrite =
           externalVersion == latest.externalVersion()
+              && !followsEvent(condition, latest)
               && (version == latest.version()
                   || (latest.isExternalWrite() && isExternalWrite(condition)));
       if (repeatsLastWrite || latest.version() == Long.MAX_VALUE) {
@@ -302,6 +303,14 @@ final class DocumentVersions {
             : provided.documentVersion() <= latest.version());
   }
 
+  /**
+   * Returns whether {@code latest} is a live event, and a copy with the same external version is a
+   * later write. The {@code _version} of two indices can differ, so it does not show this order.
+   */
+  private static boolean followsEvent(WriteItem.Condition copy, StoredDocument latest) {
+    return !latest.deleted() && latest.isExternalWrite() && !isExternalWrite(copy);
+  }
+
   /** Returns whether {@code provided} repeats an event that an unversioned write has followed. */
   private static boolean undoesLaterWrite(
       WriteItem.ExternalVersion provided, @Nullable StoredDocument latest) {
@@ -374,7 +383,9 @@ final class DocumentVersions {
     if (latest == null
         || provided.version() > latest.externalVersion()
         || (provided.version() == latest.externalVersion()
-            && (provided.allowEqual() || provided.documentVersion() > latest.version()))) {
+            && (provided.allowEqual()
+                || provided.documentVersion() > latest.version()
+                || followsEvent(provided, latest)))) {
       return null;
     }
     return describeExternalConflict(latest.externalVersion(), provided);

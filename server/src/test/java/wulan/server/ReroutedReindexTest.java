@@ -99,6 +99,46 @@ class ReroutedReindexTest {
     sendEvent(200, "PUT", alias + "-2", 1, 3);
   }
 
+  /** The edits under the former routing raise only the {@code _version} of the destination. */
+  @ParameterizedTest
+  @CsvSource({"true,2", "true,6", "false,2", "false,6"})
+  void copiesAnUnversionedWriteThatFollowsTheCopiedEvent(boolean deletes, int editCount) {
+    String alias = "followed-" + deletes + editCount;
+    String options = deletes ? "" : ",'version_type':'external'";
+    String path = "/" + alias + "/_doc/1?routing=";
+    String copyPath = "/" + alias + "-2/_doc/1";
+    copyEditsAndMove(alias, editCount, options);
+    int copiedVersion = cluster.sendOk("GET", copyPath, null).path("_version").asInt();
+    cluster.sendExpecting(
+        200,
+        deletes ? "DELETE" : "PUT",
+        path + LiveReindexTest.findRouting(1),
+        deletes ? null : "{'sold':true}");
+
+    sendReindex(200, alias, "", options);
+
+    JsonNode copy = cluster.sendExpecting(deletes ? 404 : 200, "GET", copyPath, null);
+    if (!deletes) {
+      assertThat(copy.at("/_source/sold").asBoolean()).isTrue();
+      assertThat(copy.path("_version").asInt()).isEqualTo(copiedVersion + 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A copied edit with a higher _version cannot be told from an edit of the destination.",
+      withExceptions = AssertionError.class)
+  void copiesAnUnversionedDeleteThatFollowsACopiedEdit() {
+    String path = "/edited/_doc/1?routing=" + LiveReindexTest.findRouting(1);
+    copyEditsAndMove("edited", 6, "");
+    cluster.sendExpecting(200, "PUT", path, "{}");
+    sendReindex(200, "edited", "", "");
+    cluster.sendExpecting(200, "DELETE", path, null);
+
+    assertThat(sendReindex(200, "edited", "", "").path("deleted").asInt()).isOne();
+  }
+
   @Test
   void deleteOfAClientRefusesTheCopyOfAFormerRouting() {
     createIndices("fed");
@@ -217,6 +257,19 @@ class ReroutedReindexTest {
     swapSource("expired", 2);
 
     sendReindex(200, "expired", "", "");
+  }
+
+  private static void copyEditsAndMove(String alias, int editCount, String options) {
+    createIndices(alias);
+    sendEvent(201, "PUT", alias, 0, 1);
+    for (int i = 0; i < editCount; i++) {
+      cluster.sendExpecting(
+          200, "PUT", "/" + alias + "/_doc/1?routing=" + LiveReindexTest.findRouting(0), "{}");
+    }
+    sendReindex(200, alias, "", options);
+    sendEvent(200, "DELETE", alias, 0, 2);
+    sendEvent(201, "PUT", alias, 1, 3);
+    sendReindex(200, alias, "", options);
   }
 
   private static void copyDeleteOfFormerRouting(String alias, String destinationOptions) {
