@@ -135,6 +135,7 @@ class RepositoryIdentityTest {
             "GET /_snapshot/backups/_all",
             "GET /_snapshot/backups/monday/_status",
             "POST /_snapshot/backups/_verify",
+            "POST /_snapshot/backups/_cleanup",
             "POST /_snapshot/backups/monday/_restore",
             "DELETE /_snapshot/backups/m*")) {
       String[] parts = request.split(" ");

@@ -24,6 +24,7 @@ import wulan.runtime.Ids;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.ClusterState;
+import wulan.state.backup.BackupState;
 import wulan.state.backup.SnapshotOwner;
 import wulan.state.backup.SnapshotPolicy;
 
@@ -171,7 +172,7 @@ public final class SnapshotSchedules {
     int newerCount = 0;
     for (SnapshotEntry entry : latestFirst) {
       if (entry.getState() == SnapshotEntry.State.IN_PROGRESS
-          || state.backups().findRunningRestore(entry.runId()) != null) {
+          || BackupState.findRunningRestore(state, entry.runId()) != null) {
         continue;
       } else if (newerCount >= policy.maxCount()) {
         surplus.add(entry);

@@ -195,14 +195,12 @@ final class SnapshotSupervisor {
     if (!probedRepositories.add(definition)) {
       return;
     }
-    Runnable scheduleNextProbe =
-        () ->
-            scheduler.scheduleTask(
-                CLEANUP_RETRY_NANOS,
-                () -> {
-                  probedRepositories.remove(definition);
-                  advanceRuns();
-                });
+    Runnable endProbe =
+        () -> {
+          probedRepositories.remove(definition);
+          advanceRuns();
+        };
+    Runnable scheduleNextProbe = () -> scheduler.scheduleTask(CLEANUP_RETRY_NANOS, endProbe);
     client.runTask(
         definition,
         Repository::readRoot,
@@ -211,7 +209,7 @@ final class SnapshotSupervisor {
               if (root.isMissing()) {
                 scheduleNextProbe.run();
               } else {
-                submitRequest(new BackupRequest.RecordRoot(definition), scheduleNextProbe);
+                submitRequest(new BackupRequest.RecordRoot(definition), endProbe);
               }
             },
             _ -> scheduleNextProbe.run()));

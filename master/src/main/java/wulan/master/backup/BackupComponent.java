@@ -374,7 +374,7 @@ public final class BackupComponent implements MasterComponent {
               + "] was registered again during the request; nothing was deleted");
     }
     for (long runId : drop.runIds()) {
-      BackupRun.Restore run = backups.findRunningRestore(runId);
+      BackupRun.Restore run = BackupState.findRunningRestore(builder.getState(), runId);
       if (run != null) {
         throw BackupFailures.createConflict(
             run.repository(), run.snapshotName(), "cannot be deleted while it is restored");
@@ -476,12 +476,19 @@ public final class BackupComponent implements MasterComponent {
     }
   }
 
-  /** Only an operator gives a primary to a shard of a restore that has no outcome. */
+  /**
+   * Only an operator gives a primary to a shard of a restore that has no outcome, or a history ID
+   * to a restored one. Such a shard can be empty, so its index must not replace a closed one.
+   */
   private static void failOverriddenShard(
       StateBuilder builder, BackupRun run, StateChange.PutShard put) {
+    ClusterState state = builder.getState();
     if (put.routing().primaryTerm() > 0
         && run.indices().containsKey(put.shardId().index())
-        && !builder.getState().backups().getOutcomes(run.id()).containsKey(put.shardId())) {
+        && (!state.backups().getOutcomes(run.id()).containsKey(put.shardId())
+            || (put.routing().historyId() != 0
+                && StagedIndex.listStaged(state).stream()
+                    .anyMatch(staged -> staged.getUuid().equals(put.shardId().index()))))) {
       ShardOutcome outcome =
           ShardOutcome.createFailure("an operator accepted the loss of its data");
       applyChange(builder, new BackupChange.PutOutcome(run.id(), put.shardId(), outcome));

@@ -17,6 +17,7 @@ import wulan.state.ShardCopy;
 import wulan.state.ShardRouting;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.ShardOutcome;
+import wulan.state.backup.StagedIndex;
 import wulan.state.witness.WalWitnesses;
 
 /** Describes shards to operators, in API responses and in the log. */
@@ -45,6 +46,18 @@ public final class ShardDescriptions {
               .formatted(source, outcome.failure(), adviseOnFailedRestore(restore, shardId));
     } else if (routing == null || routing.primaryTerm() == 0) {
       return "the shard is new and waits for a data node to be allocated";
+    }
+    for (StagedIndex staged : StagedIndex.listStaged(state)) {
+      if (staged.getUuid().equals(shardId.index())) {
+        return "the restored shard waits for its copies on the nodes %s. If they cannot return, delete index [%s], which aborts the restore and keeps the closed index [%s], and then open that index or restore it again"
+            .formatted(
+                routing.copies().stream()
+                    .filter(ShardCopy::isInSync)
+                    .map(copy -> describeNode(state, copy.nodeId()))
+                    .toList(),
+                staged.index().metadata().name(),
+                staged.getFinalName());
+      }
     }
     InSyncCandidates candidates =
         InSyncCandidates.classifyCopies(state, routing, node -> node.hasEmptyDisk(state));

@@ -11,6 +11,8 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.master.allocation.ModelMaster;
+import wulan.master.shard.ShardDescriptions;
+import wulan.master.shard.ShardSupervisor;
 import wulan.runtime.Failure;
 import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
@@ -34,6 +36,7 @@ import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.backup.SnapshotSpec;
 import wulan.state.mapping.Mapping;
+import wulan.state.shard.AcceptDataLossRequest;
 
 /** The orders of requests that the master decides between. */
 class BackupComponentTest {
@@ -108,6 +111,62 @@ class BackupComponentTest {
     assertThat(master.getState().backups().getOutcomes(RESTORE_RUN_ID).values())
         .singleElement()
         .matches(outcome -> outcome.failure().contains("[stored-alias]"));
+  }
+
+  @Test
+  void keepsAClosedIndexIfAnOperatorEmptiesARestoredShard() {
+    IndexUuid closed = loseStagedShard();
+    NodeInfo other = master.addNodes(1, 1).getFirst();
+
+    master.commitBatch(
+        builder -> {
+          new ShardSupervisor(master)
+              .executeRequest(
+                  builder,
+                  other.identity(),
+                  AcceptDataLossRequest.createRequest(
+                      builder.getState(), new ShardId(RESTORED, 0), other.getId()));
+          component.reconcileState(builder);
+        });
+
+    assertThat(master.getState().indexNames()).containsEntry("cars", closed);
+    assertThat(master.getState().backups().getOutcomes(RESTORE_RUN_ID).values())
+        .singleElement()
+        .matches(ShardOutcome::isFailed);
+  }
+
+  @Test
+  void deletesNoSnapshotWhileItsRestoreWaitsToReplaceAClosedIndex() {
+    loseStagedShard();
+
+    assertThatThrownBy(
+            () ->
+                executeRequest(
+                    new BackupRequest.DropSnapshots(
+                        "backups", List.of(SNAPSHOT_RUN_ID), DEFINITION)))
+        .hasMessageContaining("while it is restored");
+  }
+
+  @Test
+  void recommendsAbortingARestoreThatHasLostAStagedShard() {
+    loseStagedShard();
+
+    assertThat(ShardDescriptions.explainMissingPrimary(master.getState(), new ShardId(RESTORED, 0)))
+        .contains(node.name(), "delete index [.restore-")
+        .doesNotContain("accept-data-loss");
+  }
+
+  /**
+   * Returns the closed index. A snapshot of it defers the replacement until the node has failed.
+   */
+  private IndexUuid loseStagedShard() {
+    IndexUuid closed = createClosedIndex();
+    executeRequest(createRestore(List.of()));
+    startSnapshot();
+    reportRestoredShard();
+    master.setOnline(List.of(node), false);
+    executeRequest(new BackupRequest.EndSnapshot(1, null));
+    return closed;
   }
 
   @Test

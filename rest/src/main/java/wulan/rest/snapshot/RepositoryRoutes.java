@@ -2,6 +2,7 @@ package wulan.rest.snapshot;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.function.Function;
 import wulan.coordinator.repository.MountCheck;
 import wulan.coordinator.snapshot.SnapshotService;
 import wulan.rest.admin.AdminContext;
@@ -99,7 +100,12 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
                 context.generateId(), state.backups().getRepository(name).name(), null));
   }
 
-  private RestHandler.Action prepareVerify(RestRequest request) {
+  /**
+   * Runs the action that {@code createAction} returns for the repository's name, if that is
+   * mounted.
+   */
+  private RestHandler.Action prepareMounted(
+      RestRequest request, Function<String, AdminContext.StateAction> createAction) {
     String name = request.getRequiredString("repository");
     return context.prepareAction(
         request,
@@ -109,7 +115,12 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
                 .runTask(
                     state.backups().getRepository(name),
                     repository -> repository.readMountedRoot(state),
-                    callback.onResult(_ -> verifyNodes(state, name, callback))));
+                    callback.onResult(
+                        _ -> createAction.apply(name).executeAction(state, callback))));
+  }
+
+  private RestHandler.Action prepareVerify(RestRequest request) {
+    return prepareMounted(request, name -> (state, callback) -> verifyNodes(state, name, callback));
   }
 
   private void verifyNodes(ClusterState state, String name, Callback<RestResponse> callback) {
@@ -130,22 +141,22 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
   }
 
   private RestHandler.Action prepareCleanup(RestRequest request) {
-    String name = request.getRequiredString("repository");
-    return context.prepareAction(
+    return prepareMounted(
         request,
-        (state, callback) ->
-            service
-                .getClient()
-                .sweepRepository(
-                    state.backups().getRepository(name),
-                    true,
-                    callback.onResult(
-                        sweep -> {
-                          ObjectNode json = Json.createObject();
-                          json.putObject("results")
-                              .put("deleted_bytes", sweep.getDeletedBytes())
-                              .put("deleted_blobs", sweep.getDeletedBlobCount());
-                          callback.onSuccess(RestResponse.ofJson(200, json));
-                        })));
+        name ->
+            (state, callback) ->
+                service
+                    .getClient()
+                    .sweepRepository(
+                        state.backups().getRepository(name),
+                        true,
+                        callback.onResult(
+                            sweep -> {
+                              ObjectNode json = Json.createObject();
+                              json.putObject("results")
+                                  .put("deleted_bytes", sweep.getDeletedBytes())
+                                  .put("deleted_blobs", sweep.getDeletedBlobCount());
+                              callback.onSuccess(RestResponse.ofJson(200, json));
+                            })));
   }
 }

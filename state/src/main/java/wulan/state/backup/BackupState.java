@@ -15,6 +15,7 @@ import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
 import wulan.state.IndexMetadata;
 import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
@@ -207,12 +208,20 @@ public record BackupState(
   }
 
   /**
-   * Returns a restore that still reads the snapshot of {@code snapshotRunId}, or null. That ID
-   * identifies the snapshot under every name of its repository.
+   * Returns a restore that still reads the snapshot of {@code snapshotRunId}, or has yet to replace
+   * a closed index by it, or null. That ID identifies the snapshot under every name of its
+   * repository.
    */
-  public BackupRun.@Nullable Restore findRunningRestore(long snapshotRunId) {
-    return listRuns(BackupRun.Restore.class).stream()
-        .filter(run -> run.snapshotRunId() == snapshotRunId && !isFinished(run))
+  public static BackupRun.@Nullable Restore findRunningRestore(
+      ClusterState state, long snapshotRunId) {
+    BackupState backups = state.backups();
+    return backups.listRuns(BackupRun.Restore.class).stream()
+        .filter(run -> run.snapshotRunId() == snapshotRunId)
+        .filter(
+            run ->
+                !backups.isFinished(run)
+                    || StagedIndex.listStaged(state, run).stream()
+                        .anyMatch(staged -> !staged.hasFailed(backups)))
         .findFirst()
         .orElse(null);
   }
