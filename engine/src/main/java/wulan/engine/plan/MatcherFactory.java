@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.index.Cancellation;
+import wulan.engine.query.BlendedTerm;
 import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.query.NestedQuery;
 import wulan.engine.query.TermUnionQuery;
@@ -190,10 +191,11 @@ final class MatcherFactory {
       case TermQuery term -> {
         scoredField = boost > maxBoost ? term.getTerm().field() : scoredField;
         maxBoost = Math.max(maxBoost, boost);
-        yield new TermScorer(addTerm(term.getTerm()), term.getTermStates(), boost);
+        yield new TermScorer(
+            addTerm(term.getTerm()), term.getTermStates(), term instanceof BlendedTerm, boost);
       }
       case PhraseQuery phrase when isExactPhrase(phrase) ->
-          new TermScorer(addPhrase(phrase), null, boost);
+          new TermScorer(addPhrase(phrase), null, false, boost);
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
       case ConstantScoreQuery _,
           ColumnQuery _,

@@ -44,6 +44,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
   /** The blended statistics of a term of a rewritten fuzzy query, or null. */
   private final @Nullable TermStates termStates;
 
+  private final boolean blended;
   private final TermFilter filter;
   private final float boost;
 
@@ -51,7 +52,8 @@ final class TermScorer extends ScoringMatcher.Leaf {
   private @Nullable TermWeight[] weightsByShard = {};
   private @Nullable Remainder[] remaindersBySegment = {};
 
-  TermScorer(GroupPostings term, @Nullable TermStates termStates, float boost) {
+  TermScorer(GroupPostings term, @Nullable TermStates termStates, boolean blended, float boost) {
+    this.blended = blended;
     this.termStates = termStates;
     field = term.listTerms().getFirst().getTerm().field();
     this.term = term;
@@ -279,12 +281,10 @@ final class TermScorer extends ScoringMatcher.Leaf {
     ScoreStatistics.TermCounts counts =
         context.globalStatistics == null
             ? null
-            : context
-                .globalStatistics
-                .terms()
-                .get(
-                    ScoreStatistics.FieldTerm.createTerm(
-                        field, bytes.bytes, bytes.offset, bytes.length));
+            : context.globalStatistics.findCounts(
+                ScoreStatistics.FieldTerm.createTerm(
+                    field, bytes.bytes, bytes.offset, bytes.length),
+                blended);
     if (counts != null) {
       return counts.docFreq();
     } else if (termStates != null) {

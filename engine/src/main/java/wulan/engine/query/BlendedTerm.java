@@ -8,7 +8,9 @@ import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.Weight;
 
 /**
  * A term that is scored with another document frequency than its own.
@@ -17,7 +19,9 @@ import org.apache.lucene.search.TermQuery;
  * between processes. A plain {@code TermQuery} ignores its statistics in {@code equals}, so copies
  * with the same data would score differently.
  */
-final class BlendedTerm extends TermQuery {
+public final class BlendedTerm extends TermQuery {
+  private static final ScopedValue<Boolean> CREATING_WEIGHT = ScopedValue.newInstance();
+
   /** Lucene's rewrite to the best terms with one frequency, with clauses of this class. */
   static final class TopTermsRewrite extends MultiTermQuery.RewriteMethod {
     private final MultiTermQuery.RewriteMethod delegate;
@@ -58,6 +62,18 @@ final class BlendedTerm extends TermQuery {
 
   BlendedTerm(Term term, TermStates states) {
     super(term, states);
+  }
+
+  /** Returns whether the statistics that this thread now asks a searcher for are blended ones. */
+  public static boolean isCreatingWeight() {
+    return CREATING_WEIGHT.isBound();
+  }
+
+  @Override
+  public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
+      throws IOException {
+    return ScopedValue.where(CREATING_WEIGHT, true)
+        .call(() -> super.createWeight(searcher, scoreMode, boost));
   }
 
   @Override

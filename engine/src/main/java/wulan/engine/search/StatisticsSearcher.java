@@ -23,6 +23,7 @@ import wulan.coordinator.search.ScoreStatistics.FieldTerm;
 import wulan.coordinator.search.ScoreStatistics.TermCounts;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.plan.ColumnWeight;
+import wulan.engine.query.BlendedTerm;
 
 /** The searcher of one shard. It scores with given statistics, or records the shard's own. */
 final class StatisticsSearcher extends IndexSearcher implements ColumnQuery.Evaluator {
@@ -67,22 +68,27 @@ final class StatisticsSearcher extends IndexSearcher implements ColumnQuery.Eval
   @Override
   public TermStatistics termStatistics(Term term, int docFreq, long totalTermFreq)
       throws IOException {
-    if (recordedStatistics != null) {
-      // A term can occur with its own and with blended statistics, in any order.
+    boolean blended = BlendedTerm.isCreatingWeight();
+    if (recordedStatistics != null && blended) {
+      IndexReader reader = getIndexReader();
+      TermCounts own = new TermCounts(reader.docFreq(term), reader.totalTermFreq(term));
+      recordedStatistics.terms().put(toKey(term), own);
+      // Several clauses can blend one term differently, in any order.
       recordedStatistics
           .terms()
           .merge(
-              toKey(term),
-              new TermCounts(docFreq, totalTermFreq),
-              (left, right) ->
-                  new TermCounts(
-                      Math.max(left.docFreq(), right.docFreq()),
-                      Math.max(left.totalTermFreq(), right.totalTermFreq())));
+              toKey(term).toBlendingKey(),
+              new TermCounts(docFreq - own.docFreq(), totalTermFreq - own.totalTermFreq()),
+              (left, right) -> left.docFreq() >= right.docFreq() ? left : right);
+    } else if (recordedStatistics != null) {
+      recordedStatistics.terms().put(toKey(term), new TermCounts(docFreq, totalTermFreq));
     }
-    TermCounts counts = globalStatistics == null ? null : globalStatistics.terms().get(toKey(term));
+    TermCounts counts =
+        globalStatistics == null ? null : globalStatistics.findCounts(toKey(term), blended);
     return counts == null
         ? super.termStatistics(term, docFreq, totalTermFreq)
-        : new TermStatistics(term.bytes(), counts.docFreq(), counts.totalTermFreq());
+        : new TermStatistics(
+            term.bytes(), counts.docFreq(), Math.max(counts.docFreq(), counts.totalTermFreq()));
   }
 
   @Override
