@@ -9,7 +9,8 @@ The copy could also fail a snapshot that the original was still taking.
 fingerprint differs touches no repository until the cluster has drawn a new `SnapshotOwner` ID. The earlier snapshots are then those of another cluster.
 The device number and the host name are omitted, because a restart of a machine or a container can change them.
 
-**Limits.** A block-level clone at the same addresses and paths has the same inputs as a restart, so only the first fix applies to it. The fingerprints need format version 3.
+**Limits.** A block-level clone at the same addresses and paths has the same inputs as a restart, so only the first fix applies to it
+(`expiresNoEarlierSnapshotAfterAStartFromClonedDisks` is expected to fail). The fingerprints need format version 3.
 
 **Cost.** After a master is moved or its directory is restored, the earlier snapshots stay until an operator deletes them. A snapshot that ran during the move of the
 elected master ends without a commit, and stays `IN_PROGRESS` for a week.

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.repository.Repository;
 import wulan.coordinator.repository.RepositoryRoot;
 import wulan.runtime.codec.FormatVersions;
@@ -45,6 +46,20 @@ class UpgradedRepositoryTest {
 
   @Test
   void refusesAnEmptyMountPointAfterASnapshot(@TempDir Path mountPoint) {
+    applyChange(new BackupChange.EndRun(1, null));
+
+    assertThatThrownBy(() -> readRoot(mountPoint)).hasMessageContaining("not mounted");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The state of release 0.2.0 does not say which of several repositories has had a snapshot.",
+      withExceptions = AssertionError.class)
+  void refusesAnEmptyMountPointOfOneOfSeveralRepositories(@TempDir Path mountPoint) {
+    applyChange(
+        new BackupChange.PutRepository(
+            "other", new RepositoryDefinition("other", "s3", Settings.EMPTY), false));
     applyChange(new BackupChange.EndRun(1, null));
 
     assertThatThrownBy(() -> readRoot(mountPoint)).hasMessageContaining("not mounted");

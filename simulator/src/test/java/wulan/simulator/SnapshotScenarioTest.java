@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.repository.Repository;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Callback;
@@ -182,6 +183,21 @@ class SnapshotScenarioTest {
     checked.simulation.runFor(4 * MINUTE_NANOS);
 
     assertThat(listSnapshots()).hasSize(2).startsWith(original);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A block-level clone at the same addresses has the same inputs as a restart.",
+      withExceptions = AssertionError.class)
+  void expiresNoEarlierSnapshotAfterAStartFromClonedDisks() throws IOException {
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(MINUTE_NANOS);
+    SnapshotEntry original = listSnapshots().getLast();
+
+    checked.cluster.listNodes().forEach(node -> node.getMachine().losePower());
+    checked.simulation.runFor(2 * MINUTE_NANOS);
+
+    assertThat(listSnapshots()).contains(original);
   }
 
   @Test
