@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.store.segment.LargeHeadLock;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.StoredRecord;
@@ -126,7 +127,17 @@ final class StoreOperationReader implements ShardStore.OperationReader {
         : !view.isRecordLive(record)) {
       return null;
     }
-    StoredRecord stored = scanner.readRecord(record, maxCatchUpValueBytes != VERSION_SCAN);
+    try (LargeHeadLock lock = new LargeHeadLock()) {
+      return convertRecord(
+          record,
+          maxCatchUpValueBytes == VERSION_SCAN
+              ? scanner.readRecord(record, false)
+              : lock.readRecord(view.segment(), scanner, record));
+    }
+  }
+
+  /** Returns null for a superseded tombstone. */
+  private @Nullable Operation convertRecord(int record, StoredRecord stored) throws IOException {
     Operation header = stored.getHeader();
     if (header.isDelete()) {
       return SegmentView.isSuperseded(remainingViews, record, header.id()) ? null : header;

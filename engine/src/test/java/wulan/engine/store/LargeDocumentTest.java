@@ -8,6 +8,9 @@ import static wulan.engine.store.TestIndices.SHARD_ID;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -16,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.store.segment.LargeHeadLock;
+import wulan.engine.store.segment.Segment;
 import wulan.replication.ShardStore;
 import wulan.replication.ShardStore.OperationReader;
 import wulan.replication.StoreRefusedException;
@@ -72,13 +77,7 @@ class LargeDocumentTest {
 
   @Test
   void aLargeHeadIsReadOnlyWhileOtherRequestsLeaveMemoryForIt() throws IOException {
-    String source =
-        IntStream.range(0, 200_000)
-            .mapToObj(number -> "\"key%d\":%d".formatted(number, number))
-            .collect(
-                Collectors.joining(",", "{\"details\":{", ",\"a\":\"" + "a".repeat(2000) + "\"}}"));
-    store.applyOperations(INDEX, List.of(history.addSource("large", source)));
-    store.commitStore(new byte[0]);
+    String source = commitLargeHead();
     store.refreshReader();
     Limit.RESPONSE_MEMORY.setValue(2 << 20);
 
@@ -104,5 +103,42 @@ class LargeDocumentTest {
       assertThat(patch.readOperations(1).getFirst().isPatch()).isTrue();
     }
     assertThat(directory.getReadBytes("values")).isZero();
+  }
+
+  @Test
+  void aMergeWaitsWhileAnotherThreadHoldsALargeHead() throws Exception {
+    String source = commitLargeHead();
+    Limit.RESPONSE_MEMORY.setValue(responseMemoryBytes);
+    store.applyOperations(INDEX, List.of(history.addSource("small", "{}")));
+    FutureTask<Void> merge =
+        new FutureTask<>(
+            () -> {
+              store.forceMerge(1);
+              return null;
+            });
+    Thread mergeThread = new Thread(merge);
+    store.refreshReader();
+
+    try (StoreSnapshot snapshot = (StoreSnapshot) provider.acquireSnapshot(SHARD_ID);
+        LargeHeadLock lock = new LargeHeadLock()) {
+      Segment segment = snapshot.getViews().getFirst().segment();
+      lock.readRecord(segment, segment.openScanner(), 0);
+      mergeThread.start();
+      assertThatThrownBy(() -> merge.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    }
+
+    merge.get();
+    assertThat(store.getDocument("large", true).source()).asString().isEqualTo(source);
+  }
+
+  private String commitLargeHead() throws IOException {
+    String source =
+        IntStream.range(0, 200_000)
+            .mapToObj(number -> "\"key%d\":%d".formatted(number, number))
+            .collect(
+                Collectors.joining(",", "{\"details\":{", ",\"a\":\"" + "a".repeat(2000) + "\"}}"));
+    store.applyOperations(INDEX, List.of(history.addSource("large", source)));
+    store.commitStore(new byte[0]);
+    return source;
   }
 }

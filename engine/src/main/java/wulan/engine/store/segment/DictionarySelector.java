@@ -125,8 +125,9 @@ public final class DictionarySelector {
     for (SegmentView input : inputs) {
       for (int record = 0; record < input.content().recordCount(); record++) {
         if (input.isLiveWrite(record) && writeIndex++ % interval == 0) {
-          try {
-            PartialSource head = input.segment().readRecord(record, true).decodeHead();
+          try (LargeHeadLock lock = new LargeHeadLock()) {
+            PartialSource head =
+                lock.readRecord(input.segment(), input.segment()::readRecord, record).decodeHead();
             // A head of layout 2 still has its large values.
             samples.add(HeadDictionary.createSample(head.omitLargeValues((_, _) -> true).json()));
           } catch (CorruptRecordException _) {

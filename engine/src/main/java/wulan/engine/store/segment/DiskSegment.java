@@ -479,7 +479,7 @@ public final class DiskSegment extends Segment {
         : RecordFormat.readRecord(source, offset, length, includeHead, headDictionary);
   }
 
-  private int getRecordLength(int record) throws IOException {
+  int getRecordLength(int record) throws IOException {
     return Math.toIntExact(tables.getRecordOffset(record + 1) - tables.getRecordOffset(record));
   }
 

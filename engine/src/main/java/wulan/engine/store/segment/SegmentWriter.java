@@ -235,31 +235,38 @@ public final class SegmentWriter {
           int resultRecord =
               tables.addRecord(
                   output.getFilePointer(), doc == Segment.NONE ? doc : docMaps[inputIndex][doc]);
-          StoredRecord stored;
-          try {
-            stored = scanner.readRecord(record, true);
+          try (LargeHeadLock lock = new LargeHeadLock()) {
+            StoredRecord stored = lock.readRecord(input.segment(), scanner, record);
+            tables.addId(stored.getHeader().id(), resultRecord);
+            RecordFormat.writeRecord(
+                output,
+                stored.getHeader().isDelete()
+                    ? stored
+                    : convertWrite(input, stored, dictionary, compressor));
           } catch (CorruptRecordException exception) {
             lostRecords.copyRecord(input, record, resultRecord, exception, output);
-            continue;
           }
-          Operation header = stored.getHeader();
-          if (!header.isDelete()) {
-            if (input.isLayout2()) {
-              stored =
-                  StoredRecord.storeSource(
-                      header, stored.decodeHead(), List.of(), requireNonNull(appender));
-            }
-            Head head = requireNonNull(stored.getHead());
-            headBytes += head.length();
-            stored =
-                dictionary == null
-                    ? stored.decompressHead()
-                    : stored.withHead(dictionary.compressHead(requireNonNull(compressor), head));
-          }
-          tables.addId(header.id(), resultRecord);
-          RecordFormat.writeRecord(output, stored);
         }
       }
     }
+  }
+
+  /** Returns a write of {@code input} as the new segment stores it, and counts its head. */
+  private StoredRecord convertWrite(
+      SegmentView input,
+      StoredRecord write,
+      @Nullable HeadDictionary dictionary,
+      @Nullable ZstdCompressCtx compressor)
+      throws IOException {
+    StoredRecord split =
+        input.isLayout2()
+            ? StoredRecord.storeSource(
+                write.getHeader(), write.decodeHead(), List.of(), requireNonNull(appender))
+            : write;
+    Head head = requireNonNull(split.getHead());
+    headBytes += head.length();
+    return dictionary == null
+        ? split.decompressHead()
+        : split.withHead(dictionary.compressHead(requireNonNull(compressor), head));
   }
 }

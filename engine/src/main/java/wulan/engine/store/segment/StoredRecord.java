@@ -202,6 +202,11 @@ public final class StoredRecord {
     return head;
   }
 
+  /** Returns the length of the head before compression, or 0 without a head. */
+  public int getHeadLength() {
+    return head == null ? 0 : head.length();
+  }
+
   boolean hasCompressedHead() {
     return head != null && head.dictionary() != null;
   }
