@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bytes of a shard's files change while its store is open. */
 class CorruptStoreTest {
@@ -234,6 +235,23 @@ class CorruptStoreTest {
     cluster.sendOk("PUT", "/ads/_settings", "{\"number_of_replicas\": 1}");
     cluster.waitForGreen();
     assertBothCopiesAnswer();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A corrupt copy deletes its files before those of the primary are verified.",
+      withExceptions = AssertionError.class)
+  void aDocumentSurvivesIfTheOtherCopyHasAnotherCorruptDocument() throws Exception {
+    int primary = createIndex(1);
+    rollOverWal();
+    corruptFile(primary, SOURCE_42, 12, 1);
+    Path replicaFile = corruptFile(1 - primary, createSource(7), 12, 1);
+
+    cluster.sendOk(1 - primary, "GET", "/ads/_search?q=title:7&preference=_local", null);
+    TestCluster.waitUntil(() -> !Files.exists(replicaFile));
+    cluster.waitForGreen();
+
+    assertThat(cluster.sendRequest("GET", "/ads/_doc/42", null).body()).contains("motor 42");
   }
 
   @Test

@@ -37,6 +37,28 @@ class RestoreResultTest {
   }
 
   @Test
+  void aRestoredShardWithoutItsStoreIsNotServedAsEmpty(@TempDir Path directory) throws Exception {
+    try (SnapshotCluster backups = new SnapshotCluster(directory, 1)) {
+      backups.createIndex("cars", "");
+      backups.takeSnapshot("backups/monday", "cars");
+      backups.send(200, "DELETE", "/cars", null);
+      assertThat(backups.restoreSnapshot("backups/monday", "{}")).isZero();
+      assertThat(backups.listIds("cars")).containsExactly("first");
+
+      backups.cluster.stopNode(0);
+      Files.move(
+          backups.cluster.getDataDirectory(0).resolve("shards"), directory.resolve("removed"));
+      backups.cluster.startNode(0);
+
+      // Only the shard that never had a document can start.
+      backups.send(200, "GET", "/_cluster/health?wait_for_active_shards=1&timeout=60s", null);
+      JsonNode health =
+          backups.send(408, "GET", "/_cluster/health?wait_for_status=yellow&timeout=3s", null);
+      assertThat(health.path("status").asText()).isEqualTo("red");
+    }
+  }
+
+  @Test
   void namesARestoredShardWhoseOnlyNodeHasFailed(@TempDir Path directory) throws Exception {
     try (SnapshotCluster backups = new SnapshotCluster(directory, 2)) {
       backups.send(

@@ -4,11 +4,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Objects;
+import java.util.function.Function;
 import wulan.runtime.NodeFormat;
 
 /** A node's data directory, locked against other processes until it is closed. */
@@ -16,6 +18,11 @@ public record DataDirectory(FileDisk disk, NodeFormat format, FileChannel lockCh
     implements Closeable {
   /** Locks the directory, creating it if absent, checks its format version and counts this boot. */
   public static DataDirectory openDirectory(Path path) throws IOException {
+    return openDirectory(path, FileStore::type);
+  }
+
+  static DataDirectory openDirectory(Path path, Function<FileStore, String> typeReader)
+      throws IOException {
     FileDisk disk = FileDisk.createDisk(path);
     FileChannel lockChannel =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -23,7 +30,7 @@ public record DataDirectory(FileDisk disk, NodeFormat format, FileChannel lockCh
       if (lockChannel.tryLock() == null) {
         throw new IOException("it is in use by another process");
       }
-      disk = disk.attachReserve();
+      disk = disk.attachReserve(typeReader.apply(Files.getFileStore(path)));
       return new DataDirectory(disk, NodeFormat.recordBoot(disk, new SecureRandom()), lockChannel);
     } catch (IOException | OverlappingFileLockException exception) {
       lockChannel.close();

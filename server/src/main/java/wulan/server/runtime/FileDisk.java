@@ -44,8 +44,8 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements
   }
 
   /** Returns this directory with a {@link DiskReserve}, if its file system is copy-on-write. */
-  FileDisk attachReserve() throws IOException {
-    if (!COPY_ON_WRITE_TYPES.contains(Files.getFileStore(directory).type())) {
+  FileDisk attachReserve(String fileSystemType) throws IOException {
+    if (!COPY_ON_WRITE_TYPES.contains(fileSystemType)) {
       return this;
     }
     DiskReserve created = new DiskReserve(openDirectory("reserve"));
