@@ -85,7 +85,8 @@ class SecurityTest {
     manifest = startNodes("cluster", nodeCount, authority, List.of());
     NodeClient client =
         new NodeClient(authority.getNodeDirectory().getCaCertificate(), adminCredential);
-    TestCluster.waitUntil(
+    TestCluster.waitUntilStarted(
+        manifest.nodes(),
         () ->
             client
                 .fetchHealth(manifest.nodes().getLast())

@@ -4,12 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,11 +18,11 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import picocli.CommandLine;
 import wulan.runtime.Json;
 import wulan.runtime.NodeAddress;
 import wulan.server.launcher.NodeClient;
+import wulan.server.launcher.NodeProcess;
 
 /**
  * Nodes in this JVM, with real sockets and disks, driven over HTTP. The first node is the master.
@@ -39,11 +38,7 @@ public final class TestCluster implements AutoCloseable {
   private static final HttpClient CLIENT =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  /**
-   * Ports below the ephemeral range, so that no outgoing connection takes a stopped node's port.
-   */
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(20_000 + 100 * (int) (ProcessHandle.current().pid() % 120));
+  private static final PortAllocator PORT_ALLOCATOR = new PortAllocator();
 
   private final Path directory;
   private final List<String> extraArguments;
@@ -192,22 +187,23 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Returns the first of {@code count} free ports, for which the ports 500 higher are free too. */
-  public static int findFreePortRange(int count) {
-    while (true) {
-      int firstPort = NEXT_PORT.getAndAdd(count);
-      if (IntStream.range(firstPort, firstPort + count)
-          .allMatch(port -> isPortFree(port) && isPortFree(port + 500))) {
-        return firstPort;
+  /** Like {@link #waitUntil}, but a timeout quotes the logs of {@code nodes}. */
+  public static void waitUntilStarted(List<NodeProcess> nodes, Callable<Boolean> condition)
+      throws Exception {
+    try {
+      waitUntil(condition);
+    } catch (AssertionError timeout) {
+      StringBuilder message = new StringBuilder("the cluster did not start");
+      for (NodeProcess node : nodes) {
+        message.append(
+            "%nlog of %s:%n%s".formatted(node.name(), Files.readString(Path.of(node.logFile()))));
       }
+      throw new AssertionError(message.toString(), timeout);
     }
   }
 
-  private static boolean isPortFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+  /** Returns the first of {@code count} free ports, for which the ports 500 higher are free too. */
+  public static int findFreePortRange(int count) throws IOException {
+    return PORT_ALLOCATOR.allocateRange(count);
   }
 }

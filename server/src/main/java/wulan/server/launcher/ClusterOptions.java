@@ -9,7 +9,7 @@ import wulan.runtime.NodeAddress;
 
 /** The options of {@code wulan cluster start}: this machine's share of a cluster. */
 public final class ClusterOptions {
-  static final int TRANSPORT_PORT_OFFSET = 500;
+  public static final int TRANSPORT_PORT_OFFSET = 500;
 
   @Option(
       names = "--dir",

@@ -93,7 +93,8 @@ public final class FixtureCluster implements AutoCloseable {
   /** Starts all nodes, and waits until they have joined and every copy is in sync. */
   void startNodes() throws Exception {
     ClusterLauncher.startCluster(options);
-    TestCluster.waitUntil(() -> client.fetchHealth(listNodes().getFirst()).isPresent());
+    TestCluster.waitUntilStarted(
+        listNodes(), () -> client.fetchHealth(listNodes().getFirst()).isPresent());
     client.disableDiskWatermarks(listNodes().getFirst().http());
     sendOk("GET", "/_cluster/health?wait_for_status=green&wait_for_nodes=5&timeout=110s", null);
   }
