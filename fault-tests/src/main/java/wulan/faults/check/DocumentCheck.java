@@ -155,6 +155,11 @@ final class DocumentCheck {
               "a hit is repeated, does not match, or is missing from hits.total",
               search));
     }
+    if (!search.sortValues().equals(search.sortValues().stream().sorted().toList().reversed())) {
+      violations.add(
+          Violation.createViolation(
+              Rule.WRONG_CONTENT, "sortValues are not in descending order", search));
+    }
     Facets hitFacets =
         new Facets(hits.size(), hits.values().stream().mapToLong(Document::writeId).sum());
     if (search.succeeded() && search.facets() != null && !search.facets().equals(hitFacets)) {

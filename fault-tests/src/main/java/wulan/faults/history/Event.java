@@ -1,7 +1,9 @@
 package wulan.faults.history;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +102,10 @@ public sealed interface Event {
   record Facets(long documentCount, long writeIdSum) {}
 
   /**
-   * A search or a whole scroll for all documents of {@code group}; {@code facets} is null unless it
-   * had some.
+   * A search, or all pages of a scroll or a point in time, for all documents of {@code group}.
+   *
+   * @param sortValues the value by which each hit is in descending order: its score or its write ID
+   * @param facets null unless the request had aggregations
    */
   record Search(
       Call call,
@@ -110,6 +114,7 @@ public sealed interface Event {
       boolean timedOut,
       long totalHits,
       List<Document> hits,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<Double> sortValues,
       @Nullable Facets facets)
       implements Event {
     @Override

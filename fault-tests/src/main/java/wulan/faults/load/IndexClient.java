@@ -154,7 +154,7 @@ final class IndexClient {
                     random.nextBoolean() ? "" : ", \"must\": {\"match\": {\"title\": \"motor\"}}",
                     random.nextBoolean() ? "" : ", \"sort\": [{\"write_id\": \"desc\"}]",
                     random.nextBoolean() ? "" : ", \"aggs\": " + AGGREGATIONS));
-    recordSearch(group, response, parseHits(response));
+    recordSearch(group, response.call(), List.of(response));
   }
 
   /**
@@ -169,12 +169,13 @@ final class IndexClient {
             """
         {"size": %d, "version": true, "seq_no_primary_term": true, "query": %s}"""
                 .formatted(SCROLL_PAGE_SIZE, Sources.createGroupFilter(group)));
-    List<Document> hits = new ArrayList<>();
+    List<Response> pages = new ArrayList<>();
     Response page = first;
     while (page.isOk()) {
       String body = "{\"scroll_id\": " + page.json().path("_scroll_id") + "}";
-      if (!hits.addAll(parseHits(page))) {
-        recordSearch(group, first, hits);
+      pages.add(page);
+      if (page.json().at("/hits/hits").isEmpty()) {
+        recordSearch(group, first.call(), pages);
         session.sendRequest("DELETE", "/_search/scroll", body);
         return;
       }
@@ -182,11 +183,57 @@ final class IndexClient {
     }
   }
 
-  private void recordSearch(int group, Response response, List<Document> hits) {
+  /**
+   * Opens a point in time, pages through {@code group} with {@code pageClient}, and records all
+   * pages as the answer to the opening request.
+   */
+  void searchPointInTime(int group, IndexClient pageClient) {
+    Response creation =
+        session.sendRequest("POST", indexPath + "/_search/point_in_time?keep_alive=10s", "");
+    if (!creation.isOk()) {
+      recordContextDefect(group, creation);
+      return;
+    }
+    JsonNode id = creation.json().path("pit_id");
+    List<Response> pages = new ArrayList<>();
+    String searchAfter = "";
+    while (true) {
+      Response page =
+          pageClient.session.sendRequest(
+              "POST",
+              "/_search",
+              """
+          {"size": %d, "version": true, "seq_no_primary_term": true, "query": %s,
+           "pit": {"id": %s}, "sort": [{"write_id": "desc"}]%s}"""
+                  .formatted(SCROLL_PAGE_SIZE, Sources.createGroupFilter(group), id, searchAfter));
+      if (!page.isOk()) {
+        recordContextDefect(group, page);
+        return;
+      }
+      pages.add(page);
+      JsonNode hits = page.json().at("/hits/hits");
+      if (hits.isEmpty()) {
+        recordSearch(group, creation.call(), pages);
+        session.sendRequest("DELETE", "/_search/point_in_time", "{\"pit_id\": [" + id + "]}");
+        return;
+      }
+      searchAfter = ", \"search_after\": " + hits.get(hits.size() - 1).path("sort");
+    }
+  }
+
+  /** A fault may end a point in time, but not with a 400 or a 500. */
+  private void recordContextDefect(int group, Response failure) {
+    if (failure.call().status() == 400 || failure.call().status() == 500) {
+      recordSearch(group, failure.call(), List.of(failure));
+    }
+  }
+
+  private void recordSearch(int group, Call call, List<Response> pages) {
+    Response response = pages.getFirst();
     JsonNode shards = response.json().path("_shards");
     session.recording.addEvent(
         new Search(
-            response.call(),
+            call,
             group,
             new ShardCounts(
                 shardCount,
@@ -201,7 +248,11 @@ final class IndexClient {
                     .collect(Collectors.toSet())),
             response.json().path("timed_out").asBoolean(),
             response.json().at("/hits/total/value").asLong(),
-            hits,
+            pages.stream().flatMap(page -> parseHits(page).stream()).toList(),
+            pages.stream()
+                .flatMap(page -> page.json().at("/hits/hits").valueStream())
+                .map(hit -> hit.at(hit.has("sort") ? "/_source/write_id" : "/_score").asDouble())
+                .toList(),
             parseFacets(response.json().path("aggregations"))));
   }
 

@@ -92,6 +92,8 @@ final class OperationMix {
       client.sendScroll(chooseReadKey(random).group());
     } else if (percentile < 82) {
       otherClient.sendSearch(client.sendWrite(chooseEdit(random), "false").key().group(), random);
+    } else if (percentile < 83) {
+      client.searchPointInTime(chooseReadKey(random).group(), otherClient);
     } else {
       client.sendSearch(chooseReadKey(random).group(), random);
     }

@@ -162,11 +162,56 @@ class HistoryCheckerTest {
     List<Document> hits = List.of(createDocument(101, 1));
     assertValid(
         FIRST,
-        new Search(createCall(2, 200), KEY.group(), COMPLETE, false, 1, hits, new Facets(1, 101)));
+        new Search(
+            createCall(2, 200),
+            KEY.group(),
+            COMPLETE,
+            false,
+            1,
+            hits,
+            List.of(),
+            new Facets(1, 101)));
     assertViolates(
         Rule.WRONG_CONTENT,
         FIRST,
-        new Search(createCall(2, 200), KEY.group(), COMPLETE, false, 1, hits, new Facets(2, 101)));
+        new Search(
+            createCall(2, 200),
+            KEY.group(),
+            COMPLETE,
+            false,
+            1,
+            hits,
+            List.of(),
+            new Facets(2, 101)));
+  }
+
+  @Test
+  void detectsHitsInTheWrongOrder() {
+    Key otherKey = new Key(KEY.group(), 1);
+    Revision revision = new Revision(1, 2, 1);
+    Write otherWrite =
+        new Write(
+            createCall(1, 200), otherKey, 102, INDEX, 0, 0, APPLIED_TO_ABSENT, false, revision);
+    List<Document> hits =
+        List.of(new Document(otherKey, revision, 102, 102, true), createDocument(101, 1));
+    List<Double> sortValues = List.of(102.0, 101.0);
+    assertValid(
+        FIRST,
+        otherWrite,
+        new Search(createCall(2, 200), KEY.group(), COMPLETE, false, 2, hits, sortValues, null));
+    assertViolates(
+        Rule.WRONG_CONTENT,
+        FIRST,
+        otherWrite,
+        new Search(
+            createCall(2, 200),
+            KEY.group(),
+            COMPLETE,
+            false,
+            2,
+            hits.reversed(),
+            sortValues.reversed(),
+            null));
   }
 
   @Test
@@ -329,10 +374,11 @@ class HistoryCheckerTest {
   void detectsATimeoutWithoutAFailedShardAndAWrongTotal() {
     assertViolates(
         Rule.SHARD_ACCOUNTING,
-        new Search(createCall(1, 200), 0, COMPLETE, true, 0, List.of(), null));
+        new Search(createCall(1, 200), 0, COMPLETE, true, 0, List.of(), List.of(), null));
     assertViolates(
         Rule.WRONG_CONTENT,
-        new Search(createCall(1, 200), 0, createPartialCounts(0), false, 1, List.of(), null));
+        new Search(
+            createCall(1, 200), 0, createPartialCounts(0), false, 1, List.of(), List.of(), null));
   }
 
   @Test
@@ -551,7 +597,14 @@ class HistoryCheckerTest {
 
   private static Search createSearch(long time, ShardCounts shards, Document... hits) {
     return new Search(
-        createCall(time, 200), KEY.group(), shards, false, hits.length, List.of(hits), null);
+        createCall(time, 200),
+        KEY.group(),
+        shards,
+        false,
+        hits.length,
+        List.of(hits),
+        List.of(),
+        null);
   }
 
   private static CopyScan createScan(String nodeName, Document... documents) {
