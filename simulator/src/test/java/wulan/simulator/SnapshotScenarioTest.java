@@ -62,8 +62,7 @@ class SnapshotScenarioTest {
       checked.simulation.runFor(MINUTE_NANOS);
       checked.cluster.findLeader().node().getMachine().killProcess();
     }
-    // The next snapshot starts after about 20 s, and would be listed before its retention.
-    checked.simulation.runFor(MINUTE_NANOS / 4);
+    checked.simulation.runFor(MINUTE_NANOS / 3);
 
     List<SnapshotEntry> snapshots = listSnapshots();
     assertThat(snapshots)

@@ -224,7 +224,8 @@ class StateLeaseScenarioTest {
         primary.getProcess(), indices.getFirst().uuid(), IndexSettings.REPLICA_COUNT.key(), 0);
     simulation.runUntil(() -> getRouting().copies().size() == 1, Nanos.ofSeconds(1));
 
-    assertThat(awaitSeqNo(startWrite(primary), Nanos.ofSeconds(3))).isOne();
+    // A witness is replaced after 1 s without an answer, and the write has 300 ms beyond that.
+    assertThat(awaitSeqNo(startWrite(primary), Nanos.ofMillis(1000 + 300))).isOne();
   }
 
   @Test
