@@ -28,9 +28,16 @@
       <outputDirectory>notices</outputDirectory>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>src/assembly/VERSION</source>
+      <outputDirectory>lib</outputDirectory>
+      <filtered>true</filtered>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
-      <outputDirectory>lib</outputDirectory>
+      <outputDirectory>lib/${project.version}</outputDirectory>
     </dependencySet>
   </dependencySets>
 </assembly>

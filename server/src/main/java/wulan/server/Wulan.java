@@ -46,7 +46,15 @@ public final class Wulan {
 
   public static void main(String[] arguments) {
     LUCENE_VECTORIZATION_LOG.setLevel(Level.SEVERE);
-    System.exit(createCommandLine().execute(arguments));
+    int status = CommandLine.ExitCode.SOFTWARE;
+    try {
+      status = createCommandLine().execute(arguments);
+    } catch (Error error) {
+      // picocli handles only exceptions, and a node's threads would keep the JVM running.
+      error.printStackTrace(System.err);
+    } finally {
+      System.exit(status);
+    }
   }
 
   public static CommandLine createCommandLine() {
