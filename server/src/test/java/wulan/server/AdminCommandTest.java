@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 
 class AdminCommandTest {
   @TempDir Path directory;
@@ -29,6 +33,23 @@ class AdminCommandTest {
                     Stream.of("--url", cluster.getUri(0).toString()))
                 .flatMap(words -> words)
                 .toArray(String[]::new));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root", disabledReason = "needs chown")
+  @StdIo
+  void forceMasterRefusesTheDirectoryOfAnotherUser(StdErr errors) throws IOException {
+    Path raft = Files.createDirectory(directory.resolve("raft"));
+    Files.setAttribute(raft, "unix:uid", 54_321);
+
+    int status =
+        Wulan.createCommandLine()
+            .execute(
+                "admin", "force-master", "--data-dir", directory.toString(), "--accept-data-loss");
+
+    assertThat(status).isOne();
+    assertThat(errors.capturedString()).contains("must run as user 54321");
+    assertThat(directory.toFile().list()).containsExactly("raft");
   }
 
   private static void writeListings(TestCluster cluster, int firstId, int count) {

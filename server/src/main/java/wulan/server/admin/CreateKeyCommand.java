@@ -16,7 +16,7 @@ import wulan.runtime.Json;
 @Command(
     name = "create-key",
     description =
-        "Creates or replaces a credential on a cluster that runs with --security-dir, for basic authentication or as an API key, and prints its secret once.")
+        "Creates a credential on a cluster that runs with --security-dir, for basic authentication or as an API key, and prints its secret once.")
 final class CreateKeyCommand implements Callable<Integer> {
   @Mixin private AdminClient client = new AdminClient();
 

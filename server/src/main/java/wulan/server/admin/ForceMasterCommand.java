@@ -3,6 +3,7 @@ package wulan.server.admin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,6 +39,7 @@ final class ForceMasterCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--data-dir must be the data directory of a master, but was " + path);
     }
+    checkOwner();
     try (DataDirectory directory = DataDirectory.openDirectory(path)) {
       new RollbackConsent(System.currentTimeMillis()).writeConsent(directory.disk());
       long version =
@@ -49,5 +51,23 @@ final class ForceMasterCommand implements Callable<Integer> {
               + ". Start it with its usual options.");
     }
     return 0;
+  }
+
+  /**
+   * The node could not open the files that another user, such as root, creates in its directory.
+   */
+  private void checkOwner() throws IOException {
+    UserPrincipal owner = Files.getOwner(path.resolve("raft"));
+    Path probe = Files.createTempFile(path, "owner-probe", ".tmp");
+    try {
+      UserPrincipal user = Files.getOwner(probe);
+      if (!user.equals(owner)) {
+        throw new IllegalArgumentException(
+            "force-master must run as user %s, who owns the files of --data-dir %s, but runs as %s"
+                .formatted(owner.getName(), path, user.getName()));
+      }
+    } finally {
+      Files.delete(probe);
+    }
   }
 }
