@@ -131,6 +131,7 @@ record GracefulStop(
         () -> {
           services.getDocumentCoordinator().refreshWaitingWrites();
           services.getJobService().releaseWaitingClients();
+          services.getSnapshotService().releaseWaitingClients();
         });
     waitWhile(() -> !closed.isDone(), RELEASE_NANOS);
     if (!closed.isDone()) {

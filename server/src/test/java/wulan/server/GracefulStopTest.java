@@ -8,7 +8,9 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -142,6 +144,69 @@ class GracefulStopTest {
       assertThat(write.get().status()).isEqualTo(201);
       assertThat(job.get().status()).isEqualTo(408);
       cluster.sendOk("GET", "/_tasks/" + job.get().parseJson().at("/error/task").asText(), null);
+    }
+  }
+
+  @Test
+  void answersClientsThatWaitForASnapshotOrARestore(@TempDir Path repositories) throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        TestCluster cluster =
+            new TestCluster(directory, 2, "--repository-path", repositories.toString())) {
+      cluster.sendOk("PUT", "/_cluster/drain/node-1", null);
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/listings",
+          "{'settings':{'number_of_shards':4},'mappings':{'dynamic':false}}");
+      // The throttle grants the first transfer at once, so each run needs several.
+      byte[] photo = new byte[100_000];
+      for (int id = 0; id < 20; id++) {
+        new Random(id).nextBytes(photo);
+        cluster.sendExpecting(
+            201,
+            "PUT",
+            "/listings/_doc/" + id,
+            "{'photo':'" + HexFormat.of().formatHex(photo) + "'}");
+      }
+      for (String name : List.of("first", "second")) {
+        cluster.sendExpecting(
+            200,
+            "PUT",
+            "/_snapshot/" + name,
+            "{'type':'fs','settings':{'location':'" + name + "'}}");
+      }
+      cluster.sendOk("PUT", "/_snapshot/first/daily?wait_for_completion=true", null);
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/_cluster/settings",
+          "{'transient':{'indices.recovery.max_bytes_per_sec':'1kb'}}");
+      var snapshot =
+          executor.submit(
+              () ->
+                  cluster.sendRequest(
+                      1,
+                      "PUT",
+                      "/_snapshot/second/daily?wait_for_completion=true",
+                      "{\"indices\":\"listings\"}"));
+      var restore =
+          executor.submit(
+              () ->
+                  cluster.sendRequest(
+                      1,
+                      "POST",
+                      "/_snapshot/first/daily/_restore?wait_for_completion=true",
+                      "{\"rename_pattern\":\"listings\",\"rename_replacement\":\"restored\"}"));
+      TestCluster.waitUntil(
+          () -> cluster.sendOk("GET", "/_snapshot/_progress", null).path("runs").size() == 2);
+
+      cluster.stopNodeGracefully(1);
+
+      for (TestCluster.Response response : List.of(snapshot.get(), restore.get())) {
+        assertThat(response.status()).as(response.body()).isEqualTo(408);
+        assertThat(response.body()).contains("/_snapshot/_progress");
+      }
+      assertThat(cluster.sendOk("GET", "/_snapshot/_progress", null).path("runs")).hasSize(2);
     }
   }
 }

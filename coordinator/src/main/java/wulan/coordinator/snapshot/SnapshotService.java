@@ -37,6 +37,7 @@ public final class SnapshotService {
   private final MasterClient masterClient;
   private final RepositoryClient client;
   private final RepositoryVerifier verifier;
+  private boolean releasingClients;
 
   public SnapshotService(NodeRuntime runtime, MasterClient masterClient, BlobStore.Factory stores) {
     Lane lane = runtime.getLane(Lane.Kind.DATA);
@@ -67,6 +68,15 @@ public final class SnapshotService {
 
   public RepositoryVerifier getVerifier() {
     return verifier;
+  }
+
+  /** Ends the waits of clients for snapshots and restores, because this node is stopping. */
+  public void releaseWaitingClients() {
+    releasingClients = true;
+  }
+
+  public boolean isReleasingClients() {
+    return releasingClients;
   }
 
   /** Creates the indices of a restore, and calls back with its run once that is acknowledged. */

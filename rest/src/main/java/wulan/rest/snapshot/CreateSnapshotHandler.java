@@ -56,7 +56,9 @@ record CreateSnapshotHandler(AdminContext context, SnapshotService service) impl
                   MasterClient.Completion.APPLIED_LOCALLY,
                   timeoutNanos,
                   callback.onResult(
-                      _ -> SnapshotRoutes.awaitState(context, request, isAnswerable, respond)));
+                      _ ->
+                          SnapshotRoutes.awaitState(
+                              context, service, request, isAnswerable, respond)));
         });
   }
 

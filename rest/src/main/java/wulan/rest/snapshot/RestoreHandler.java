@@ -86,6 +86,7 @@ record RestoreHandler(AdminContext context, SnapshotService service) implements 
     Consumer<ClusterState> respond = state -> sendResult(state, run, callback);
     SnapshotRoutes.awaitState(
         context,
+        service,
         request,
         state ->
             hasEnded(state, run.id())

@@ -18,7 +18,7 @@ import wulan.rest.http.RestRouter;
 import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
-import wulan.runtime.Units;
+import wulan.runtime.Nanos;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -29,6 +29,9 @@ import wulan.state.backup.SnapshotSpec;
 /** The endpoints of repositories, snapshots, restores and snapshot policies. */
 public final class SnapshotRoutes {
   private static final int MAX_METADATA_BYTES = 1024;
+
+  /** Below the time for which a stopping node waits for the responses to released clients. */
+  private static final long RELEASE_CHECK_NANOS = Nanos.ofMillis(200);
 
   private SnapshotRoutes() {}
 
@@ -145,17 +148,36 @@ public final class SnapshotRoutes {
     return Objects.requireNonNullElse(JsonFields.findBoolean(body, key), defaultValue);
   }
 
-  /** Waits for as long as the client stays connected. */
+  /**
+   * Waits for as long as the client stays connected. A stopping node answers with a status that
+   * clients do not retry, because the run continues.
+   */
   static void awaitState(
       AdminContext context,
+      SnapshotService service,
       RestRequest request,
       Predicate<ClusterState> condition,
       Callback<ClusterState> callback) {
-    AdminContext.awaitUnlessCancelled(
-        request,
-        Units.MAX_NANOS,
-        (timeoutNanos, done) -> context.clusterView().awaitState(condition, timeoutNanos, done),
-        callback);
+    context
+        .clusterView()
+        .awaitState(
+            condition,
+            RELEASE_CHECK_NANOS,
+            Callback.createCallback(
+                callback::onSuccess,
+                timeout -> {
+                  if (service.isReleasingClients()) {
+                    callback.onFailure(
+                        new WulanException(
+                            408,
+                            "timeout_exception",
+                            "this node is stopping, and the snapshot or restore continues; do not repeat the request, but get its progress from /_snapshot/_progress"));
+                  } else if (request.isCancelled()) {
+                    callback.onFailure(timeout);
+                  } else {
+                    awaitState(context, service, request, condition, callback);
+                  }
+                }));
   }
 
   private static RestHandler.Action prepareDelete(
