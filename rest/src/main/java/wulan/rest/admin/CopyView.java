@@ -30,6 +30,9 @@ public record CopyView(
     @Nullable NodeInfo node,
     @Nullable NodeInfo relocationTarget,
     @Nullable String unassignedReason) {
+  /** The {@code unassignedReason} of a shard that has no files until its restore succeeds. */
+  public static final String AWAITS_RESTORE = "NEW_INDEX_RESTORED";
+
   /** The routing states. */
   public enum State {
     STARTED,
@@ -63,11 +66,14 @@ public record CopyView(
   /** Returns the copies of one shard. Exactly the first is the primary. */
   public static List<CopyView> listCopies(ClusterState state, IndexState index, int number) {
     ShardRouting routing = index.shards().get(number);
+    ShardId shardId = new ShardId(index.metadata().uuid(), number);
+    boolean awaitsRestore =
+        state.backups().findAwaitedRestore(shardId, routing) != null
+            && !state.mayHaveLostChanges(shardId.index());
+    String reason = awaitsRestore ? AWAITS_RESTORE : "NODE_LEFT";
     boolean canRecover =
         routing.primaryTerm() == 0
-            ? !state
-                .backups()
-                .hasFailedRestore(new ShardId(index.metadata().uuid(), number), routing)
+            ? !state.backups().hasFailedRestore(shardId, routing)
             : routing.findActivePrimary(state) != null;
     List<ShardCopy> copies = new ArrayList<>(routing.copies());
     copies.removeIf(copy -> isRepresentedByAnother(state, routing, copy));
@@ -96,11 +102,12 @@ public record CopyView(
               copyState == State.RELOCATING
                   ? state.getNode(requireNonNull(replacement).nodeId())
                   : null,
-              copyState == State.UNASSIGNED ? "NODE_LEFT" : null));
+              copyState == State.UNASSIGNED ? reason : null));
     }
     while (views.size() <= index.metadata().replicaCount()) {
       // The state keeps no history, so the reason for an absent copy follows from the term.
-      String reason = routing.primaryTerm() <= 1 ? "INDEX_CREATED" : "NODE_LEFT";
+      String absenceReason =
+          routing.primaryTerm() <= 1 && !awaitsRestore ? "INDEX_CREATED" : reason;
       views.add(
           new CopyView(
               index.metadata(),
@@ -110,7 +117,7 @@ public record CopyView(
               null,
               null,
               null,
-              reason));
+              absenceReason));
     }
     return views;
   }

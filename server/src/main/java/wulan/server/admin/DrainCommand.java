@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import wulan.rest.admin.CopyView;
 import wulan.runtime.Json;
 
 /** Moves every shard copy off a data node. */
@@ -94,7 +95,10 @@ final class DrainCommand implements Callable<Integer> {
   /** Returns null once the node has no copy. */
   private @Nullable String describeRemainingCopies() throws IOException, InterruptedException {
     JsonNode rows =
-        client.sendRequest("GET", "/_cat/shards?format=json&h=index,shard,prirep,state,node", null);
+        client.sendRequest(
+            "GET",
+            "/_cat/shards?format=json&h=index,shard,prirep,state,node,unassigned.reason",
+            null);
     // The table does not name the node of an offline or restarted copy.
     requireOnlineDataNode();
     // A relocating copy's node column is "SOURCE -> TARGET".
@@ -114,6 +118,7 @@ final class DrainCommand implements Callable<Integer> {
     }
     return rows.valueStream()
         .filter(row -> row.path("prirep").asText().equals("p") && hasState(row, "UNASSIGNED"))
+        .filter(row -> !row.path("unassigned.reason").asText().equals(CopyView.AWAITS_RESTORE))
         .findFirst()
         .map(row -> formatShard(row) + " has no primary, so its last copy may be on " + nodeName)
         .orElse(null);
