@@ -149,7 +149,7 @@ final class SnapshotWriter {
         new ShardDownload(
             repository,
             SHARD,
-            repository.readIndex(contentName, SHARD.index()).shards().getFirst(),
+            repository.readShards(contentName, SHARD.index()).getFirst(),
             target));
     return ids.size();
   }

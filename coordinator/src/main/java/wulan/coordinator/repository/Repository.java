@@ -3,6 +3,7 @@ package wulan.coordinator.repository;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,7 @@ import wulan.state.backup.SnapshotOwner;
  * because every decision is a conditional write of the root, and each can be repeated. Every method
  * blocks, and is thread-safe.
  *
- * @param formatVersion the version in which it writes records
+ * @param formatVersion the version in which it writes the records that only a restore reads
  */
 public record Repository(RepositoryDefinition definition, BlobStore store, int formatVersion) {
   /** Each conflict means that another writer has succeeded. */
@@ -114,9 +115,9 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
                       new SnapshotEntry.ShardFailure(
                           id, requireNonNull(shards.get(id.number()).failure()))));
       IndexState index = state.getIndex(member.getKey());
-      writeRecord(
-          RepositoryFormat.formatIndexName(contentName, member.getKey()),
-          RepositoryFormat.INDEX,
+      writeIndex(
+          contentName,
+          member.getKey(),
           new IndexContent(
               index == null ? null : member.getValue().combineMetadata(index.metadata()), shards));
     }
@@ -124,7 +125,8 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
       writeRecord(
           RepositoryFormat.formatGlobalName(contentName),
           RepositoryFormat.GLOBAL,
-          new GlobalContent(state.persistentSettings(), List.copyOf(state.templates().values())));
+          new GlobalContent(state.persistentSettings(), List.copyOf(state.templates().values())),
+          formatVersion);
     }
     int failedCount = (int) outcomes.values().stream().filter(ShardOutcome::isFailed).count();
     SnapshotEntry.Result result =
@@ -200,17 +202,52 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
                 : entry);
   }
 
-  public IndexContent readIndex(String contentName, IndexUuid index) throws IOException {
-    return readIndex(contentName, index, FormatVersions.getLatest());
+  /** Metadata of a later version gets its own blob, so that every release can read the shards. */
+  private void writeIndex(String contentName, IndexUuid index, IndexContent content)
+      throws IOException {
+    IndexContent sharedContent = content;
+    if (formatVersion > RepositoryFormat.SHARED_FORMAT_VERSION) {
+      writeRecord(
+          RepositoryFormat.formatMetadataName(contentName, index),
+          RepositoryFormat.INDEX,
+          content,
+          formatVersion);
+      sharedContent = new IndexContent(null, content.shards());
+    }
+    writeRecord(
+        RepositoryFormat.formatIndexName(contentName, index),
+        RepositoryFormat.INDEX,
+        sharedContent);
+  }
+
+  public List<ShardOutcome> readShards(String contentName, IndexUuid index) throws IOException {
+    return readRecord(RepositoryFormat.formatIndexName(contentName, index), RepositoryFormat.INDEX)
+        .shards();
   }
 
   /** Throws a 400 if the snapshot was committed in a version above {@code maxFormatVersion}. */
   public IndexContent readIndex(String contentName, IndexUuid index, int maxFormatVersion)
       throws IOException {
-    return readRecord(
-        RepositoryFormat.formatIndexName(contentName, index),
-        RepositoryFormat.INDEX,
-        maxFormatVersion);
+    IndexContent content =
+        readRecord(
+            RepositoryFormat.formatIndexName(contentName, index),
+            RepositoryFormat.INDEX,
+            maxFormatVersion);
+    if (content.metadata() != null) {
+      return content;
+    }
+    try {
+      return readRecord(
+          RepositoryFormat.formatMetadataName(contentName, index),
+          RepositoryFormat.INDEX,
+          maxFormatVersion);
+    } catch (NoSuchFileException exception) {
+      // Format version 2 has no such blob. It omits the metadata only of a deleted index.
+      if (content.shards().stream().allMatch(ShardOutcome::isFailed)) {
+        return content;
+      }
+      throw exception;
+    }
   }
 
   /** Throws a 400 if the snapshot was committed in a version above {@code maxFormatVersion}. */
@@ -228,9 +265,14 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
     return RepositoryFormat.decodeRecord(name, codec, store.readBlob(name), maxFormatVersion);
   }
 
-  /** Returns the size of the new blob. */
+  /** Writes a record that clusters of every version read, and returns the size of its blob. */
   <T> int writeRecord(String name, Codec<T> codec, T value) throws IOException {
-    byte[] bytes = RepositoryFormat.encodeRecord(name, codec, value, formatVersion);
+    return writeRecord(name, codec, value, RepositoryFormat.SHARED_FORMAT_VERSION);
+  }
+
+  private <T> int writeRecord(String name, Codec<T> codec, T value, int recordVersion)
+      throws IOException {
+    byte[] bytes = RepositoryFormat.encodeRecord(name, codec, value, recordVersion);
     store.writeBlob(name, bytes, bytes.length);
     return bytes.length;
   }
@@ -256,7 +298,10 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
           RepositoryFormat.ROOT_NAME,
           register == null ? null : register.tag(),
           RepositoryFormat.encodeRecord(
-              RepositoryFormat.ROOT_NAME, RepositoryFormat.ROOT, next, formatVersion))) {
+              RepositoryFormat.ROOT_NAME,
+              RepositoryFormat.ROOT,
+              next,
+              RepositoryFormat.SHARED_FORMAT_VERSION))) {
         return next;
       }
     }

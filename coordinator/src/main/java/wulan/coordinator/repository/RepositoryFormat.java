@@ -34,13 +34,19 @@ public final class RepositoryFormat {
   public static final String ROOT_NAME = "root";
   static final String SNAPSHOT_DIRECTORY = "snapshots";
 
+  /**
+   * The version of the records that a snapshot or a sweep reads of other snapshots. Raising it
+   * makes the repository unusable for clusters of release 0.2.0.
+   */
+  static final int SHARED_FORMAT_VERSION = 2;
+
   /** The size of a part of a file, and about that of a pack of values. */
   static final int BLOB_BYTES = 16 << 20;
 
   /** The last segment of the name of every blob that a snapshot writes, and of nothing else. */
   private static final Pattern BLOB_NAME =
       Pattern.compile(
-          "\\d{1,18}-[0-9a-f]{12}-(started|global|index-[0-9a-f]{12}|(file|values|table|manifest)-\\d+)");
+          "\\d{1,18}-[0-9a-f]{12}-(started|global|(index|metadata)-[0-9a-f]{12}|(file|values|table|manifest)-\\d+)");
 
   static final Codec<RepositoryRoot> ROOT = RecordCodec.getCodec(RepositoryRoot.class);
   static final Codec<IndexContent> INDEX = RecordCodec.getCodec(IndexContent.class);
@@ -51,7 +57,8 @@ public final class RepositoryFormat {
   /**
    * An index of a snapshot, and the outcome of each of its shards.
    *
-   * @param metadata null if the index was deleted while the snapshot ran
+   * @param metadata null if the index was deleted while the snapshot ran, or if the blob {@link
+   *     #formatMetadataName} has the complete record
    */
   public record IndexContent(@Nullable IndexMetadata metadata, List<ShardOutcome> shards) {}
 
@@ -106,6 +113,10 @@ public final class RepositoryFormat {
 
   static String formatIndexName(String contentName, IndexUuid index) {
     return SNAPSHOT_DIRECTORY + "/" + contentName + "-index-" + index;
+  }
+
+  static String formatMetadataName(String contentName, IndexUuid index) {
+    return SNAPSHOT_DIRECTORY + "/" + contentName + "-metadata-" + index;
   }
 
   static String formatGlobalName(String contentName) {

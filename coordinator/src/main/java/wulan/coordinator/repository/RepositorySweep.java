@@ -66,7 +66,7 @@ public final class RepositorySweep {
           && member.parentSequence() != 0
           && !liveEntries.containsKey(member.parentSequence())) {
         try {
-          orphans.put(entry, repository.readIndex(contentName, index.uuid()).shards());
+          orphans.put(entry, repository.readShards(contentName, index.uuid()));
         } catch (CorruptDataException | NoSuchFileException exception) {
           logDamage(entry, exception);
           indexKeptSequence = entry.sequence();

@@ -174,7 +174,7 @@ public final class ShardUpload extends ShardTransfer {
     }
     try {
       ShardOutcome outcome =
-          repository.readIndex(contentName, shardId.index()).shards().get(shardId.number());
+          repository.readShards(contentName, shardId.index()).get(shardId.number());
       return repository.readRecord(resolveBlob(outcome.manifestName()), RepositoryFormat.MANIFEST);
     } catch (CorruptDataException | NoSuchFileException exception) {
       logDamagedParent(exception);

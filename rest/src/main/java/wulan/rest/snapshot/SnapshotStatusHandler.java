@@ -119,7 +119,7 @@ record SnapshotStatusHandler(AdminContext context, SnapshotService service) impl
       if (contentName != null) {
         indices.put(
             index.name(),
-            repository.readIndex(contentName, index.uuid()).shards().stream()
+            repository.readShards(contentName, index.uuid()).stream()
                 .map(outcome -> new Shard(outcome, null))
                 .toList());
       }
