@@ -21,6 +21,7 @@ import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.IndexMetadata;
 import wulan.state.MasterClient;
@@ -113,6 +114,8 @@ public final class DocumentCoordinator {
       return;
     }
     long deadlineNanos = context.scheduler().getNanos() + options.timeoutNanos();
+    // A credential is checked only while the node holds the lease.
+    ClusterState authorizedState = clusterView.hasLease() ? clusterView.getState() : null;
     admission.admitRequest(
         sourceBytes,
         writes.size(),
@@ -125,7 +128,13 @@ public final class DocumentCoordinator {
                 Math.max(0, deadlineNanos - context.scheduler().getNanos()),
                 admitted.onResult(
                     creationFailures ->
-                        new WriteDispatch(context, deadlineNanos, options, imported, admitted)
+                        new WriteDispatch(
+                                context,
+                                deadlineNanos,
+                                options,
+                                imported,
+                                authorizedState,
+                                admitted)
                             .startWrites(writes, creationFailures))));
   }
 

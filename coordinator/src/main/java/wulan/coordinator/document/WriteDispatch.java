@@ -27,10 +27,12 @@ import wulan.runtime.Nanos;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.state.Alias;
 import wulan.state.ClusterState;
 import wulan.state.IndexBlock;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexResolver;
+import wulan.state.IndexState;
 import wulan.state.ShardRouting;
 import wulan.state.job.IndexSwap;
 
@@ -47,6 +49,9 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private final WriteOptions options;
   private final Callback<List<WriteOutcome>> callback;
   private final boolean imported;
+
+  /** The state on which the request's credential can have been checked, or null. */
+  private final @Nullable ClusterState authorizedState;
 
   /**
    * False in format version 2, where the nodes' monotonic clocks bound the first attempt instead.
@@ -70,10 +75,12 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       long deadlineNanos,
       WriteOptions options,
       boolean imported,
+      @Nullable ClusterState authorizedState,
       Callback<List<WriteOutcome>> callback) {
     super(context, deadlineNanos);
     this.options = options;
     this.imported = imported;
+    this.authorizedState = authorizedState;
     this.callback = callback.runBefore(sourceMemory::close);
     requestId = context.scheduler().getRandom().nextLong() | 1;
     startNanos = context.scheduler().getNanos();
@@ -89,6 +96,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       DocumentWrite write = writes.get(i);
       try {
         IndexResolver.DocumentTarget target = resolveTarget(state, write, creationFailures);
+        checkAliasFilter(write.index(), target.index());
         String id = write.id() != null ? write.id() : generateId();
         addItem(
             target, id, i, new WriteItem(id, target.routing(), write.action(), write.condition()));
@@ -103,6 +111,24 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       }
     }
     startDelivery();
+  }
+
+  /** A credential that may write through an alias need not be allowed to once that has a filter. */
+  private void checkAliasFilter(String name, IndexState index) {
+    if (authorizedState != null
+        && hasAliasFilter(index, name)
+        && authorizedState.getAliasedIndices(name).stream()
+            .noneMatch(aliased -> hasAliasFilter(aliased, name))) {
+      throw new WulanException(
+          503,
+          "cluster_block_exception",
+          "alias [" + name + "] got a filter while the write waited; send the write again");
+    }
+  }
+
+  private static boolean hasAliasFilter(IndexState index, String name) {
+    Alias alias = index.metadata().aliases().get(name);
+    return alias != null && alias.filter() != null;
   }
 
   static IndexResolver.DocumentTarget resolveTarget(
@@ -361,7 +387,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
             Math.max(MIN_EXECUTION_NANOS, deadlineNanos - context.scheduler().getNanos()),
             merge.onResult(
                 _ ->
-                    new WriteDispatch(context, deadlineNanos, options, imported, merge)
+                    new WriteDispatch(
+                            context, deadlineNanos, options, imported, authorizedState, merge)
                         .startWrites(itemIndices.stream().map(writes::get).toList(), Map.of())));
   }
 }

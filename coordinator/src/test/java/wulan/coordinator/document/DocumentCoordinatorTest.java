@@ -451,6 +451,26 @@ class DocumentCoordinatorTest {
     assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
+  @Test
+  void refusesAWaitingWriteWhoseAliasGetsAFilter() {
+    view.applyChange(new StateChange.SetFormatVersion(3));
+    promoteCopy(0, 1);
+    master.holdsAcknowledgements = true;
+    putAliases(new Alias("cars", null, null, null, null, null));
+    submitWrites("cars", 1);
+
+    putAliases(new Alias("cars", Json.createObject(), null, null, null, null));
+    for (int changeIndex = 0; changeIndex < 2; changeIndex++) {
+      master.callbacks.getLast().onSuccess(view.getState());
+      simulation.runFor(Nanos.ofMillis(500));
+    }
+
+    assertThat(attempts).isEmpty();
+    assertThat(((WriteResult.Failed) awaitResult()).failure().reason()).contains("got a filter");
+    submitWrites("cars", 1);
+    assertThat(attempts).hasSize(1);
+  }
+
   static List<Alias> listChangedAliases() {
     return List.of(
         new Alias("added", null, null, null, null, null),
