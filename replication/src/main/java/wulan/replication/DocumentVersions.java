@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import wulan.api.write.DeleteVersion;
 import wulan.api.write.VersionMarker;
 import wulan.api.write.WriteItem;
 import wulan.runtime.ShardId;
@@ -38,42 +37,6 @@ final class DocumentVersions {
             new VersionMarker(
                 document.externalVersion(),
                 !StoredDocument.fromOperation(document, false).isExternalWrite()));
-  }
-
-  /** Returns the tombstone {@code latest}, the delete in a live document's marker, or null. */
-  static @Nullable Operation findDelete(String id, StoredDocument latest) {
-    VersionMarker marker = latest.deleted() ? null : latest.marker();
-    if (!latest.deleted() && (marker == null || !marker.superseded())) {
-      return null;
-    }
-    Operation delete =
-        new Operation(
-            latest.primaryTerm(),
-            latest.seqNo(),
-            id,
-            latest.routing(),
-            marker == null ? latest.version() : marker.externalVersion(),
-            null,
-            latest.mappingVersion(),
-            marker == null ? latest.externalVersion() : marker.externalVersion(),
-            latest.elapsedMillis());
-    return marker == null && latest.externalWrite() ? delete.markExternalWrite() : delete;
-  }
-
-  /**
-   * Returns the delete of {@code latest} if a reindex has copied it from another index than that of
-   * {@code source}, and otherwise null. It refuses no document of an index that has this delete
-   * too, because that index is no older than the delete, which then belongs to a former routing.
-   */
-  static @Nullable DeleteVersion findDeleteFromOtherIndex(
-      WriteItem item, @Nullable StoredDocument latest, ShardId source) {
-    ShardId origin = findDeleteOrigin(findActiveMarker(latest));
-    return latest == null
-            || origin == null
-            || origin.index().equals(source.index())
-            || item.action() instanceof WriteItem.Delete
-        ? null
-        : new DeleteVersion(item.id(), latest.externalVersion(), latest.isExternalWrite());
   }
 
   /**
@@ -190,12 +153,7 @@ final class DocumentVersions {
         externalWrite && operation.version() > operation.externalVersion()
             ? operation.markExternalWrite()
             : operation;
-    VersionMarker marker = null;
-    if (fromJob) {
-      marker = computeMarker(item, latest, source);
-    } else if (latest != null && !latest.deleted() && !operation.isDelete()) {
-      marker = latest.marker();
-    }
+    VersionMarker marker = fromJob ? computeMarker(item, latest, source) : null;
     boolean obsolete =
         !operation.isDelete()
             && VersionMarker.computeLastRefusedVersion(operation.externalVersion(), marker)

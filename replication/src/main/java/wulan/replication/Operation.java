@@ -22,7 +22,7 @@ import wulan.runtime.codec.Since;
  *     omits any is a <em>patch</em>
  * @param externalWrite whether this write carried {@code externalVersion}, although earlier writes
  *     had raised {@code version} above it. See {@link StoredDocument#isExternalWrite}
- * @param marker null unless a job has written this operation, or the live version that it replaces
+ * @param marker null unless a job has written this operation
  */
 public record Operation(
     long primaryTerm,

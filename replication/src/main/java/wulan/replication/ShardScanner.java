@@ -138,21 +138,7 @@ record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDri
               operation -> filterSource(operation, sourceFilter));
       case ScanRequest.Documents documents ->
           readDocuments(shardStore, index, lastSeqNo, documents);
-      case ScanRequest.Deletes(List<String> ids) -> readDeletes(shardStore, ids);
     };
-  }
-
-  private static ScanResponse readDeletes(ShardStore shardStore, List<String> ids)
-      throws IOException {
-    List<Operation> deletes = new ArrayList<>();
-    for (String id : ids) {
-      StoredDocument latest = shardStore.findReplacedVersion(id);
-      Operation delete = latest == null ? null : DocumentVersions.findDelete(id, latest);
-      if (delete != null) {
-        deletes.add(delete);
-      }
-    }
-    return new ScanResponse(deletes, JobPosition.START, true, -1);
   }
 
   private static ScanResponse readChanges(

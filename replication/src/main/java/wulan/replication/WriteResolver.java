@@ -16,7 +16,6 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
-import wulan.api.write.DeleteVersion;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
@@ -24,7 +23,6 @@ import wulan.api.write.WriteResult.Kind;
 import wulan.replication.job.JobBatchResolver;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.TermHistory;
-import wulan.replication.protocol.ShardFailures;
 import wulan.replication.source.PartialSource;
 import wulan.replication.source.ValueSelector;
 import wulan.runtime.BlockingExecutor;
@@ -602,42 +600,16 @@ final class WriteResolver {
       return result;
     }
 
-    private WriteItem.@Nullable AdvanceCursor findJobHeader() {
-      return write.request.items().getFirst().condition() instanceof WriteItem.AdvanceCursor advance
-          ? advance
-          : null;
-    }
-
     private @Nullable ShardId findJobSource() {
-      WriteItem.AdvanceCursor header = findJobHeader();
-      return header == null ? null : header.source();
-    }
-
-    /**
-     * Returns whether {@code latest} is a copied delete that the job's source index has too. Throws
-     * a retryable failure if that depends on deletes that the job has not read yet.
-     */
-    private boolean isDeleteInJobSource(WriteItem item, @Nullable StoredDocument latest) {
-      ShardId source = findJobSource();
-      DeleteVersion delete =
-          source == null ? null : DocumentVersions.findDeleteFromOtherIndex(item, latest, source);
-      if (delete == null) {
-        return false;
-      }
-      Set<DeleteVersion> sourceDeletes = requireNonNull(findJobHeader()).sourceDeletes();
-      if (sourceDeletes == null) {
-        throw createFailure(
-            503,
-            ShardFailures.SOURCE_DELETES_REQUIRED,
-            "[" + item.id() + "]: the batch lacks the deletes of its source index");
-      }
-      return sourceDeletes.contains(delete);
+      return write.request.items().getFirst().condition() instanceof WriteItem.AdvanceCursor advance
+          ? advance.source()
+          : null;
     }
 
     private void checkCondition(WriteItem item, @Nullable StoredDocument latest) {
       String conflict =
           DocumentVersions.findConflict(item, latest, write.jobId != 0, findJobSource());
-      if (conflict != null && !isDeleteInJobSource(item, latest)) {
+      if (conflict != null) {
         throw createConflict(item, conflict);
       }
     }

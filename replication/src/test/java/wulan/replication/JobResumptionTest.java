@@ -76,8 +76,7 @@ class JobResumptionTest {
             CursorRecord.ID,
             null,
             new WriteItem.Delete(),
-            new WriteItem.AdvanceCursor(
-                JOB_ID, 0, JobPosition.START, new long[0], null, null, null));
+            new WriteItem.AdvanceCursor(JOB_ID, 0, JobPosition.START, new long[0], null, null));
     WriteResolver.ShardView shard =
         new WriteResolver.ShardView(
             SHARD_ID,

@@ -91,8 +91,7 @@ class RemovedCopyTest {
             CursorRecord.ID,
             null,
             new WriteItem.Delete(),
-            new WriteItem.AdvanceCursor(
-                JOB_ID, 0, JobPosition.START, new long[0], null, null, null));
+            new WriteItem.AdvanceCursor(JOB_ID, 0, JobPosition.START, new long[0], null, null));
     Reply<WriteResponse.Outcome> batch = fixture.startWrite(first, advance, DELETE);
     fixture.runForMillis(500);
     Reply<SummaryRequest.Summary> summary =

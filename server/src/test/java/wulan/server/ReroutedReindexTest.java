@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -162,8 +163,14 @@ class ReroutedReindexTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A copied tombstone exempts only the documents of its own source index.",
+      withExceptions = AssertionError.class)
   void copiesADocumentAfterItsSourceWasReplaced() {
-    copyDeleteOfFormerRouting("replaced", "");
+    createIndices("replaced");
+    sendEvent(201, "PUT", "replaced", 1, 2);
+    sendEvent(404, "DELETE", "replaced", 0, 3);
+    sendReindex(200, "replaced", ",'query':{'match_none':{}}", "");
     createIndices("successor");
     cluster.sendExpecting(
         200, "POST", "/_reindex", "{'source':{'index':'replaced'},'dest':{'index':'successor'}}");
@@ -174,61 +181,20 @@ class ReroutedReindexTest {
     cluster.sendExpecting(200, "GET", "/replaced-2/_doc/1", null);
   }
 
-  /** With one shard, the new source has the delete only as a marker of the edited document. */
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = ';',
-      quoteCharacter = '"',
-      value = {
-        "merged;1;\"\"",
-        "merged-external;1;,'version_type':'external'",
-        "swapped;2;,'op_type':'create'",
-        "swapped-unrouted;2;,'routing':'discard'"
-      })
-  void copiesADocumentAfterALiveReindexOfItsSource(String alias, int shardCount, String options) {
-    copyDeleteOfFormerRouting(alias, options);
-    swapSource(alias, shardCount);
-    String routing = LiveReindexTest.findRouting(1);
-    cluster.sendExpecting(
-        200, "POST", "/" + alias + "/_update/1?routing=" + routing, "{'doc':{'views':1}}");
-
-    assertThat(sendReindex(200, alias, "", options).path("created").asInt()).isOne();
-
-    sendEvent(200, "PUT", alias + "-2", 1, 3);
-  }
-
-  @Test
-  void reportsEachDocumentOfABatchThatWaitsForTheDeletesOfItsSource() {
-    copyDeleteOfFormerRouting("batch", "");
-    swapSource("batch", 2);
-    String parameters = "?version_type=external&routing=" + LiveReindexTest.findRouting(1);
-    for (String id : List.of("00", "01", "02", "20", "21")) {
-      cluster.sendExpecting(201, "PUT", "/batch/_doc/" + id + parameters + "&version=1", "{}");
-      if (!id.endsWith("0")) {
-        cluster.sendExpecting(201, "PUT", "/batch-2/_doc/" + id + parameters + "&version=2", "{}");
-      }
-    }
-
-    JsonNode response = sendReindex(409, "batch", "", "");
-
-    assertThat(response.path("created").asInt()).isEqualTo(3);
-    assertThat(response.path("version_conflicts").asInt()).isEqualTo(3);
-    assertThat(response.path("failures").findValuesAsText("id")).containsExactly("01", "02", "21");
-  }
-
   /** The backup has the delete of the former routing, but not that of the document's own. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void copiedDeleteRefusesASourceThatHasOnlyAnEarlierDelete(boolean versioned) {
-    String current = "current-" + versioned;
-    String backup = "backup-" + versioned;
+  @CsvSource({"3,4", "3,3", "3,", "2,"})
+  void copiedDeleteRefusesASourceThatHasOnlyAnEarlierDelete(
+      int formerDeleteVersion, @Nullable Integer ownDeleteVersion) {
+    String current = "current-" + formerDeleteVersion + ownDeleteVersion;
+    String backup = "backup-" + formerDeleteVersion + ownDeleteVersion;
     for (String alias : List.of(current, backup)) {
       createIndices(alias);
       sendEvent(201, "PUT", alias, 1, 2);
-      sendEvent(404, "DELETE", alias, 0, versioned ? 3 : 2);
+      sendEvent(404, "DELETE", alias, 0, formerDeleteVersion);
     }
-    if (versioned) {
-      sendEvent(200, "DELETE", current, 1, 4);
+    if (ownDeleteVersion != null) {
+      sendEvent(200, "DELETE", current, 1, ownDeleteVersion);
     } else {
       cluster.sendExpecting(
           200, "DELETE", "/" + current + "/_doc/1?routing=" + LiveReindexTest.findRouting(1), null);
@@ -245,20 +211,6 @@ class ReroutedReindexTest {
     cluster.sendExpecting(404, "GET", "/" + current + "-2/_doc/1", null);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A source without the tombstone cannot be told from a backup that precedes it.",
-      withExceptions = AssertionError.class)
-  void copiesADocumentFromANewSourceThatLacksTheExpiredDelete() {
-    copyDeleteOfFormerRouting("expired", "");
-    cluster.sendExpecting(200, "PUT", "/expired-1/_settings", "{'index.gc_deletes':'0s'}");
-    cluster.sendExpecting(
-        201, "PUT", "/expired/_doc/2?routing=" + LiveReindexTest.findRouting(0), "{}");
-    swapSource("expired", 2);
-
-    sendReindex(200, "expired", "", "");
-  }
-
   private static void copyEditsAndMove(String alias, int editCount, String options) {
     createIndices(alias);
     sendEvent(201, "PUT", alias, 0, 1);
@@ -270,24 +222,6 @@ class ReroutedReindexTest {
     sendEvent(200, "DELETE", alias, 0, 2);
     sendEvent(201, "PUT", alias, 1, 3);
     sendReindex(200, alias, "", options);
-  }
-
-  private static void copyDeleteOfFormerRouting(String alias, String destinationOptions) {
-    createIndices(alias);
-    sendEvent(201, "PUT", alias, 1, 2);
-    sendEvent(404, "DELETE", alias, 0, 3);
-    sendReindex(200, alias, ",'query':{'match_none':{}}", destinationOptions);
-  }
-
-  private static void swapSource(String alias, int shardCount) {
-    cluster.sendExpecting(
-        200, "PUT", "/" + alias + "-3", "{'settings':{'number_of_shards':" + shardCount + "}}");
-    cluster.sendExpecting(
-        200,
-        "POST",
-        "/_reindex",
-        "{'source':{'index':'%1$s'},'dest':{'index':'%1$s-3'},'swap_alias':'%1$s'}"
-            .formatted(alias));
   }
 
   private static void createIndices(String alias) {

@@ -237,7 +237,6 @@ class JobScenarioTest {
             null,
             1,
             null,
-            null,
             null);
     Runnable sendBatch =
         () ->
@@ -432,7 +431,6 @@ class JobScenarioTest {
             items,
             null,
             1,
-            null,
             null,
             null);
     NodeProcess worker = primary.getProcess();

@@ -1,6 +1,5 @@
 package wulan.api.write;
 
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
@@ -131,8 +130,6 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    * @param confirmed see {@link JobCursor#confirmed}
    * @param seqNos the source sequence number of each later item; empty if they are ordered by ID
    * @param source the shard that the stream reads
-   * @param sourceDeletes the deletes of the items' IDs in all shards of the source index, or null
-   *     if they have not been read
    */
   @TypeId(5)
   public record AdvanceCursor(
@@ -141,8 +138,7 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       JobPosition confirmed,
       long[] seqNos,
       @Since(value = 3, droppable = true) @Nullable JobDelays delays,
-      @Since(value = 3, droppable = true) @Nullable ShardId source,
-      @Since(value = 3, droppable = true) @Nullable Set<DeleteVersion> sourceDeletes)
+      @Since(value = 3, droppable = true) @Nullable ShardId source)
       implements Condition {}
 
   /** Which version in the destination makes a {@link Copied} write a conflict. */

@@ -2,13 +2,11 @@ package wulan.coordinator.document;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
-import wulan.api.write.DeleteVersion;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.runtime.ShardId;
@@ -19,7 +17,6 @@ import wulan.state.IndexMetadata;
  *
  * @param confirmed see {@link JobCursor#confirmed}
  * @param items in ascending order of position
- * @param sourceDeletes see {@link WriteItem.AdvanceCursor#sourceDeletes}
  */
 public record JobWrite(
     IndexMetadata index,
@@ -30,17 +27,10 @@ public record JobWrite(
     @Nullable WriteFilter filter,
     int requiredCopyCount,
     @Nullable JobDelays delays,
-    @Nullable ShardId source,
-    @Nullable Set<DeleteVersion> sourceDeletes) {
+    @Nullable ShardId source) {
   /** {@code seqNo} is the position of {@code write}, or -1 if its ID is. */
   public record Item(int shardNumber, long seqNo, WriteItem write) {}
 
-  /**
-   * The cursors of the written shards by shard number, and the failures among the new outcomes.
-   *
-   * @param needsSourceDeletes whether a shard executes its remaining items only with {@code
-   *     sourceDeletes}
-   */
-  public record Result(
-      Map<Integer, JobCursor> cursors, List<ItemFailure> failures, boolean needsSourceDeletes) {}
+  /** The cursors of the written shards by shard number, and the failures among the new outcomes. */
+  public record Result(Map<Integer, JobCursor> cursors, List<ItemFailure> failures) {}
 }

@@ -12,7 +12,6 @@ import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.job.CursorRecord;
 import wulan.replication.job.JobBatchResolver;
-import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
@@ -30,7 +29,6 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
   private final Map<Integer, JobCursor> cursors = new TreeMap<>();
   private final List<ItemFailure> failures = new ArrayList<>();
   private @Nullable Failure refusal;
-  private boolean needsSourceDeletes;
 
   JobWriteDispatch(
       DispatchContext context,
@@ -78,8 +76,7 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
                   write.confirmed(),
                   seqNos,
                   write.delays(),
-                  write.source(),
-                  write.sourceDeletes())));
+                  write.source())));
       batch.items.forEach(item -> items.add(item.write()));
       shards.add(
           new WriteRequest.Shard(
@@ -121,10 +118,6 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
         if (!failure.isRetryable()) {
           failures.add(
               new ItemFailure(batch.index.name(), batch.items.get(i).write().id(), failure));
-        } else if (failure.type().equals(ShardFailures.SOURCE_DELETES_REQUIRED)
-            && write.sourceDeletes() == null) {
-          needsSourceDeletes = true;
-          break;
         } else if (i == 0) {
           failBatch(batch, failure);
           return;
@@ -146,7 +139,7 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
   @Override
   protected void completeRequest() {
     if (refusal == null) {
-      callback.onSuccess(new JobWrite.Result(cursors, failures, needsSourceDeletes));
+      callback.onSuccess(new JobWrite.Result(cursors, failures));
     } else {
       callback.onFailure(refusal.toException());
     }

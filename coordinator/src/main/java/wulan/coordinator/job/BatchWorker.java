@@ -4,17 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
 import wulan.api.query.Query;
-import wulan.api.write.DeleteVersion;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.coordinator.document.DocumentCoordinator;
@@ -23,7 +18,6 @@ import wulan.coordinator.job.JobMessages.BatchResult;
 import wulan.coordinator.job.JobMessages.RunBatch;
 import wulan.replication.Operation;
 import wulan.replication.protocol.ScanRequest;
-import wulan.replication.protocol.ScanResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -98,8 +92,6 @@ final class BatchWorker {
     private final Callback<BatchResult> callback;
     private final DocumentJob.JobStream stream;
     private final List<JobWrite.Item> items = new ArrayList<>();
-    private final List<ItemFailure> failures = new ArrayList<>();
-    private @Nullable Set<DeleteVersion> sourceDeletes;
     private int evictionCount;
     private boolean routed;
 
@@ -243,48 +235,19 @@ final class BatchWorker {
                   filter,
                   job.parameters().requiredCopyCount(),
                   request.delays(),
-                  stream.shardId(),
-                  sourceDeletes),
+                  stream.shardId()),
               JobContext.CALL_TIMEOUT_NANOS * 2 / 3,
               job.parameters().timeoutNanos(),
               callback.onResult(
-                  result -> {
-                    failures.addAll(result.failures());
-                    if (result.needsSourceDeletes()) {
-                      readSourceDeletes(() -> writeItems(end, complete, filter));
-                    } else {
+                  result ->
                       callback.onSuccess(
                           new BatchResult(
                               end,
                               complete,
                               items.size() - evictionCount,
                               result.cursors(),
-                              failures,
-                              routed));
-                    }
-                  }));
-    }
-
-    /** The former routing of a document can belong to any shard of its index. */
-    private void readSourceDeletes(Runnable nextStep) {
-      ScanRequest.Deletes selection =
-          new ScanRequest.Deletes(items.stream().map(item -> item.write().id()).toList());
-      ShardCalls.<ScanResponse>callShards(
-          ShardCalls.listShards(context.clusterView().getState(), stream.shardId().index()),
-          (shardId, reply) ->
-              ShardCalls.scanShard(context, shardId, selection, items.size(), reply),
-          JobContext.continueWith(
-              callback,
-              scans -> {
-                // A deleted index has no shards, so its scans prove nothing.
-                context.requireIndex(stream.shardId().index());
-                sourceDeletes =
-                    scans.values().stream()
-                        .flatMap(scan -> scan.operations().stream())
-                        .map(JobItems::identifyDelete)
-                        .collect(Collectors.toCollection(LinkedHashSet::new));
-                nextStep.run();
-              }));
+                              result.failures(),
+                              routed))));
     }
   }
 }

@@ -1,10 +1,8 @@
 package wulan.coordinator.job;
 
 import org.jspecify.annotations.Nullable;
-import wulan.api.write.DeleteVersion;
 import wulan.api.write.WriteItem;
 import wulan.replication.Operation;
-import wulan.replication.StoredDocument;
 import wulan.replication.protocol.ScanRequest;
 
 /**
@@ -83,13 +81,6 @@ final class JobItems {
         operation.routing(),
         new WriteItem.Delete(),
         copyVersions(operation, WriteItem.CopyMode.EVICT));
-  }
-
-  static DeleteVersion identifyDelete(Operation tombstone) {
-    return new DeleteVersion(
-        tombstone.id(),
-        tombstone.externalVersion(),
-        StoredDocument.fromOperation(tombstone, false).isExternalWrite());
   }
 
   private static WriteItem.Condition createCondition(

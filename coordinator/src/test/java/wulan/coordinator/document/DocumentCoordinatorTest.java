@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
@@ -388,6 +389,21 @@ class DocumentCoordinatorTest {
 
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
     assertThat(attempts).hasSize(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A coordinator keeps its call to only the first of two former primaries.",
+      withExceptions = AssertionError.class)
+  void takesTheResultOfARetryAfterASecondHandOver() {
+    abandonFirstAttempt();
+    awaitAttempt(1).sendReply(TERM_ENDED);
+    promoteCopy(0, 3);
+    awaitAttempt(2).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+
+    awaitAttempt(3).sendReply(UNVERIFIED);
+
+    assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
   /** Leaves attempt 1 unanswered on the former primary, and attempt 2 on the new one. */

@@ -56,14 +56,6 @@ public record ScanRequest(
       List<Match> matches, @Nullable WriteFilter filter, SourceFilter sourceFilter)
       implements Selection {}
 
-  /**
-   * The tombstones of {@code ids}, expired or not. A delete that a live document has as its version
-   * marker is returned as a tombstone too.
-   */
-  @TypeId(4)
-  @Since(3)
-  public record Deletes(List<String> ids) implements Selection {}
-
   /** A version of a document that a search has found. */
   public record Match(String id, @Nullable String routing, long seqNo, long primaryTerm) {}
 }

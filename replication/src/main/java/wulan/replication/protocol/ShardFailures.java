@@ -18,12 +18,6 @@ public final class ShardFailures {
    */
   public static final String UNKNOWN_OUTCOME = "unknown_write_outcome_exception";
 
-  /**
-   * This item of a reindex and the later ones were not executed. Send the batch again with {@link
-   * wulan.api.write.WriteItem.AdvanceCursor#sourceDeletes}.
-   */
-  public static final String SOURCE_DELETES_REQUIRED = "source_deletes_required_exception";
-
   private static final String QUEUE_DELAY_DETAIL = "queue_delay_millis";
 
   /** One document is corrupt, and the copy can serve the others. */
