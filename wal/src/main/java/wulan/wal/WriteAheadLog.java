@@ -238,6 +238,8 @@ public final class WriteAheadLog {
     for (Map.Entry<Long, DiskFile> entry : segments.entrySet()) {
       long segmentEnd = Positions.encodePosition(entry.getKey(), entry.getValue().getSize());
       long position = Positions.encodePosition(entry.getKey(), 0);
+      segmentEnd =
+          Math.min(segmentEnd, findContinuedPosition(segments.tailMap(entry.getKey(), false)));
       while (position + Group.BLOCK_BYTES <= segmentEnd) {
         Group group = null;
         try {
@@ -265,6 +267,8 @@ public final class WriteAheadLog {
                 : Positions.encodePosition(segments.firstKey(), 0);
         if (group.previousEnd > intactEnd) {
           visitor.onCorruption(intactEnd, group.previousEnd);
+        } else if (lastGroup != null && group.previousEnd < intactEnd) {
+          visitor.onCorruption(group.previousEnd, intactEnd);
         }
         group.visitRecords(visitor);
         lastGroup = group;
@@ -286,6 +290,26 @@ public final class WriteAheadLog {
     lastGroup.writeTo(lastFile);
     lastFile.syncFile();
     return lastGroup.getEndPosition();
+  }
+
+  /**
+   * Returns the position that {@code laterSegments} continue, or {@link Long#MAX_VALUE} if none
+   * names one. An earlier process has discarded what follows it as a torn tail, even if that is
+   * valid now.
+   */
+  private static long findContinuedPosition(NavigableMap<Long, DiskFile> laterSegments) {
+    for (Map.Entry<Long, DiskFile> entry : laterSegments.entrySet()) {
+      try {
+        Group group =
+            Group.readGroup(entry.getValue(), Positions.encodePosition(entry.getKey(), 0));
+        if (group != null) {
+          return group.previousEnd;
+        }
+      } catch (IOException _) {
+        // The replay of that segment reports the failure.
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   private void sealOpenGroup() {

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.CorruptDataException;
+import wulan.runtime.Disk;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
@@ -115,6 +116,24 @@ class WriteAheadLogTest {
     openLog();
     assertThat(corruptionCount).isEqualTo(1);
     assertThat(replayed).containsOnlyKeys(first, last);
+  }
+
+  @Test
+  void groupThatWasTakenForATornTailIsNeverReplayed() throws IOException {
+    WriteAheadLog log = openLog();
+    long first = appendDurably(log, new byte[] {1});
+    long offset = Positions.getOffset(appendDurably(log, new byte[] {2})) + 8;
+    machine.killProcess();
+    Disk directory = machine.getDisk().getRoot().openDirectory("wal");
+    directory.openFile("segment-0000000001").writeBytes(offset, ByteBuffer.wrap(new byte[] {9}));
+    long last = appendDurably(openLog(), new byte[] {3});
+    machine.killProcess();
+    directory.openFile("segment-0000000001").writeBytes(offset, ByteBuffer.wrap(new byte[] {2}));
+
+    openLog();
+
+    assertThat(replayed).containsOnlyKeys(first, last);
+    assertThat(corruptionCount).isZero();
   }
 
   @Test
