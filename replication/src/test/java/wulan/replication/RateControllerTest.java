@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The feedback loop against a node whose noisy search latency depends on the recovery rate. */
 final class RateControllerTest {
@@ -56,6 +57,42 @@ final class RateControllerTest {
     }
 
     assertThat(rates.subList(20, 300)).allMatch(rate -> rate <= 25);
+  }
+
+  @Test
+  void slowsNoSearchesAtTheStartOfARecoveryOrAfterAnIdlePeriod() {
+    for (int window = 0; window < 300; window++) {
+      long rate = window % 20 < 10 ? controller.getBytesPerSecond() : 0;
+      assertThat(rate).as("the rate in window %d", window).isLessThanOrEqualTo(25 * MEGABYTE);
+      runWindow(1 + 0.1 * rate / (15 * MEGABYTE), rate);
+    }
+  }
+
+  @Test
+  void fallsBelowTheRateThatASaturatedNodeAchievesWithinThreeWindows() {
+    for (int window = 0; window < 150; window++) {
+      runWindow(1, controller.getBytesPerSecond());
+    }
+    assertThat(controller.getBytesPerSecond()).isGreaterThan(100 * MEGABYTE);
+
+    for (int window = 0; window < 3; window++) {
+      runWindow(3, 20 * MEGABYTE);
+    }
+
+    assertThat(controller.getBytesPerSecond()).isLessThan(20 * MEGABYTE);
+  }
+
+  @Test
+  @ExpectedToFail("a baseline from a busier period hides the slowdown")
+  void yieldsToSearchesAfterTheirLoadHasFallen() {
+    for (int window = 0; window < 7; window++) {
+      runWindow(2, 0);
+    }
+    for (int window = 0; window < 10; window++) {
+      long rate = controller.getBytesPerSecond();
+      assertThat(rate).isLessThanOrEqualTo(25 * MEGABYTE);
+      runWindow(1 + 0.1 * rate / (15 * MEGABYTE), rate);
+    }
   }
 
   @Test
