@@ -17,6 +17,9 @@ The search after that update now waited 1.5 s before finalization and 3.2 s afte
 
 **Tests.** `AnalysisLimitsTest.keepsAnEarlierTextThatExceedsTheStoredBudget`, `keepsAnEarlierTextOfALaterFieldThatExceedsTheStoredBudget` and `refusesToAddAStoredTextToAFieldWhoseAnalysisDoesNotComplete`.
 
+**A regression.** An independent test found that the first version also lifted the limit for `fields` and highlighting of an unindexed field, whose texts no primary analyzes, so such a search never ended.
+A field below a disabled object had the same fault. Both keep the limit now, which `fetchesWithoutALimitOnlyWhatAPrimaryHasAnalyzed` tests.
+
 **Still open.** 0.2.0 acknowledged a text before its `keywords_pattern` ran, so its log can hold [a word on which the match never ends](unbounded-regular-expressions.md). Only running the match
 tells that from a word that takes seconds, and without a limit the shard would not open. A linear-time engine has another syntax and no lookarounds.
 `AnalysisLimitsTest.keepsAnEarlierTextWhoseKeywordsPatternExceedsTheStoredBudget` is expected to fail.

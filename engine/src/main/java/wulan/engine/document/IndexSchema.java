@@ -119,9 +119,31 @@ public final class IndexSchema {
   /** Returns the origin for analyzing the texts of {@code field} in any stored document. */
   public StepBudget.Origin getTextOrigin(SchemaField field) {
     return analyzers.mayPredateLimits()
+            && isAnalyzedOnWrite(field)
             && listValidatedPaths(field, 1).containsAll(listSourcePaths(field))
         ? analyzers.getValidatedTextOrigin()
         : analyzers.getStoredTextOrigin();
+  }
+
+  /**
+   * Returns whether a write runs the analysis of {@code field} on the texts of all its source
+   * paths.
+   */
+  private boolean isAnalyzedOnWrite(SchemaField field) {
+    return (field.isIndexed() || field.hasDocValues())
+        && listSourcePaths(field).stream()
+            .map(path -> requireNonNull(fields.get(path)).getMapping())
+            .allMatch(
+                source ->
+                    source.type().isString()
+                        && !source.multiField()
+                        && hasEnabledAncestors(source));
+  }
+
+  private boolean hasEnabledAncestors(FieldMapping field) {
+    SchemaField parent = fields.getOrDefault(field.getParentPath(), root);
+    return parent.getMapping().getBoolean("enabled", true)
+        && (parent == root || hasEnabledAncestors(parent.getMapping()));
   }
 
   /**

@@ -18,12 +18,14 @@ import java.util.stream.IntStream;
 import org.apache.lucene.document.Document;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.AnalyzeRequest;
 import wulan.api.query.Query;
 import wulan.engine.store.MetaFields;
 import wulan.replication.DocumentProcessor.StoredSource;
+import wulan.runtime.regex.StepBudget;
 import wulan.state.IndexMetadata;
 
 /** Building and running an analyzer takes bounded work, and gives the same result on any node. */
@@ -176,6 +178,35 @@ class AnalysisLimitsTest {
     Document document = TestSchemas.parseRootDocument(index, "{'title':'x'}");
     assertThat(document.getValues("title")).isEmpty();
     assertThat(document.getValues(MetaFields.UNINDEXED_PATHS)).containsExactly("title");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      true  | 'properties':{'a.b':{'type':'text'}}
+      true  | 'properties':{'a.b':{'type':'keyword','index':false},'c':{'type':'text','copy_to':'a.b'}}
+      false | 'properties':{'a.b':{'type':'text','index':false}}
+      false | 'properties':{'a.b':{'type':'keyword','index':false,'doc_values':false}}
+      false | 'properties':{'a.b':{'type':'text'}},'enabled':false
+      false | 'properties':{'a':{'enabled':false,'properties':{'b':{'type':'text'}}}}
+      false | 'properties':{'a.b':{'type':'text'},'c':{'enabled':false,'properties':{'d':{'type':'text','copy_to':'a.b'}}}}
+      """)
+  void fetchesWithoutALimitOnlyWhatAPrimaryHasAnalyzed(boolean expectedUnlimited, String mapping) {
+    IndexSchema schema =
+        SCHEMAS.getSchema(
+            toVersion2(
+                createIndex(
+                    "{" + mapping + "}",
+                    "{'analysis.analyzer.default.type':'pattern','analysis.analyzer.default.pattern':'-'}")));
+
+    assertThat(schema.getTextOrigin(schema.findField("a.b")))
+        .isEqualTo(
+            expectedUnlimited
+                ? StepBudget.Origin.VALIDATED
+                : StepBudget.Origin.STORED_WITHOUT_LIMIT);
   }
 
   @Test
