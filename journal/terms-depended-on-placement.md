@@ -27,7 +27,7 @@ each count of that partition by a 64-bit hash, in 16 bytes. A checksum of all co
 
 The first version then returned a mixed sum with an error bound, and it skipped the rounds if they might not fit in the timeout or in memory. Now a write or a failed shard
 restarts the rounds on pinned readers, and a memory limit restarts them with smaller partitions. They get as much time as the other rounds of a search, after which it has timed out.
-Pinning the readers from the start would have cost every such search its failover.
+An independent test then found that a node's SIGTERM gave such a search failed shards, because a pinned reader has no other copy. The search now starts again without pinned readers.
 
 **Cost.** Such a search runs once more for every 2 million terms, or more often with little memory. `Terms` and `TermBuckets` each have one more component
 in format version 3. A search that had an inexact sum now takes longer, or is a timeout or a 429.

@@ -36,6 +36,7 @@ import wulan.coordinator.search.SearchMessages.FetchTopHits;
 import wulan.coordinator.search.SearchMessages.RunQuery;
 import wulan.coordinator.search.SearchMessages.StatisticsResult;
 import wulan.runtime.Callback;
+import wulan.runtime.Failure;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.Request;
@@ -59,6 +60,9 @@ final class SearchExecution {
 
   /** After this many failed fetches, nodes return the content of all their top hits. */
   private static final int MAX_DEFERRING_FETCH_FAILURES = 4;
+
+  /** How often a search starts again because its pinned readers have failed. */
+  private static final int MAX_PIN_FAILOVER_COUNT = 3;
 
   /** A node may take this long for many top hits before it counts as silent. */
   private static final long TOP_HITS_SILENCE_NANOS = Nanos.ofSeconds(1);
@@ -87,6 +91,7 @@ final class SearchExecution {
   private final ResponseBudget budget = new ResponseBudget();
   private final Consumer<WulanException> endListener = this::failSearch;
   private final CountingRounds countingRounds = new CountingRounds();
+  private final SearchTargets initialTargets;
   private SearchTargets targets;
   private SearchJob job;
 
@@ -102,6 +107,7 @@ final class SearchExecution {
   /** That of {@link #nodeResults}, while its deferred hits are fetched. */
   private @Nullable Reduction reduction;
 
+  private int pinFailoverCount;
   private int failedFetchCount;
   private boolean completed;
 
@@ -118,6 +124,7 @@ final class SearchExecution {
     this.services = services;
     this.contexts = contexts;
     this.task = task;
+    this.initialTargets = targets;
     this.targets = targets;
     this.request = request;
     // An aborted call to a stalled node keeps this object reachable after the response.
@@ -468,7 +475,7 @@ final class SearchExecution {
 
   /**
    * Repeats the counting rounds after a write or a shard failure between two of them. Readers are
-   * pinned only now, because the search of a pinned shard cannot fail over to another copy.
+   * pinned only now, because the failure of a pinned copy repeats the whole search.
    */
   private void restartCounting() {
     List<Aggregation> aggregations = requireNonNull(countingRounds.restartRounds());
@@ -488,7 +495,41 @@ final class SearchExecution {
                       targets = pinnedTargets.withShards(targets.shards());
                       refineAggregations(aggregations);
                     }),
-            this::failSearch));
+            failure ->
+                runStep(
+                    () -> {
+                      if (!tryRestartUnpinned(failure.getFailure())) {
+                        throw failure;
+                      }
+                    })));
+  }
+
+  /**
+   * Replaces this execution by one that can use other copies, if those could avoid {@code reason}.
+   */
+  private boolean tryRestartUnpinned(Failure reason) {
+    if (pinFailoverCount == MAX_PIN_FAILOVER_COUNT
+        || reason.status() == 400
+        || reason.status() == 429
+        || SearchFailures.isTimeout(reason)) {
+      return false;
+    }
+    completed = true;
+    nodeResults.clear();
+    budget.close();
+    SearchExecution execution =
+        new SearchExecution(
+            services,
+            contexts,
+            task,
+            initialTargets,
+            request,
+            job.nowMillis(),
+            startNanos,
+            callback);
+    execution.pinFailoverCount = pinFailoverCount + 1;
+    execution.startSearch();
+    return true;
   }
 
   /** Fetches the deferred hits that {@code result} lacks, or else continues with inner hits. */
@@ -601,6 +642,11 @@ final class SearchExecution {
                 runStep(
                     () -> {
                       if (peerHint == null && tryCountInSmallerPartitions(shards, outcome)) {
+                        return;
+                      }
+                      if (targets.contextId() != initialTargets.contextId()
+                          && !outcome.failures().isEmpty()
+                          && tryRestartUnpinned(outcome.failures().getFirst().reason())) {
                         return;
                       }
                       failures.addAll(outcome.failures());

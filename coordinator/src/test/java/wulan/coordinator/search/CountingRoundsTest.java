@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 import static wulan.coordinator.search.SimulatedSearchCluster.createFacetRequest;
 
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +66,32 @@ class CountingRoundsTest {
     roundListener = _ -> termDocCount = termDocCount % 3 + 1;
 
     assertExactSum(runSearch());
+  }
+
+  @Test
+  void countsOnOtherCopiesAfterAPinnedCopyFails() {
+    roundListener = _ -> termDocCount = termDocCount % 3 + 1;
+    List<SimulatedSearchCluster.Node> failedNodes = new ArrayList<>();
+    cluster.aggregator =
+        (aggregation, shards) -> {
+          // Only a pinned reader is searched twice.
+          if (failedNodes.isEmpty()
+              && termDocCountsByReader.containsKey(shards.getFirst().reader())) {
+            failedNodes.add(
+                cluster.nodes.stream()
+                    .filter(node -> node.readerReferenceCount > 0)
+                    .findFirst()
+                    .orElseThrow());
+            IntStream.range(0, SHARD_COUNT).forEach(failedNodes.getFirst().failingShards::add);
+          }
+          return countTerms(aggregation, shards);
+        };
+
+    SearchResponse response = runSearch();
+
+    assertThat(failedNodes).hasSize(1);
+    assertThat(response.failures()).isEmpty();
+    assertExactSum(response);
   }
 
   @Test
