@@ -6,6 +6,7 @@ A wildcard, an alias of several indices and a search without an index failed too
 **Cause.** The lookup took the search's index expression as the name of one index. OpenSearch reads the item from each searched index, and uses it only there.
 
 **Fix.** The coordinator resolves the expression, and reads the item from each index. The query gets one clause for each index that has the document, and one for the others.
+An independent test found that the first version lost the routing of an alias in a list or under a wildcard, and then matched nothing. The item is now read through each such alias.
 
 **Cost.** Each index counts as one lookup towards the limit of a request. Such an item with a point in time remains a 400.
 

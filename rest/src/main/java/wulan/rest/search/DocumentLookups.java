@@ -10,6 +10,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,10 @@ import wulan.rest.query.LikedDocument;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
+import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.state.Alias;
+import wulan.state.IndexMetadata;
 
 /**
  * Fills in the documents that {@code terms} and {@code more_like_this} queries refer to, before a
@@ -43,14 +48,15 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
 
   /** An item of {@code more_like_this} with an {@code _id}. */
   private record LikedItem(String id, @Nullable String routing, LikedDocument document) {
-    Lookup createLookup(String index, boolean appliesToAllIndices) {
+    /** The source applies to the index {@code targetName}, or to all indices if that is null. */
+    Lookup createLookup(String index, @Nullable String targetName) {
       return new Lookup(
           new DocumentRead(index, id, routing, true),
           source -> {
-            if (appliesToAllIndices) {
-              document.source().setAll((ObjectNode) source);
+            if (targetName == null) {
+              document.source().removeAll().setAll((ObjectNode) source);
             } else {
-              document.sourcesByIndex().put(index, (ObjectNode) source);
+              document.sourcesByIndex().put(targetName, (ObjectNode) source);
             }
             return source.size();
           });
@@ -185,17 +191,45 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
 
   private static void addIndexLookups(
       Search search, SearchScope scope, List<SearchedShard> shards, int otherLookupCount) {
-    List<String> names = shards.stream().map(shard -> shard.index().name()).distinct().toList();
-    if (names.size() == 1
-        && shards.getFirst().index().aliases().containsKey(scope.toIndexExpression())) {
-      names = List.of(scope.toIndexExpression()); // The alias can have a routing.
-    }
-    checkLookupCount(otherLookupCount + (long) names.size() * search.itemsWithoutIndex.size());
-    for (String name : names) {
+    Map<String, IndexMetadata> indicesByName = new LinkedHashMap<>();
+    shards.forEach(shard -> indicesByName.put(shard.index().name(), shard.index()));
+    long lookupCount = otherLookupCount;
+    for (IndexMetadata index : indicesByName.values()) {
+      Set<String> names = listReadNames(index, scope);
+      lookupCount += (long) names.size() * search.itemsWithoutIndex.size();
+      checkLookupCount(lookupCount);
       for (LikedItem item : search.itemsWithoutIndex) {
-        search.lookups.add(item.createLookup(name, names.size() == 1));
+        for (String name : item.routing() == null ? names : Set.of(index.name())) {
+          search.lookups.add(
+              item.createLookup(name, indicesByName.size() == 1 ? null : index.name()));
+        }
       }
     }
+  }
+
+  /**
+   * Returns the aliases with a routing by which {@code scope} selects {@code index}, or else its
+   * name.
+   */
+  private static Set<String> listReadNames(IndexMetadata index, SearchScope scope) {
+    Set<String> names = new TreeSet<>();
+    for (Alias alias : index.aliases().values()) {
+      if (selectsName(scope, alias.name())) {
+        names.add(alias.indexRouting() == null ? index.name() : alias.name());
+      }
+    }
+    return names.isEmpty() || selectsName(scope, index.name()) ? Set.of(index.name()) : names;
+  }
+
+  private static boolean selectsName(SearchScope scope, String name) {
+    boolean selected = false;
+    for (String pattern : scope.indices()) {
+      boolean excludes = pattern.startsWith("-");
+      if (Wildcards.matchesPattern(excludes ? pattern.substring(1) : pattern, name)) {
+        selected = !excludes;
+      }
+    }
+    return selected;
   }
 
   private static void checkLookupCount(long lookupCount) {
@@ -267,7 +301,7 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
     if (index == null) {
       search.itemsWithoutIndex.add(item);
     } else {
-      search.lookups.add(item.createLookup(index, true));
+      search.lookups.add(item.createLookup(index, null));
     }
   }
 

@@ -93,6 +93,47 @@ class MultiSearchLookupTest {
         .containsExactlyInAnyOrder(expectedIds.split(" "));
   }
 
+  @Test
+  void failsOnlyTheSearchWhoseLikedItemIsMalformed() {
+    String id =
+        sendJson("POST", "/listings/_search/point_in_time?keep_alive=10m", "")
+            .required("pit_id")
+            .asText();
+    String body = "{'pit':{'id':'" + id + "'}," + SIMILAR_LISTINGS.substring(1);
+
+    assertThat(runSearches("/_msearch", "{}", body, HEADER, SIMILAR_LISTINGS))
+        .containsExactly("parsing_exception", "1 hits");
+    assertThat(runSearches("/_msearch", "{}", body, HEADER, "{}"))
+        .containsExactly("parsing_exception", "2 hits");
+  }
+
+  @Test
+  void readsALikedDocumentWithTheRoutingOfEachSelectedAlias() {
+    sendJson(
+        "PUT",
+        "/shops",
+        "{'settings':{'number_of_shards':4},'mappings':{'_routing':{'required':true}},'aliases':{'shop-a':{'routing':'a'},'shop-b':{'routing':'b'}}}");
+    try {
+      sendJson("PUT", "/shop-a/_doc/1", "{'title':'sepeda'}");
+      sendJson("PUT", "/shop-a/_doc/2?refresh", "{'title':'sepeda'}");
+
+      assertThat(
+              runSearches(
+                  "/_msearch",
+                  "{'index':'shop-a'}",
+                  SIMILAR_LISTINGS,
+                  "{'index':'shop-a*'}",
+                  SIMILAR_LISTINGS,
+                  "{'index':'shop-a,shop-b'}",
+                  SIMILAR_LISTINGS,
+                  "{'index':'shop-a,listings'}",
+                  SIMILAR_LISTINGS))
+          .containsExactly("1 hits", "1 hits", "1 hits", "2 hits");
+    } finally {
+      sendJson("DELETE", "/shops", "");
+    }
+  }
+
   private static String createLookup(String index, String path) {
     return "{'query':{'terms':{'title':{'index':'%s','id':'1','path':'%s'}}}}"
         .formatted(index, path);
