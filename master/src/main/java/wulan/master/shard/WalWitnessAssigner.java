@@ -34,7 +34,8 @@ public final class WalWitnessAssigner implements MasterComponent {
   @Override
   public void reconcileState(StateBuilder builder) {
     ClusterState state = builder.getState();
-    if (state.formatVersion() < WalWitnesses.MIN_FORMAT_VERSION) {
+    // The batch that raises the format version is still written in the previous one.
+    if (builder.getBaseState().formatVersion() < WalWitnesses.MIN_FORMAT_VERSION) {
       return;
     }
     Set<ShardId> shardIds = new TreeSet<>(scanned ? Set.of() : state.listShardIds());
