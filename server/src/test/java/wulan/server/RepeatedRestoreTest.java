@@ -73,9 +73,100 @@ class RepeatedRestoreTest {
     assertThat(listRefreshedIds("current")).containsExactly("first");
   }
 
+  @Test
+  void keepsTheRestoredIndexWhenTheClosedOneIsDeleted() throws Exception {
+    backups.send(200, "POST", "/cars/_close", null);
+    copyMasterDuringRestore();
+    finishRestore();
+    backups.writeDocument("cars", "second");
+    forceMaster();
+
+    backups.send(200, "DELETE", "/cars", null);
+    finishRestore();
+
+    backups.send(200, "POST", "/restored-*/_open", null);
+    assertThat(listRefreshedIds("restored-*")).containsExactly("first", "second");
+  }
+
+  @Test
+  void recommendsNoDeletionWhileARestoredShardLacksItsNode() throws Exception {
+    // Without its mount, node-0 does not finish its shard, so the restore does not end.
+    backups.cluster.getOptions(0).repositoryPath = directory.resolve("mount-point");
+    backups.restartMaster();
+    backups.putSetting("cluster.routing.allocation.exclude._name", "null");
+    TestCluster.waitUntil(
+        () ->
+            backups
+                .send(200, "GET", "/_cat/shards?format=json", null)
+                .findValuesAsText("node")
+                .containsAll(List.of("node-0", "node-1")));
+    backups.send(200, "POST", "/cars/_close", null);
+    backups.cluster.sendOk(1, "POST", "/_snapshot/backups/monday/_restore", null);
+    TestCluster.waitUntil(
+        () ->
+            backups.send(200, "GET", "/_snapshot/_progress", null).at("/runs/0/done_shards").asInt()
+                == 1);
+    copyMaster();
+    forceMaster();
+
+    backups.cluster.stopNode(1);
+
+    assertThat(
+            backups
+                .send(200, "GET", "/_cluster/health?wait_for_nodes=1&timeout=90s", null)
+                .toString())
+        .doesNotContainIgnoringCase("delete")
+        .contains("accept-data-loss --index .restore-");
+    assertThat(backups.send(503, "POST", "/cars/_open", null).toString())
+        .doesNotContain("delete index")
+        .contains("force-master");
+  }
+
+  @Test
+  void recommendsNoDeletionAfterAResumedRestoreFails() throws Exception {
+    backups.send(200, "DELETE", "/cars", null);
+    copyMasterDuringRestore();
+    finishRestore();
+    backups.writeDocument("cars", "second");
+    backups.send(200, "DELETE", "/_snapshot/backups/monday", null);
+    forceMaster();
+
+    backups.putSetting("cluster.routing.allocation.exclude._name", "'node-1'");
+    backups.enableAllocation(true);
+    TestCluster.waitUntil(
+        () ->
+            listHealthReasons().stream().filter(reason -> reason.contains("failed")).count() == 2);
+
+    assertThat(listHealthReasons())
+        .allSatisfy(
+            reason ->
+                assertThat(reason)
+                    .doesNotContain("Delete the index")
+                    .contains("store_copies", "accept-data-loss --index cars"));
+    String url = "--url=" + backups.cluster.getUri(0);
+    for (String shard : List.of("--shard=0", "--shard=1")) {
+      assertThat(
+              Wulan.createCommandLine()
+                  .execute(
+                      "admin", "accept-data-loss", "--index=cars", shard, "--node=node-1", url))
+          .isZero();
+    }
+    backups.cluster.waitForGreen();
+    backups.send(200, "GET", "/cars/_doc/first", null);
+    backups.send(200, "GET", "/cars/_doc/second", null);
+  }
+
+  private List<String> listHealthReasons() {
+    return backups.send(200, "GET", "/_cluster/health", null).findValuesAsText("reason");
+  }
+
   private void copyMasterDuringRestore() throws IOException {
     backups.enableAllocation(false);
     backups.send(200, "POST", "/_snapshot/backups/monday/_restore", null);
+    copyMaster();
+  }
+
+  private void copyMaster() throws IOException {
     backups.cluster.stopNode(0);
     OperatorRecoveryTest.copyDirectory(backups.cluster.getDataDirectory(0), masterBackup);
     backups.cluster.startNode(0);

@@ -78,18 +78,22 @@ final class IndexReplacement {
                     .metadata()
                     .withSettings(index.metadata().settings().applyChanges(update.changes())))
             && !staged.hasFailed(state.backups())) {
-          throw createConflict(staged);
+          throw createConflict(state, staged);
         }
       }
     }
   }
 
-  static WulanException createConflict(StagedIndex staged) {
+  static WulanException createConflict(ClusterState state, StagedIndex staged) {
+    String advice =
+        state.mayHaveLostChanges(staged.getUuid())
+            ? "after force-master, the only copy of its documents can be in index"
+            : "to abort the restore and keep that index, delete index";
     return BackupFailures.createConflict(
         staged.run().repository(),
         staged.run().snapshotName(),
-        "is being restored onto the closed index [%s], and opens it when it is done; to abort the restore and keep that index, delete index [%s]"
-            .formatted(staged.getFinalName(), staged.index().metadata().name()));
+        "is being restored onto the closed index [%s], and opens it when it is done; %s [%s]"
+            .formatted(staged.getFinalName(), advice, staged.index().metadata().name()));
   }
 
   /** Deletes the staged indices of {@code run} that are obsolete, and installs the whole ones. */
@@ -99,7 +103,11 @@ final class IndexReplacement {
     for (StagedIndex staged : StagedIndex.listStaged(state, run)) {
       IndexState closed = state.getIndex(staged.replacement().closedIndex());
       if (closed == null || !IndexBlock.CLOSED.isSet(closed.metadata())) {
-        builder.applyChange(new StateChange.RemoveIndex(staged.getUuid()));
+        if (state.mayHaveLostChanges(staged.getUuid())) {
+          detachIndex(builder, staged);
+        } else {
+          builder.applyChange(new StateChange.RemoveIndex(staged.getUuid()));
+        }
       } else if (mustKeepBothIndices(state, staged)) {
         detachIndex(builder, staged);
       } else if (state.backups().isFinished(run) && !staged.hasFailed(state.backups())) {
@@ -140,14 +148,14 @@ final class IndexReplacement {
       name += "-1";
     }
     LOG.warn(
-        "restore of [{}:{}]: force-master can have lost its end, so the closed index [{}] is kept, and the restored index is named [{}]",
+        "restore of [{}:{}]: force-master can have lost its end, so the restored index does not replace [{}], and is named [{}]",
         staged.run().repository(),
         staged.run().snapshotName(),
         staged.getFinalName(),
         name);
     builder.applyChange(
         new StateChange.PutIndex(
-            unstageIndex(builder.getState(), staged)
+            unstageSettings(staged)
                 .withName(name)
                 .withBlock(IndexBlock.CLOSED)
                 .withAliases(new TreeMap<>())));
@@ -236,17 +244,19 @@ final class IndexReplacement {
         .filter(name -> !closed.aliases().containsKey(name))
         .filter(name -> !staged.replacement().sharedAliasNames().contains(name))
         .forEach(aliases.keySet()::remove);
+    return unstageSettings(staged).withName(staged.getFinalName()).withAliases(aliases);
+  }
+
+  /** Returns the metadata of {@code staged} without the settings of {@link #stageIndex}. */
+  private static IndexMetadata unstageSettings(StagedIndex staged) {
     IndexMetadata metadata = staged.index().metadata();
     SortedMap<String, JsonNode> values = new TreeMap<>(metadata.settings().values());
     values.keySet().removeAll(Set.of(IndexBlock.CLOSED.getKey(), IndexSettings.HIDDEN.key()));
     Settings settings = new Settings(values);
     String hiddenValue = staged.replacement().hiddenValue();
-    return metadata
-        .withName(staged.getFinalName())
-        .withSettings(
-            hiddenValue == null
-                ? settings
-                : settings.withSetting(IndexSettings.HIDDEN.key(), hiddenValue))
-        .withAliases(aliases);
+    return metadata.withSettings(
+        hiddenValue == null
+            ? settings
+            : settings.withSetting(IndexSettings.HIDDEN.key(), hiddenValue));
   }
 }

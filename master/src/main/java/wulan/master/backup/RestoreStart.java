@@ -51,7 +51,7 @@ final class RestoreStart {
     for (StagedIndex staged : StagedIndex.listStaged(state)) {
       if (start.indices().stream().anyMatch(index -> index.name().equals(staged.getFinalName()))) {
         if (!staged.hasFailed(state.backups())) {
-          throw IndexReplacement.createConflict(staged);
+          throw IndexReplacement.createConflict(state, staged);
         }
         changes.applyChange(new StateChange.RemoveIndex(staged.getUuid()));
       }

@@ -43,12 +43,13 @@ public final class ShardDescriptions {
               + source
               + "; `wulan admin snapshots` shows the progress"
           : "the restore from %s failed: %s. %s"
-              .formatted(source, outcome.failure(), adviseOnFailedRestore(restore, shardId));
+              .formatted(source, outcome.failure(), adviseOnFailedRestore(state, restore, shardId));
     } else if (routing == null || routing.primaryTerm() == 0) {
       return "the shard is new and waits for a data node to be allocated";
     }
     for (StagedIndex staged : StagedIndex.listStaged(state)) {
-      if (staged.getUuid().equals(shardId.index())) {
+      // Lost state versions can have deleted the closed index, so that the staged one has all data.
+      if (staged.getUuid().equals(shardId.index()) && !state.mayHaveLostChanges(shardId.index())) {
         return "the restored shard waits for its copies on the nodes %s. If they cannot return, delete index [%s], which aborts the restore and keeps the closed index [%s], and then open that index or restore it again"
             .formatted(
                 routing.copies().stream()
@@ -205,7 +206,12 @@ public final class ShardDescriptions {
     return requireNonNull(state.getIndex(shardId.index())).metadata().name();
   }
 
-  private static String adviseOnFailedRestore(BackupRun.Restore restore, ShardId shardId) {
+  private static String adviseOnFailedRestore(
+      ClusterState state, BackupRun.Restore restore, ShardId shardId) {
+    if (state.mayHaveLostChanges(shardId.index())) {
+      return "It can have succeeded before force-master, so this index can have the only copy of later writes. To keep them, choose a node from store_copies in _cluster/allocation/explain and run "
+          + formatOverride(state, shardId, "NODE");
+    }
     BackupRun.RestoredIndex index = restore.indices().get(shardId.index());
     return index == null || index.replacement() == null
         ? "Delete the index, and restore it again or from another snapshot"
