@@ -96,16 +96,22 @@ public final class BlobStores implements BlobStore.Factory {
           definition, "an fs repository needs the option --repository-path on every node");
     }
     Path allowed = repositoryPath.toRealPath();
+    Path basePath = repositoryPath.toAbsolutePath();
     Path directory;
     try {
-      directory = resolveLinks(repositoryPath.toAbsolutePath().resolve(location).normalize());
+      directory = resolveLinks(basePath.resolve(location).normalize());
     } catch (InvalidPathException exception) {
       throw createRefusal(definition, "invalid location: " + exception.getReason());
     }
     if (!directory.startsWith(allowed)) {
       throw createRefusal(definition, "location [" + location + "] is outside --repository-path");
     }
-    return new FileBlobStore(directory);
+    Path configuredPath = basePath.resolve(location).normalize();
+    return new FileBlobStore(
+        directory,
+        otherLocation ->
+            basePath.resolve(otherLocation).normalize().equals(configuredPath)
+                || allowed.resolve(otherLocation).normalize().equals(directory));
   }
 
   /** Returns the real path of {@code path}, whose last names need not exist. */

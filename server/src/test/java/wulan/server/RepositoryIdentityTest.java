@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One repository under two names, and a copy of a repository under the original's name. */
 class RepositoryIdentityTest {
@@ -122,6 +123,49 @@ class RepositoryIdentityTest {
     Files.move(unmounted, location, StandardCopyOption.REPLACE_EXISTING);
     assertThat(backups.takeSnapshot("new/first", "cars").path("state").asText())
         .isEqualTo("SUCCESS");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"backups", "unused"})
+  void refusesEveryRegistrationOfAnUnmountedLocation(String name) throws IOException {
+    String definition = "{'type':'fs','settings':{'location':'%s'}}";
+    backups.send(200, "PUT", "/_snapshot/" + name, definition.formatted(name));
+    Path directory = backups.repositoryPath.resolve(name);
+    Files.createSymbolicLink(directory.resolveSibling("link"), directory);
+    List<String> locations = List.of(name, name + "/", "./" + name, directory.toString(), "link");
+    Path unmounted = Files.move(directory, directory.resolveSibling("unmounted"));
+    Files.createDirectory(directory);
+
+    for (String location : locations) {
+      for (String path : List.of("/_snapshot/" + name, "/_snapshot/other")) {
+        assertThat(backups.send(500, "PUT", path, definition.formatted(location)).toString())
+            .contains("not mounted");
+      }
+    }
+    assertThat(directory).isEmptyDirectory();
+    backups.send(200, "PUT", "/_snapshot/other", definition.formatted("other"));
+
+    Files.move(unmounted, directory, StandardCopyOption.REPLACE_EXISTING);
+    for (String location : locations) {
+      backups.send(200, "PUT", "/_snapshot/" + name, definition.formatted(location));
+    }
+    assertThat(backups.takeSnapshot(name + "/tuesday", "cars").path("state").asText())
+        .isEqualTo("SUCCESS");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A registration does not resolve the symbolic links of a registered location.",
+      withExceptions = AssertionError.class)
+  void refusesTheUnmountedTargetOfARegisteredSymbolicLink() throws IOException {
+    Path directory = backups.repositoryPath.resolve("backups");
+    Files.createSymbolicLink(directory.resolveSibling("link"), directory);
+    backups.registerRepository("backups", "'location':'link'");
+    Files.move(directory, directory.resolveSibling("unmounted"));
+    Files.createDirectory(directory);
+
+    backups.send(
+        500, "PUT", "/_snapshot/backups", "{'type':'fs','settings':{'location':'backups'}}");
   }
 
   @Test

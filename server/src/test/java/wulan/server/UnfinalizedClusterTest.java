@@ -3,7 +3,9 @@ package wulan.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +28,8 @@ class UnfinalizedClusterTest {
             "{'filter':{'more_like_this':{'like':'sepeda','fail_on_unsupported_field':true}}}",
             "/listings/_alias/java",
             regexp,
+            "/listings/_alias/wrapped",
+            createWrappedFilter("{'regexp':{'city':{'value':'j.*','flags_value':255}}}"),
             "/cars",
             "{'aliases':{'java':" + regexp + "}}",
             "/_template/boats",
@@ -39,10 +43,28 @@ class UnfinalizedClusterTest {
                   .contains("finalize-upgrade"));
       cluster.sendExpecting(
           200, "PUT", "/listings/_alias/flagged", "{'filter':{'term':{'flags_value':1}}}");
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/listings/_alias/compatible",
+          createWrappedFilter("{'regexp':{'city':'j.*'}}"));
+      for (String text : new String[] {"not Base64", "text"}) {
+        cluster.sendExpecting(
+            200,
+            "PUT",
+            "/listings/_alias/field",
+            "{'filter':{'match':{'wrapper':{'query':'%s'}}}}".formatted(text));
+      }
 
       cluster.sendOk("POST", "/_cluster/upgrade/_finalize", null);
 
       bodiesByPath.forEach((path, body) -> cluster.sendExpecting(200, "PUT", path, body));
     }
+  }
+
+  private static String createWrappedFilter(String query) {
+    byte[] json = query.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+    return "{'filter':{'bool':{'must':[{'wrapper':{'query':'%s'}}]}}}"
+        .formatted(Base64.getEncoder().encodeToString(json));
   }
 }

@@ -27,6 +27,14 @@ public interface BlobStore {
     return true;
   }
 
+  /**
+   * Returns whether the {@code location} setting of a repository names this store's directory. It
+   * does not access {@code location}, which can be a hung mount.
+   */
+  default boolean matchesLocation(String location) {
+    return false;
+  }
+
   /** Durably stores the first {@code length} bytes. After a failure, a part of them can exist. */
   void writeBlob(String name, byte[] bytes, int length) throws IOException;
 

@@ -2,7 +2,6 @@ package wulan.coordinator.repository;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import wulan.state.backup.BackupState;
 import wulan.state.backup.RepositoryDefinition;
 
@@ -17,12 +16,13 @@ public final class MountCheck {
 
   /**
    * Writes the marker before {@code repository} is registered. With {@code verify}, throws if that
-   * fails, or if the same location is registered in {@code backups} and has lost its root.
+   * fails, or if the same location is registered in {@code backups}, under any name, and has lost
+   * its root or marker.
    */
   public static void prepareRegistration(Repository repository, BackupState backups, boolean verify)
       throws IOException {
     RepositoryDefinition definition = repository.definition();
-    if (verify && isRootExpected(definition, backups)) {
+    if (verify && isRootExpected(repository, backups)) {
       repository.readRoot().checkMounted();
     }
     try {
@@ -61,12 +61,30 @@ public final class MountCheck {
     return !wasUsed && repository.store().hasLocation();
   }
 
-  private static boolean isRootExpected(RepositoryDefinition definition, BackupState backups) {
-    String location = definition.settings().getString("location");
+  private static boolean isRootExpected(Repository repository, BackupState backups)
+      throws IOException {
+    List<String> names =
+        backups.repositories().values().stream()
+            .filter(registered -> hasSameLocation(repository, registered))
+            .map(RepositoryDefinition::name)
+            .toList();
+    if (names.contains(repository.definition().name()) && !isNewRepository(repository, backups)) {
+      return true;
+    }
+    boolean hadRootOrMarker =
+        names.stream()
+            .anyMatch(
+                name ->
+                    backups.repositoriesWithRoot().contains(name)
+                        || backups.repositoriesWithMarker().contains(name));
+    return hadRootOrMarker && !hasMarker(repository);
+  }
+
+  private static boolean hasSameLocation(Repository repository, RepositoryDefinition registered) {
+    String location = registered.settings().getString("location");
     return location != null
-        && backups.repositoriesWithRoot().contains(definition.name())
-        && Objects.equals(
-            location, backups.getRepository(definition.name()).settings().getString("location"));
+        && (location.equals(repository.definition().settings().getString("location"))
+            || repository.store().matchesLocation(location));
   }
 
   private static boolean hasMarker(Repository repository) throws IOException {

@@ -1,9 +1,12 @@
 package wulan.rest.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.Alias;
 import wulan.state.CreateIndexRequest;
@@ -33,16 +36,34 @@ final class AliasCompatibility {
     }
     for (Alias alias : listAliases(request)) {
       JsonNode filter = alias.filter();
+      if (filter == null) {
+        continue;
+      }
+      List<JsonNode> trees =
+          Stream.concat(
+                  Stream.of(filter),
+                  filter.findValues("wrapper").stream().flatMap(AliasCompatibility::decodeWrapper))
+              .toList();
       for (Map.Entry<String, String> option : NEW_OPTIONS) {
-        if (filter != null
-            && filter.findValues(option.getKey()).stream()
-                .anyMatch(query -> query.findValue(option.getValue()) != null)) {
+        if (trees.stream()
+            .flatMap(tree -> tree.findValues(option.getKey()).stream())
+            .anyMatch(query -> query.findValue(option.getValue()) != null)) {
           throw FormatVersions.createNotFinalizedError(
               "[%s] in the filter of alias [%s]".formatted(option.getValue(), alias.name()),
               MIN_FORMAT_VERSION,
               formatVersion);
         }
       }
+    }
+  }
+
+  private static Stream<JsonNode> decodeWrapper(JsonNode wrapper) {
+    try {
+      byte[] json = Base64.getDecoder().decode(wrapper.path("query").asText());
+      return Stream.of(Json.parseRequest(json, 0, json.length));
+    } catch (IllegalArgumentException | WulanException _) {
+      // The filter has passed the query parser, so this is a field with the name "wrapper".
+      return Stream.empty();
     }
   }
 
