@@ -19,6 +19,7 @@ import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
 import wulan.replication.StoredDocument;
 import wulan.runtime.Callback;
+import wulan.runtime.Failure;
 import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
@@ -88,6 +89,12 @@ public final class RefreshedReader {
         reads.get(outcomes.size()),
         preference,
         outcome -> {
+          Failure rejection = outcome.failure();
+          // Each further search would wait as long for its own rejection.
+          if (rejection != null && rejection.status() == 429) {
+            callback.onFailure(rejection.toException());
+            return;
+          }
           try {
             budget.reserveBytes(StoredDocument.countSourceBytes(outcome.document()));
           } catch (WulanException failure) {

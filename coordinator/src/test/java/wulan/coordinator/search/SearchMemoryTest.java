@@ -13,7 +13,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.document.DocumentRead;
 import wulan.api.search.SearchResponse;
+import wulan.coordinator.document.RefreshedReader;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
@@ -127,6 +129,31 @@ class SearchMemoryTest {
     cluster.bucketKey = "x".repeat(150_000);
 
     assertThat(runSearches(cluster.nodes)).hasSize(cluster.nodes.size()).containsOnly(200);
+  }
+
+  @Test
+  void rejectedSearchEndsAMultiGetThatIsNotRealtime() {
+    cluster.maxSearchedShardCount = 0;
+    Node node = cluster.getClientNode();
+    String index = node.getState().indices().values().iterator().next().metadata().name();
+    List<DocumentRead> reads = Collections.nCopies(25, new DocumentRead(index, "1", null, true));
+    List<Integer> statuses = new ArrayList<>();
+    node.runtime
+        .getLane(Lane.Kind.DATA)
+        .scheduler()
+        .executeTask(
+            () ->
+                new RefreshedReader(node.runtime, node, node.coordinator)
+                    .readDocuments(
+                        reads,
+                        Preference.NONE,
+                        Callback.createCallback(
+                            _ -> statuses.add(200),
+                            failure -> statuses.add(failure.getFailure().status()))));
+
+    cluster.simulation.runFor(Nanos.ofSeconds(20));
+
+    assertThat(statuses).containsExactly(429);
   }
 
   /** Starts one search on each of {@code coordinators} at once, and returns the statuses. */
