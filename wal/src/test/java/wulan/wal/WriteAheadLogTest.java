@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Disk;
 import wulan.runtime.Nanos;
@@ -119,7 +120,7 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void groupThatWasTakenForATornTailIsNeverReplayed() throws IOException {
+  void groupThatWasTakenForATornTailIsNotReplayedAfterALaterOne() throws IOException {
     WriteAheadLog log = openLog();
     long first = appendDurably(log, new byte[] {1});
     long offset = Positions.getOffset(appendDurably(log, new byte[] {2})) + 8;
@@ -134,6 +135,25 @@ class WriteAheadLogTest {
 
     assertThat(replayed).containsOnlyKeys(first, last);
     assertThat(corruptionCount).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/revived-wal-group.md", withExceptions = AssertionError.class)
+  void groupThatAnIdleProcessTookForATornTailIsNotReplayed() throws IOException {
+    WriteAheadLog log = openLog();
+    long first = appendDurably(log, new byte[] {1});
+    long offset = Positions.getOffset(appendDurably(log, new byte[] {2})) + 8;
+    machine.killProcess();
+    Disk directory = machine.getDisk().getRoot().openDirectory("wal");
+    directory.openFile("segment-0000000001").writeBytes(offset, ByteBuffer.wrap(new byte[] {9}));
+    openLog();
+    simulation.runFor(TIMEOUT_NANOS);
+    machine.killProcess();
+    directory.openFile("segment-0000000001").writeBytes(offset, ByteBuffer.wrap(new byte[] {2}));
+
+    openLog();
+
+    assertThat(replayed).containsOnlyKeys(first);
   }
 
   @Test
