@@ -110,14 +110,19 @@ record GracefulStop(
     waitWhile(condition, timeoutNanos - (System.nanoTime() - startNanos));
   }
 
+  /** An elected master that has recorded its shutdown is offline, but waits for the other stops. */
   private boolean isQuorumStopping() {
+    ClusterState state = services.getClusterService().getClusterView().getState();
+    NodeId localId = services.getRuntime().getIdentity().id();
     List<NodeId> masters =
-        services.getClusterService().getClusterView().getState().nodes().values().stream()
+        state.nodes().values().stream()
             .filter(NodeInfo::masterEligible)
             .map(NodeInfo::getId)
             .toList();
     return !remainsQuorum(masters)
-        && listOtherOnlineNodes().stream()
+        && state.nodes().values().stream()
+            .filter(node -> !node.getId().equals(localId))
+            .filter(node -> node.online() || node.getId().equals(state.masterId()))
             .anyMatch(node -> node.masterEligible() && node.shuttingDown());
   }
 

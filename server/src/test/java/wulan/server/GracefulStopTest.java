@@ -16,15 +16,16 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GracefulStopTest {
   @TempDir Path directory;
 
   /** Only a recorded clean shutdown lets one copy start without the other. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void masterOutlastsTheDataNodesInAStopOfTheWholeCluster(boolean loadBalanced) throws Exception {
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void masterOutlastsTheDataNodesInAStopOfTheWholeCluster(
+      boolean loadBalanced, boolean masterStopsFirst) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, "--shutdown-grace", "6s")) {
       cluster.sendOk("PUT", "/_cluster/drain/node-0", null);
       cluster.sendOk("PUT", "/listings/_doc/1", "{}");
@@ -38,6 +39,15 @@ class GracefulStopTest {
           var _ =
               executor.submit(
                   () -> {
+                    if (masterStopsFirst && index > 0) {
+                      TestCluster.waitUntil(
+                          () ->
+                              cluster
+                                      .sendOk(index, "GET", "/_cluster/health?local=true", null)
+                                      .path("number_of_nodes")
+                                      .asInt()
+                                  < 3);
+                    }
                     cluster.stopNodeGracefully(index);
                     return null;
                   });
