@@ -71,8 +71,22 @@ public final class FrameFile<T> {
     this.codec = RecordCodec.getCodec(type);
   }
 
-  /** Reads the file, and makes what it read durable. The next write must be a rewrite. */
+  /**
+   * Fsyncs and reads the file. A last record whose own fsync failed can still be lost with the page
+   * cache. The next write must be a rewrite.
+   */
   public Content<T> readRecords() throws IOException {
+    return readFrames(false);
+  }
+
+  /**
+   * Like {@link #readRecords}, but writes the last frame again, so that all records are durable.
+   */
+  Content<T> recoverRecords() throws IOException {
+    return readFrames(true);
+  }
+
+  private Content<T> readFrames(boolean rewritesLastFrame) throws IOException {
     if (!disk.listFiles().contains(name)) {
       return new Content<>(List.of(), false);
     }
@@ -89,6 +103,7 @@ public final class FrameFile<T> {
     }
     List<T> records = new ArrayList<>();
     int offset = Integer.BYTES;
+    int lastFrameOffset = offset;
     for (int length = measureFrame(bytes, offset);
         length > 0;
         length = measureFrame(bytes, offset)) {
@@ -98,7 +113,17 @@ public final class FrameFile<T> {
           layoutVersion == 1
               ? codec.decodeValue(payload, FormatVersions.FIRST)
               : codec.decodeVersioned(payload, "file " + name));
+      lastFrameOffset = offset;
       offset += FRAME_HEADER_BYTES + length;
+    }
+    if (rewritesLastFrame && !records.isEmpty()) {
+      // A failed fsync can leave its pages cached and marked clean, so that no later one writes
+      // them.
+      try (DiskFile existingFile = disk.openFile(name)) {
+        existingFile.writeBytes(
+            lastFrameOffset, bytes.slice(lastFrameOffset, offset - lastFrameOffset));
+        existingFile.syncFile();
+      }
     }
     // The first frame is durable before the file has its name, so it is never torn.
     boolean damaged =

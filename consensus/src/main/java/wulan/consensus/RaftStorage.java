@@ -64,7 +64,7 @@ final class RaftStorage {
     scheduler = lane.scheduler();
     executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
     file = openFile(runtime.getDisk());
-    FrameFile.Content<LogRecord> content = file.readRecords();
+    FrameFile.Content<LogRecord> content = file.recoverRecords();
     damaged = content.damaged();
     content.records().forEach(this::replayRecord);
     witnesses = new WitnessSet(targets.witnesses(), targets.writeQuorum());

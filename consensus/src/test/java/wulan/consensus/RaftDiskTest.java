@@ -329,6 +329,55 @@ class RaftDiskTest {
   }
 
   @Test
+  void recordReadAfterAFailedFsyncSurvivesPowerLoss() throws IOException {
+    for (int seed = 0; seed < 10; seed++) {
+      Simulation simulation = new Simulation(seed);
+      SimulatedMachine machine = simulation.addMachine("voter");
+      RaftStorage storage = new RaftStorage(machine.startProcess(), () -> {});
+      storage.putEntry(new LogEntry(1, 1, null, new byte[1]));
+      simulation.runFor(Nanos.ofSeconds(1));
+      machine.getDisk().failNextSync();
+      storage.putEntry(
+          new LogEntry(1, 2, null, "x".repeat(10_000).getBytes(StandardCharsets.UTF_8)));
+      simulation.runUntil(() -> !machine.isRunning(), RaftGroup.TIMEOUT_NANOS);
+      RaftStorage restarted = new RaftStorage(machine.startProcess(), () -> {});
+      assertThat(restarted.getLog().getLastIndex()).isEqualTo(2);
+
+      machine.losePower();
+
+      assertThat(new RaftStorage(machine.startProcess(), () -> {}).getSyncedSequence())
+          .isEqualTo(restarted.getSyncedSequence());
+    }
+  }
+
+  /** The restarted leader stores the sequence number that the follower reports as its mark. */
+  @Test
+  void failedFsyncAndLaterPowerLossDoNotMakeADiskLookOld() {
+    for (int seed = 0; seed < 10; seed++) {
+      RaftGroup group = new RaftGroup(seed, 3, 0);
+      Voter leader = group.awaitLeader();
+      Voter follower = group.listFollowers().getFirst();
+      Voter wiped = group.listFollowers().getLast();
+      wiped.machine.killProcess();
+      follower.machine.getDisk().failNextSync();
+      leader.proposeEntry("only in the page cache");
+      group.runUntil(() -> !follower.machine.isRunning());
+      follower.startVoter();
+      group.network.partitionNetwork(List.of(follower.getAddress()), List.of(wiped.getAddress()));
+      wiped.restartWithDisk(new SimulatedDisk());
+      leader.restartWithDisk(leader.machine.getDisk());
+      group.runUntil(() -> leader.raft.findVoterWaitReason() == null);
+      assertThat(follower.raft.findVoterWaitReason()).contains("waiting for the voters");
+
+      follower.machine.losePower();
+      follower.startVoter();
+      group.network.healPartitions();
+
+      group.awaitConvergence();
+    }
+  }
+
+  @Test
   void soleVoterRestartsAfterItsSecondRecoveryFromOneBackup() throws IOException {
     RaftGroup group = new RaftGroup(12, 1, 2);
     Voter voter = group.awaitLeader();
