@@ -16,7 +16,7 @@ An empty root instead of the marker was rejected: one registration before the mo
 
 **Limits.** A first registration without the mount is the same as that of a local directory. If 0.2.0 registered the mount point itself, its state does not say which
 of several repositories has had a snapshot, so the master must read the mounted repository once after the finalization
-(`refusesAnEmptyMountPointOfOneOfSeveralRepositories` is expected to fail).
+([open](mount-point-of-an-earlier-release.md)).
 
 **Cost.** An emptied directory needs a registration with `verify=false`. An unused repository of 0.2.0 must be registered again if it was never verified, or replaced
 the cluster's only other one. The master reads a repository without a root once more every 30 s. Format version 3 has one more request and one more state change.

@@ -8,9 +8,7 @@ snapshot yet, or if `location` had a trailing slash or was absolute. The next sn
 **Fix.** It compares normalized paths with those of all registered repositories, and requires a root or a marker if the state records either for one of them.
 A repository that 0.2.0 registered gets the same check as in every other request.
 
-**Limit.** The symbolic links of an already registered location are not resolved, because a hung mount would then block the registration of every other repository.
-So a bare mount point is accepted if it was registered through a link, and is now registered by its target or through another link
-(`refusesTheUnmountedTargetOfARegisteredSymbolicLink` is expected to fail).
+A [later fix](repository-registered-through-a-link.md) also resolves the symbolic links of the registered locations.
 
 **Cost.** A registered directory that was emptied on purpose needs `verify=false` also before its first snapshot, and under another name.
 So does a repository of 0.2.0 whose directory was never created.

@@ -24,4 +24,4 @@ the same as after a crash at the time of the backup. That is so on one machine, 
 - A commit waits up to 1.1 s while all witnesses are silent and not yet offline.
 - The restart rule needs format version 3, because a log of 0.2.0 can name a forgotten witness.
 
-**Tests.** `SoleMasterTest`.
+**Tests.** `SoleMasterTest`. Its `currentDiskWaitsForAnAbsentWitness` shows the intended wait, and `oldDiskWaitsForTheOnlyWitnessWithTheMark` the loss that the wait prevents.

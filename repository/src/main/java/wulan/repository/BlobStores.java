@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -106,12 +107,31 @@ public final class BlobStores implements BlobStore.Factory {
     if (!directory.startsWith(allowed)) {
       throw createRefusal(definition, "location [" + location + "] is outside --repository-path");
     }
-    Path configuredPath = basePath.resolve(location).normalize();
-    return new FileBlobStore(
-        directory,
-        otherLocation ->
-            basePath.resolve(otherLocation).normalize().equals(configuredPath)
-                || allowed.resolve(otherLocation).normalize().equals(directory));
+    return new FileBlobStore(directory);
+  }
+
+  @Override
+  public String resolveLocation(RepositoryDefinition definition) {
+    Path basePath = Objects.requireNonNull(repositoryPath).toAbsolutePath();
+    Path path = basePath.resolve(requireSetting(definition, "location")).normalize();
+    try {
+      return resolveDanglingLinks(path).toString();
+    } catch (IOException _) {
+      // A cyclic link or a denied directory leads to no other repository.
+      return path.toString();
+    }
+  }
+
+  /** As {@link #resolveLinks}, but also follows a link whose target an unmount has removed. */
+  private static Path resolveDanglingLinks(Path path) throws IOException {
+    try {
+      return path.toRealPath();
+    } catch (NoSuchFileException _) {
+      Path parent = resolveDanglingLinks(Objects.requireNonNull(path.getParent()));
+      return Files.isSymbolicLink(path)
+          ? resolveDanglingLinks(parent.resolve(Files.readSymbolicLink(path)))
+          : parent.resolve(path.getFileName()).normalize();
+    }
   }
 
   /** Returns the real path of {@code path}, whose last names need not exist. */

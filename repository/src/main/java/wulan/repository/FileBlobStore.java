@@ -19,7 +19,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.repository.BlobStore;
@@ -47,25 +46,14 @@ final class FileBlobStore implements BlobStore {
   private static final int IO_BYTES = 1 << 20;
 
   private final Path root;
-  private final Predicate<String> locationMatcher;
 
   FileBlobStore(Path root) {
-    this(root, root.toString()::equals);
-  }
-
-  FileBlobStore(Path root, Predicate<String> locationMatcher) {
     this.root = root;
-    this.locationMatcher = locationMatcher;
   }
 
   @Override
   public boolean hasLocation() {
     return Files.isDirectory(root);
-  }
-
-  @Override
-  public boolean matchesLocation(String location) {
-    return locationMatcher.test(location);
   }
 
   @Override

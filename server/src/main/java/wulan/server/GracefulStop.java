@@ -60,6 +60,14 @@ record GracefulStop(
   private static final long OTHER_STOP_TIMEOUT_NANOS =
       4 * STEP_TIMEOUT_NANOS + SHUTDOWN_RECORD_TIMEOUT_NANOS;
 
+  /**
+   * Returns the longest stop: that of a master which runs its own steps, and then waits for a node
+   * that has just begun its grace period. A service manager must wait for longer.
+   */
+  static long computeMaxStopNanos(long graceNanos) {
+    return 2 * (graceNanos + OTHER_STOP_TIMEOUT_NANOS + QUIET_NANOS) + PUBLICATION_NANOS;
+  }
+
   /** The copies stay in sync until the clients have left, which keeps their shards redundant. */
   void stopNode() {
     releaseClients();

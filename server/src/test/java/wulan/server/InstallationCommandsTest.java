@@ -13,7 +13,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import wulan.runtime.NodeAddress;
+import wulan.server.launcher.ClusterOptions;
+import wulan.server.launcher.Manifest;
+import wulan.server.launcher.NodeProcess;
 import wulan.server.security.CertificateAuthority;
 
 /** Checks the commands of the operator's manual. */
@@ -49,6 +54,44 @@ class InstallationCommandsTest {
         .isEqualTo(version);
     assertThat(Wulan.class.getAnnotation(Command.class).version())
         .containsExactly("Wulan Search " + version);
+  }
+
+  @Test
+  void launchedNodesHaveTheClusterOptionsOfTheDocumentedMasters() throws IOException {
+    NodeOptions master = parseOptions(new NodeOptions(), readArguments("node"));
+    List<NodeProcess> nodes =
+        Manifest.planCluster(parseOptions(new ClusterOptions(), readArguments("cluster start")))
+            .nodes();
+
+    assertThat(nodes).isNotEmpty();
+    for (NodeProcess node : nodes) {
+      List<String> command = node.command();
+      NodeOptions options =
+          parseOptions(
+              new NodeOptions(), command.subList(command.indexOf("node") + 1, command.size()));
+      assertThat(options.clusterName).isEqualTo(master.clusterName);
+      assertThat(options.masterAddresses).isEqualTo(master.masterAddresses);
+      assertThat(options.securityDirectory).isEqualTo(master.securityDirectory);
+    }
+  }
+
+  /** Returns the unquoted arguments of the first example of {@code subcommand} in the manual. */
+  private static List<String> readArguments(String subcommand) throws IOException {
+    String text =
+        findText("docs/operations.md", "(?s)\n    bin/wulan " + subcommand + " (.*?)\n\n");
+    return Pattern.compile("(\"[^\"]*\"|\\S)+")
+        .matcher(text.replace("\\\n", ""))
+        .results()
+        .map(argument -> argument.group().replace("\"", ""))
+        .toList();
+  }
+
+  private static <T> T parseOptions(T options, List<String> arguments) {
+    new CommandLine(options)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(NodeAddress.class, NodeAddress::parseAddress)
+        .parseArgs(arguments.toArray(String[]::new));
+    return options;
   }
 
   private static String findText(String file, String pattern) throws IOException {

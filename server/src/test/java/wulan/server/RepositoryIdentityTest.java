@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One repository under two names, and a copy of a repository under the original's name. */
 class RepositoryIdentityTest {
@@ -153,19 +152,40 @@ class RepositoryIdentityTest {
         .isEqualTo("SUCCESS");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A registration does not resolve the symbolic links of a registered location.",
-      withExceptions = AssertionError.class)
-  void refusesTheUnmountedTargetOfARegisteredSymbolicLink() throws IOException {
-    Path directory = backups.repositoryPath.resolve("backups");
-    Files.createSymbolicLink(directory.resolveSibling("link"), directory);
-    backups.registerRepository("backups", "'location':'link'");
-    Files.move(directory, directory.resolveSibling("unmounted"));
-    Files.createDirectory(directory);
+  /** The unmount leaves a dangling link if {@code location} is below the mount point. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mount", "mount/market"})
+  void refusesTheUnmountedTargetOfARegisteredSymbolicLink(String location) throws IOException {
+    String definition = "{'type':'fs','settings':{'location':'%s'}}";
+    Path mountPoint = backups.repositoryPath.resolve("mount");
+    Path directory = Files.createDirectories(backups.repositoryPath.resolve(location));
+    Files.createSymbolicLink(mountPoint.resolveSibling("absolute"), directory);
+    Files.createSymbolicLink(mountPoint.resolveSibling("relative"), Path.of("absolute"));
+    backups.registerRepository("linked", "'location':'relative'");
+    backups.takeSnapshot("linked/monday", "cars");
+    Path unmounted = Files.move(mountPoint, mountPoint.resolveSibling("unmounted"));
+    Files.createDirectory(mountPoint);
 
-    backups.send(
-        500, "PUT", "/_snapshot/backups", "{'type':'fs','settings':{'location':'backups'}}");
+    for (String path : List.of("/_snapshot/linked", "/_snapshot/other")) {
+      assertThat(backups.send(500, "PUT", path, definition.formatted(location)).toString())
+          .contains("not mounted");
+      backups.send(500, "PUT", path, definition.formatted("absolute"));
+    }
+    assertThat(mountPoint).isEmptyDirectory();
+    backups.send(200, "PUT", "/_snapshot/other", definition.formatted("other"));
+
+    Files.move(unmounted, mountPoint, StandardCopyOption.REPLACE_EXISTING);
+    backups.send(200, "PUT", "/_snapshot/linked", definition.formatted(location));
+    assertThat(backups.listSnapshots("linked")).containsExactly("monday");
+  }
+
+  @Test
+  void registersANewDirectoryBesideALocationWithACyclicLink() throws IOException {
+    Path directory = backups.repositoryPath.resolve("backups");
+    Files.move(directory, directory.resolveSibling("moved"));
+    Files.createSymbolicLink(directory, directory);
+
+    backups.send(200, "PUT", "/_snapshot/new", "{'type':'fs','settings':{'location':'new'}}");
   }
 
   @Test

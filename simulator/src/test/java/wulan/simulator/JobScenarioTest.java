@@ -309,6 +309,31 @@ class JobScenarioTest {
     assertThat(writeDocument("a")).isEqualTo(2);
   }
 
+  /** A primary cannot learn whether the alias has moved, so it keeps its hold. */
+  @Test
+  void heldWriteWaitsForAMasterAndExecutesOnce() {
+    Job job = startJob(SWAP, Double.POSITIVE_INFINITY);
+    NodeProcess primary = getPrimary().getProcess();
+    simulation.runUntil(
+        () -> IndexSwap.hasPhase(primary.getState().getIndex("old").metadata(), Phase.HELD),
+        TIMEOUT_NANOS);
+    List<SimulatedNode> masters = checked.cluster.listMasters();
+    List<Runnable> restarts = masters.stream().map(checked.supervisor::holdNode).toList();
+    masters.forEach(node -> node.getMachine().losePower());
+    List<Object> outcomes = new ArrayList<>();
+
+    primary.executeTask(
+        () -> sendWrite(primary, "a", Callback.createCallback(outcomes::add, outcomes::add)));
+    simulation.runFor(Nanos.ofSeconds(15));
+    assertThat(outcomes).isEmpty();
+
+    restarts.forEach(Runnable::run);
+    simulation.runUntil(() -> !outcomes.isEmpty(), TIMEOUT_NANOS);
+    assertThat(outcomes).containsExactly(2L);
+    assertThat(waitForOutcome(job).swapped()).isTrue();
+    assertThat(readVersion("new", "a")).isEqualTo(2);
+  }
+
   /** The search of the simulator's engine returns the documents in the order of their IDs. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -637,6 +662,10 @@ class JobScenarioTest {
   }
 
   private void sendWrite(String id, Callback<Long> callback) {
+    sendWrite(getClient(), id, callback);
+  }
+
+  private static void sendWrite(NodeProcess coordinator, String id, Callback<Long> callback) {
     DocumentWrite write =
         new DocumentWrite(
             "listings",
@@ -645,7 +674,7 @@ class JobScenarioTest {
             new WriteItem.Index(Json.toBytes(Json.createObject())),
             WriteItem.Condition.NONE,
             true);
-    getClient()
+    coordinator
         .services()
         .getDocumentCoordinator()
         .writeDocuments(

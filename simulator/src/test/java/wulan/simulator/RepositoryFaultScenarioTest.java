@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import wulan.coordinator.repository.Repository;
 import wulan.coordinator.repository.SnapshotEntry;
 import wulan.coordinator.snapshot.RestoreSpec;
+import wulan.coordinator.snapshot.SnapshotService;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Ids;
@@ -191,6 +192,42 @@ class RepositoryFaultScenarioTest {
     assertThat(failure).contains("has not responded", "were aborted");
     assertThat(getState().backups().runs()).isEmpty();
     assertThat(getState().backups().repositories()).containsOnlyKeys("backups");
+  }
+
+  @Test
+  void registersANewDirectoryWhileAllThreadsOfAnotherAreStalled() {
+    startCluster(1);
+    RepositoryDefinition stalled = defineDirectory("stalled");
+    submitRequest(new BackupRequest.PutRepository(2, "stalled", stalled));
+    checked.cluster.getRepository().stallRepository("stalled");
+    SnapshotService service = getClient().services().getSnapshotService();
+
+    Unit result =
+        checked.simulation.awaitResult(
+            done ->
+                getClient()
+                    .executeTask(
+                        () -> {
+                          for (int taskCount = 0; taskCount < 64; taskCount++) {
+                            service
+                                .getClient()
+                                .runTask(
+                                    stalled,
+                                    Repository::readRoot,
+                                    Callback.createCallback(_ -> {}, _ -> {}));
+                          }
+                          service
+                              .getRegistrationCheck()
+                              .prepareRegistration(
+                                  defineDirectory("new"), getState().backups(), true, done);
+                        }),
+            Nanos.ofSeconds(6));
+
+    assertThat(result).isEqualTo(Unit.INSTANCE);
+  }
+
+  private static RepositoryDefinition defineDirectory(String name) {
+    return new RepositoryDefinition(name, "fs", Settings.EMPTY.withSetting("location", name));
   }
 
   @Test

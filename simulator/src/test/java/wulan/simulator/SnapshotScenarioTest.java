@@ -214,6 +214,48 @@ class SnapshotScenarioTest {
     assertThat(listSnapshots()).hasSize(2).startsWith(original);
   }
 
+  /** The elected master of a copy can fail before it has recorded its own fingerprint. */
+  @Test
+  void nextMasterOfACopyCommitsNoSnapshotThatRanDuringTheCopy() throws IOException {
+    SnapshotEntry original = restartFollowersFromCopiesDuringASnapshot();
+
+    SimulatedNode leader = checked.cluster.findLeader().node();
+    var _ = checked.supervisor.holdNode(leader);
+    leader.getMachine().killProcess();
+    holdTransfers(false);
+    checked.simulation.runFor(3 * MINUTE_NANOS);
+
+    assertThat(listSnapshots()).hasSizeGreaterThan(1).startsWith(original);
+  }
+
+  @Test
+  void movedFollowersFailNoSnapshotAndChangeTheOwnerAfterIt() throws IOException {
+    SnapshotEntry original = restartFollowersFromCopiesDuringASnapshot();
+
+    holdTransfers(false);
+    checked.simulation.runFor(3 * MINUTE_NANOS);
+
+    assertThat(listSnapshots())
+        .hasSize(2)
+        .allMatch(entry -> entry.getState() == SnapshotEntry.State.SUCCESS)
+        .anyMatch(entry -> entry.runId() == original.runId());
+  }
+
+  private SnapshotEntry restartFollowersFromCopiesDuringASnapshot() throws IOException {
+    holdTransfers(true);
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(MINUTE_NANOS);
+    SimulatedNode leader = checked.cluster.findLeader().node();
+    for (SimulatedNode node : checked.cluster.listMasters()) {
+      if (!node.equals(leader)) {
+        restartFromCopy(node);
+        checked.simulation.runFor(Nanos.ofSeconds(20));
+      }
+    }
+    assertThat(listSnapshots().getLast().getState()).isEqualTo(SnapshotEntry.State.IN_PROGRESS);
+    return listSnapshots().getLast();
+  }
+
   private void holdTransfers(boolean held) {
     checked
         .cluster
@@ -222,10 +264,12 @@ class SnapshotScenarioTest {
   }
 
   private void restartMastersFromCopies() {
-    for (SimulatedNode node : checked.cluster.listMasters()) {
-      node.getMachine().killProcess();
-      node.getMachine().replaceDisk(node.getMachine().getDisk().copyDisk());
-    }
+    checked.cluster.listMasters().forEach(SnapshotScenarioTest::restartFromCopy);
+  }
+
+  private static void restartFromCopy(SimulatedNode node) {
+    node.getMachine().killProcess();
+    node.getMachine().replaceDisk(node.getMachine().getDisk().copyDisk());
   }
 
   private Repository takeSnapshotOfClone(long runId) throws IOException {

@@ -1,5 +1,7 @@
 package wulan.coordinator.repository;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -17,6 +19,14 @@ public interface BlobStore {
   interface Factory {
     /** Throws a 400 if the definition is invalid, or not allowed on this node. */
     BlobStore openStore(RepositoryDefinition definition) throws IOException;
+
+    /**
+     * Returns a path that is equal for all {@code fs} repositories in one directory, which need not
+     * exist. Blocks.
+     */
+    default String resolveLocation(RepositoryDefinition definition) {
+      return requireNonNull(definition.findLocation());
+    }
   }
 
   /** The content of a register, and a tag that no other content of it has had. */
@@ -25,14 +35,6 @@ public interface BlobStore {
   /** Returns false if the storage is a directory that does not exist. */
   default boolean hasLocation() throws IOException {
     return true;
-  }
-
-  /**
-   * Returns whether the {@code location} setting of a repository names this store's directory. It
-   * does not access {@code location}, which can be a hung mount.
-   */
-  default boolean matchesLocation(String location) {
-    return false;
   }
 
   /** Durably stores the first {@code length} bytes. After a failure, a part of them can exist. */

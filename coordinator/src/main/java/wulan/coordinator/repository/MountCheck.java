@@ -2,6 +2,7 @@ package wulan.coordinator.repository;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import wulan.state.backup.BackupState;
 import wulan.state.backup.RepositoryDefinition;
 
@@ -18,11 +19,14 @@ public final class MountCheck {
    * Writes the marker before {@code repository} is registered. With {@code verify}, throws if that
    * fails, or if the same location is registered in {@code backups}, under any name, and has lost
    * its root or marker.
+   *
+   * @param names those under which the location is registered in {@code backups}
    */
-  public static void prepareRegistration(Repository repository, BackupState backups, boolean verify)
+  public static void prepareRegistration(
+      Repository repository, BackupState backups, Set<String> names, boolean verify)
       throws IOException {
     RepositoryDefinition definition = repository.definition();
-    if (verify && isRootExpected(repository, backups)) {
+    if (verify && isRootExpected(repository, backups, names)) {
       repository.readRoot().checkMounted();
     }
     try {
@@ -53,38 +57,31 @@ public final class MountCheck {
     } else if (backups.repositoriesWithMarker().contains(definition.name())) {
       return false;
     }
-    // Release 0.2.0 wrote no marker, but its verification created the directory. Its ended runs
-    // name no repository.
-    boolean wasUsed =
-        backups.repositories().size() == 1
-            && backups.endedRuns().stream().anyMatch(end -> end.failure() == null);
-    return !wasUsed && repository.store().hasLocation();
+    // Release 0.2.0 wrote no marker, but its verification created the directory.
+    return !wasUsed(backups, definition.name()) && repository.store().hasLocation();
   }
 
-  private static boolean isRootExpected(Repository repository, BackupState backups)
-      throws IOException {
-    List<String> names =
-        backups.repositories().values().stream()
-            .filter(registered -> hasSameLocation(repository, registered))
-            .map(RepositoryDefinition::name)
-            .toList();
+  /** Uses only what release 0.2.0 records. Its ended runs name no repository; its deletions do. */
+  private static boolean wasUsed(BackupState backups, String name) {
+    return (backups.repositories().size() == 1
+            && backups.endedRuns().stream().anyMatch(end -> end.failure() == null))
+        || backups.droppedSnapshots().stream().anyMatch(drop -> drop.repository().equals(name));
+  }
+
+  private static boolean isRootExpected(
+      Repository repository, BackupState backups, Set<String> names) throws IOException {
     if (names.contains(repository.definition().name()) && !isNewRepository(repository, backups)) {
       return true;
     }
-    boolean hadRootOrMarker =
-        names.stream()
-            .anyMatch(
-                name ->
-                    backups.repositoriesWithRoot().contains(name)
-                        || backups.repositoriesWithMarker().contains(name));
-    return hadRootOrMarker && !hasMarker(repository);
-  }
-
-  private static boolean hasSameLocation(Repository repository, RepositoryDefinition registered) {
-    String location = registered.settings().getString("location");
-    return location != null
-        && (location.equals(repository.definition().settings().getString("location"))
-            || repository.store().matchesLocation(location));
+    for (String name : names) {
+      Repository registered =
+          new Repository(
+              backups.getRepository(name), repository.store(), repository.formatVersion());
+      if (!isNewRepository(registered, backups)) {
+        return !hasMarker(repository);
+      }
+    }
+    return false;
   }
 
   private static boolean hasMarker(Repository repository) throws IOException {

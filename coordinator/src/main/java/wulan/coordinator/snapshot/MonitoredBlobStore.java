@@ -49,11 +49,6 @@ record MonitoredBlobStore(BlobStore store, AtomicLong callCount) implements Blob
   }
 
   @Override
-  public boolean matchesLocation(String location) {
-    return store.matchesLocation(location);
-  }
-
-  @Override
   public void writeBlob(String name, byte[] bytes, int length) throws IOException {
     runAction(() -> store.writeBlob(name, bytes, length));
   }

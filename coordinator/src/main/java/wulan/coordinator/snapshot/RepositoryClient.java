@@ -73,16 +73,25 @@ public final class RepositoryClient {
     submitTask(definition, task, true, callback);
   }
 
+  /** Runs {@code task} in the threads of a repository whose store need not open. */
+  <T> void runWithoutStore(
+      RepositoryDefinition definition, BlockingExecutor.Task<T> task, Callback<T> callback) {
+    getQueue(definition).submitTask(task, new AtomicLong(), true, callback);
+  }
+
+  private RepositoryQueue getQueue(RepositoryDefinition definition) {
+    return queues.computeIfAbsent(
+        definition,
+        _ ->
+            new RepositoryQueue(
+                definition.name(), scheduler, executor, () -> queues.remove(definition)));
+  }
+
   private <T> void submitTask(
       RepositoryDefinition definition, Task<T> task, boolean transfer, Callback<T> callback) {
     int formatVersion = runtime.getFormat().getVersion();
     AtomicLong callCount = new AtomicLong();
-    queues
-        .computeIfAbsent(
-            definition,
-            _ ->
-                new RepositoryQueue(
-                    definition.name(), scheduler, executor, () -> queues.remove(definition)))
+    getQueue(definition)
         .submitTask(
             () -> {
               try {

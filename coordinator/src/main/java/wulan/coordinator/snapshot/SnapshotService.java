@@ -37,6 +37,7 @@ public final class SnapshotService {
   private final MasterClient masterClient;
   private final RepositoryClient client;
   private final RepositoryVerifier verifier;
+  private final RegistrationCheck registrationCheck;
   private boolean releasingClients;
 
   public SnapshotService(NodeRuntime runtime, MasterClient masterClient, BlobStore.Factory stores) {
@@ -46,6 +47,7 @@ public final class SnapshotService {
     this.masterClient = masterClient;
     client = new RepositoryClient(runtime, stores);
     verifier = new RepositoryVerifier(lane, client);
+    registrationCheck = new RegistrationCheck(scheduler, client, stores);
   }
 
   /** Lets a master-eligible node supervise the snapshots whenever it is elected. Blocks. */
@@ -64,6 +66,10 @@ public final class SnapshotService {
 
   public RepositoryClient getClient() {
     return client;
+  }
+
+  public RegistrationCheck getRegistrationCheck() {
+    return registrationCheck;
   }
 
   public RepositoryVerifier getVerifier() {

@@ -128,7 +128,8 @@ final class SnapshotSupervisor {
     boolean wasElected = elected;
     Long recorded = backups.owner().fingerprints().get(nodeId);
     boolean relocated = recorded != null && recorded != fingerprint;
-    if (relocated || (recorded == null && !backups.repositories().isEmpty())) {
+    if ((relocated && SnapshotOwner.canRecordRelocation(state, nodeId))
+        || (recorded == null && !backups.repositories().isEmpty())) {
       recordFingerprint(state);
     }
     // Until a relocation is recorded, the runs and snapshots of the state can be another cluster's.

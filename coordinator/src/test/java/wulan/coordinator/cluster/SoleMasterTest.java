@@ -55,6 +55,21 @@ class SoleMasterTest {
     assertOldDiskIsDetected();
   }
 
+  /** Until the witness returns, the master has the same inputs as on an old disk. */
+  @Test
+  void currentDiskWaitsForAnAbsentWitness() {
+    first.addIndex("listings");
+    first.machine.losePower();
+
+    master.restartNode();
+    cluster.runSeconds(60);
+    assertThat(master.master.findVoterWaitReason()).contains("witnesses [data-0:9700]");
+
+    first.startNode();
+    cluster.awaitConvergence();
+    assertThat(cluster.nodes).allMatch(node -> node.hasIndex("listings"));
+  }
+
   @Test
   void oldDiskIsNotElectedWithALongerListOfMasters() {
     SimulatedDisk backup = master.machine.getDisk().copyDisk();

@@ -168,7 +168,8 @@ public final class BackupComponent implements MasterComponent {
     ClusterState state = builder.getState();
     SnapshotOwner owner = state.backups().owner();
     Long previous = owner.fingerprints().get(nodeId);
-    if (previous != null && previous == fingerprint) {
+    if (previous != null
+        && (previous == fingerprint || !SnapshotOwner.canRecordRelocation(state, nodeId))) {
       return;
     }
     SortedMap<NodeId, Long> fingerprints = new TreeMap<>(owner.fingerprints());

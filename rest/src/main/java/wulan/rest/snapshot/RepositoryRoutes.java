@@ -3,7 +3,6 @@ package wulan.rest.snapshot;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.function.Function;
-import wulan.coordinator.repository.MountCheck;
 import wulan.coordinator.snapshot.SnapshotService;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.JsonFields;
@@ -16,7 +15,6 @@ import wulan.rest.http.RestRouter;
 import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
-import wulan.runtime.Unit;
 import wulan.state.ClusterState;
 import wulan.state.NodeInfo;
 import wulan.state.Settings;
@@ -55,13 +53,11 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
               callback.onResult(_ -> register.executeAction(callback));
           // Opening the store checks the settings, so that no refused one reaches another node.
           service
-              .getClient()
-              .runTask(
+              .getRegistrationCheck()
+              .prepareRegistration(
                   definition,
-                  repository -> {
-                    MountCheck.prepareRegistration(repository, state.backups(), verify);
-                    return Unit.INSTANCE;
-                  },
+                  state.backups(),
+                  verify,
                   callback.onResult(
                       _ -> {
                         if (verify) {

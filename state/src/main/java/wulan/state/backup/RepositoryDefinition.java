@@ -1,5 +1,6 @@
 package wulan.state.backup;
 
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
 import wulan.state.Setting;
 import wulan.state.Settings;
@@ -14,6 +15,11 @@ public record RepositoryDefinition(String name, String type, Settings settings) 
 
   public boolean isReadOnly() {
     return READ_ONLY.getValue(settings);
+  }
+
+  /** Returns the {@code location} setting, which only an {@code fs} repository has. */
+  public @Nullable String findLocation() {
+    return settings.getString("location");
   }
 
   /** Returns whether a snapshot could start a new repository in a bare mount point. */

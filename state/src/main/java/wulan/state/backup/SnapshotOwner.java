@@ -22,4 +22,13 @@ public record SnapshotOwner(long id, SortedMap<NodeId, Long> fingerprints) {
     long id = state.backups().owner().id;
     return id == 0 ? state.clusterUuid() : id;
   }
+
+  /**
+   * Returns whether a changed fingerprint of {@code nodeId} can be recorded. A follower waits while
+   * a snapshot runs, so that it still ends that snapshot if it is elected.
+   */
+  public static boolean canRecordRelocation(ClusterState state, NodeId nodeId) {
+    return nodeId.equals(state.masterId())
+        || state.backups().listRuns(BackupRun.Snapshot.class).isEmpty();
+  }
 }
