@@ -18,6 +18,8 @@ class UnfinalizedClusterTest {
       throws IOException {
     String regexp =
         "{'filter':{'bool':{'must':[{'regexp':{'city':{'value':'j.*','flags_value':255}}}]}}}";
+    String decay =
+        "{'function_score':{'%s':{'price':{'origin':1,'scale':2},'multi_value_mode':'%s'}}}";
     Map<String, String> bodiesByPath =
         Map.of(
             "/_cluster/settings",
@@ -30,6 +32,12 @@ class UnfinalizedClusterTest {
             regexp,
             "/listings/_alias/wrapped",
             createWrappedFilter("{'regexp':{'city':{'value':'j.*','flags_value':255}}}"),
+            "/listings/_alias/gauss",
+            "{'filter':" + decay.formatted("gauss", "median") + "}",
+            "/listings/_alias/exp",
+            "{'filter':" + decay.formatted("exp", "MEDIAN") + "}",
+            "/listings/_alias/linear",
+            createWrappedFilter(decay.formatted("linear", "median")),
             "/cars",
             "{'aliases':{'java':" + regexp + "}}",
             "/_template/boats",
@@ -48,6 +56,11 @@ class UnfinalizedClusterTest {
           "PUT",
           "/listings/_alias/compatible",
           createWrappedFilter("{'regexp':{'city':'j.*'}}"));
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/listings/_alias/average",
+          createWrappedFilter(decay.formatted("gauss", "avg")));
       for (String text : new String[] {"not Base64", "text"}) {
         cluster.sendExpecting(
             200,

@@ -3,8 +3,8 @@ package wulan.rest.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
@@ -21,11 +21,27 @@ import wulan.state.admin.MetadataRequest;
 final class AliasCompatibility {
   private static final int MIN_FORMAT_VERSION = 3;
 
-  /** Each query type with an option that it has gained in that version. */
-  private static final List<Map.Entry<String, String>> NEW_OPTIONS =
+  /** An option of a query or function; with a {@code value}, only that value of it. */
+  private record Option(String typeName, String key, @Nullable String value) {
+    boolean occursIn(JsonNode tree) {
+      return tree.findValues(typeName).stream()
+          .flatMap(query -> query.findValues(key).stream())
+          .anyMatch(node -> value == null || value.equalsIgnoreCase(node.asText()));
+    }
+
+    String formatName() {
+      return value == null ? key : key + ": " + value;
+    }
+  }
+
+  /** The options that queries have gained in that version. */
+  private static final List<Option> NEW_OPTIONS =
       List.of(
-          Map.entry("regexp", "flags_value"),
-          Map.entry("more_like_this", "fail_on_unsupported_field"));
+          new Option("regexp", "flags_value", null),
+          new Option("more_like_this", "fail_on_unsupported_field", null),
+          new Option("gauss", "multi_value_mode", "median"),
+          new Option("exp", "multi_value_mode", "median"),
+          new Option("linear", "multi_value_mode", "median"));
 
   private AliasCompatibility() {}
 
@@ -44,12 +60,10 @@ final class AliasCompatibility {
                   Stream.of(filter),
                   filter.findValues("wrapper").stream().flatMap(AliasCompatibility::decodeWrapper))
               .toList();
-      for (Map.Entry<String, String> option : NEW_OPTIONS) {
-        if (trees.stream()
-            .flatMap(tree -> tree.findValues(option.getKey()).stream())
-            .anyMatch(query -> query.findValue(option.getValue()) != null)) {
+      for (Option option : NEW_OPTIONS) {
+        if (trees.stream().anyMatch(option::occursIn)) {
           throw FormatVersions.createNotFinalizedError(
-              "[%s] in the filter of alias [%s]".formatted(option.getValue(), alias.name()),
+              "[%s] in the filter of alias [%s]".formatted(option.formatName(), alias.name()),
               MIN_FORMAT_VERSION,
               formatVersion);
         }
