@@ -3,7 +3,9 @@ package wulan.coordinator.document;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.SourceFilter;
@@ -25,8 +27,10 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.Scheduler;
+import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterView;
+import wulan.state.DocumentRouting;
 import wulan.state.IndexMetadata;
 import wulan.state.IndexOptions;
 import wulan.state.IndexResolver;
@@ -72,13 +76,19 @@ public final class RefreshedReader {
         callback.onResult(
             _ ->
                 readRemaining(
-                    reads, preference, budget, new ArrayList<>(), budget.closeBefore(callback))));
+                    reads,
+                    preference,
+                    budget,
+                    new HashMap<>(),
+                    new ArrayList<>(),
+                    budget.closeBefore(callback))));
   }
 
   private void readRemaining(
       List<DocumentRead> reads,
       Preference preference,
       ResponseBudget budget,
+      Map<ShardId, Failure> unavailableShards,
       List<ReadOutcome> outcomes,
       Callback<List<ReadOutcome>> callback) {
     if (outcomes.size() == reads.size()) {
@@ -88,6 +98,7 @@ public final class RefreshedReader {
     readDocument(
         reads.get(outcomes.size()),
         preference,
+        unavailableShards,
         outcome -> {
           Failure rejection = outcome.failure();
           // Each further search would wait as long for its own rejection.
@@ -102,11 +113,20 @@ public final class RefreshedReader {
             return;
           }
           outcomes.add(outcome);
-          scheduler.executeTask(() -> readRemaining(reads, preference, budget, outcomes, callback));
+          scheduler.executeTask(
+              () ->
+                  readRemaining(reads, preference, budget, unavailableShards, outcomes, callback));
         });
   }
 
-  private void readDocument(DocumentRead read, Preference preference, Consumer<ReadOutcome> next) {
+  /**
+   * A shard in {@code unavailableShards} is not searched again, because that could wait as long.
+   */
+  private void readDocument(
+      DocumentRead read,
+      Preference preference,
+      Map<ShardId, Failure> unavailableShards,
+      Consumer<ReadOutcome> next) {
     IndexResolver.DocumentTarget target;
     String routingValue;
     try {
@@ -118,6 +138,12 @@ public final class RefreshedReader {
       return;
     }
     IndexMetadata index = target.index().metadata();
+    ShardId shardId =
+        new ShardId(index.uuid(), DocumentRouting.computeShardNumber(index, routingValue));
+    if (unavailableShards.containsKey(shardId)) {
+      next.accept(new ReadOutcome(index, null, unavailableShards.get(shardId)));
+      return;
+    }
     SearchScope scope =
         new SearchScope(
             List.of(index.name()), IndexOptions.DEFAULT, List.of(routingValue), preference);
@@ -140,7 +166,13 @@ public final class RefreshedReader {
                             .map(RefreshedReader::toDocument)
                             .orElse(null),
                         null)),
-            failure -> next.accept(new ReadOutcome(index, null, failure.getFailure()))));
+            exception -> {
+              Failure failure = exception.getFailure();
+              if (failure.status() == 503 || failure.status() == 504) {
+                unavailableShards.put(shardId, failure);
+              }
+              next.accept(new ReadOutcome(index, null, failure));
+            }));
   }
 
   /** A hit lacks the components that only a primary uses. */
