@@ -14,5 +14,4 @@ OpenSearch also has one entry, and keeps the last.
 **Other differences.** The same runs, and comparisons of `exists`, mapping changes and `scaled_float` histograms, found cases in which OpenSearch is the less exact or the less strict.
 They are listed in [Queries](../docs/queries.md) and [Documents](../docs/documents.md#differences-from-opensearch). The most frequent is the order of fuzzy highlights, whose score differences OpenSearch rounds to integers.
 
-**Open.** An independent test of this fix found that a term of two blending clauses gets the larger frequency in both. The key of the
-statistics would have to identify the clause, which was not attempted. `scoresATermOfTwoBlendingClausesWithTheFrequencyOfEach` is expected to fail.
+**Later.** This fix was incomplete for [two blending clauses](two-blending-clauses.md), and its cost in a [rolling upgrade](blended-statistics-in-a-mixed-cluster.md) has been removed.

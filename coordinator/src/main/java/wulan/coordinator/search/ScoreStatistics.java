@@ -6,7 +6,12 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The BM25 inputs of a query's fields and terms, summed over shards. */
+/**
+ * The BM25 inputs of a query's fields and terms, summed over shards. For a term, each shard reports
+ * the largest counts among its clauses, which is all that release 0.2.0 reports and reads. A term
+ * that is blended, as in a fuzzy query, has further entries with differences. Their keys are no
+ * keys of terms, because no path has an empty segment.
+ */
 public record ScoreStatistics(Map<String, FieldCounts> fields, Map<FieldTerm, TermCounts> terms) {
 
   /** A term of a field; {@code term} has one character for each byte. */
@@ -15,12 +20,14 @@ public record ScoreStatistics(Map<String, FieldCounts> fields, Map<FieldTerm, Te
       return new FieldTerm(field, new String(bytes, offset, length, StandardCharsets.ISO_8859_1));
     }
 
-    /**
-     * Returns the key of what blending, as in a fuzzy query, adds to the document frequency of this
-     * term. It is no key of a term, because no path has an empty segment.
-     */
-    public FieldTerm toBlendingKey() {
-      return new FieldTerm(field + "..blended", term);
+    /** Returns the key of this term's own counts minus its largest ones. */
+    FieldTerm toCorrectionKey() {
+      return new FieldTerm(field + "..", term);
+    }
+
+    /** Returns the key of this term's counts in the clause {@code clauseId} minus its own. */
+    FieldTerm toBlendingKey(String clauseId) {
+      return new FieldTerm(field + ".." + clauseId, term);
     }
   }
 
@@ -38,15 +45,49 @@ public record ScoreStatistics(Map<String, FieldCounts> fields, Map<FieldTerm, Te
     TermCounts addCounts(TermCounts other) {
       return new TermCounts(docFreq + other.docFreq, totalTermFreq + other.totalTermFreq);
     }
+
+    TermCounts subtractCounts(TermCounts other) {
+      return new TermCounts(docFreq - other.docFreq, totalTermFreq - other.totalTermFreq);
+    }
+
+    TermCounts computeMaximum(TermCounts other) {
+      return new TermCounts(
+          Math.max(docFreq, other.docFreq), Math.max(totalTermFreq, other.totalTermFreq));
+    }
+  }
+
+  /** Records, in the statistics of one shard, a plain occurrence of {@code term}. */
+  public void recordTerm(FieldTerm term, TermCounts ownCounts) {
+    TermCounts largestCounts = terms.merge(term, ownCounts, TermCounts::computeMaximum);
+    terms.replace(term.toCorrectionKey(), ownCounts.subtractCounts(largestCounts));
   }
 
   /**
-   * Returns the counts that a plain or a {@code blended} occurrence of {@code term} scores with.
+   * Records, in the statistics of one shard, that the clause {@code clauseId} blends {@code term}.
    */
-  public @Nullable TermCounts findCounts(FieldTerm term, boolean blended) {
-    TermCounts counts = terms.get(term);
-    TermCounts added = blended ? terms.get(term.toBlendingKey()) : null;
-    return counts == null || added == null ? counts : counts.addCounts(added);
+  public void recordBlendedTerm(
+      FieldTerm term, TermCounts ownCounts, String clauseId, TermCounts blendedCounts) {
+    TermCounts largestCounts = terms.merge(term, blendedCounts, TermCounts::computeMaximum);
+    terms.put(term.toCorrectionKey(), ownCounts.subtractCounts(largestCounts));
+    terms.put(term.toBlendingKey(clauseId), blendedCounts.subtractCounts(ownCounts));
+  }
+
+  /**
+   * Returns the counts that {@code term} scores with in the blending clause {@code clauseId}, or in
+   * a plain clause if that is null.
+   */
+  public @Nullable TermCounts findCounts(FieldTerm term, @Nullable String clauseId) {
+    TermCounts largestCounts = terms.get(term);
+    if (largestCounts == null) {
+      return null;
+    }
+    TermCounts ownCounts = addDifference(largestCounts, term.toCorrectionKey());
+    return clauseId == null ? ownCounts : addDifference(ownCounts, term.toBlendingKey(clauseId));
+  }
+
+  private TermCounts addDifference(TermCounts counts, FieldTerm differenceKey) {
+    TermCounts difference = terms.get(differenceKey);
+    return difference == null ? counts : counts.addCounts(difference);
   }
 
   /** Returns the sum of the statistics of disjoint sets of shards. */

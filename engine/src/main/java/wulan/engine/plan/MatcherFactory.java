@@ -192,10 +192,13 @@ final class MatcherFactory {
         scoredField = boost > maxBoost ? term.getTerm().field() : scoredField;
         maxBoost = Math.max(maxBoost, boost);
         yield new TermScorer(
-            addTerm(term.getTerm()), term.getTermStates(), term instanceof BlendedTerm, boost);
+            addTerm(term.getTerm()),
+            term.getTermStates(),
+            term instanceof BlendedTerm blended ? blended.getClauseId() : null,
+            boost);
       }
       case PhraseQuery phrase when isExactPhrase(phrase) ->
-          new TermScorer(addPhrase(phrase), null, false, boost);
+          new TermScorer(addPhrase(phrase), null, null, boost);
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
       case ConstantScoreQuery _,
           ColumnQuery _,

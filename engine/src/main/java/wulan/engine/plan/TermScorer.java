@@ -44,7 +44,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
   /** The blended statistics of a term of a rewritten fuzzy query, or null. */
   private final @Nullable TermStates termStates;
 
-  private final boolean blended;
+  private final @Nullable String blendingClauseId;
   private final TermFilter filter;
   private final float boost;
 
@@ -52,8 +52,12 @@ final class TermScorer extends ScoringMatcher.Leaf {
   private @Nullable TermWeight[] weightsByShard = {};
   private @Nullable Remainder[] remaindersBySegment = {};
 
-  TermScorer(GroupPostings term, @Nullable TermStates termStates, boolean blended, float boost) {
-    this.blended = blended;
+  TermScorer(
+      GroupPostings term,
+      @Nullable TermStates termStates,
+      @Nullable String blendingClauseId,
+      float boost) {
+    this.blendingClauseId = blendingClauseId;
     this.termStates = termStates;
     field = term.listTerms().getFirst().getTerm().field();
     this.term = term;
@@ -284,7 +288,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
             : context.globalStatistics.findCounts(
                 ScoreStatistics.FieldTerm.createTerm(
                     field, bytes.bytes, bytes.offset, bytes.length),
-                blended);
+                blendingClauseId);
     if (counts != null) {
       return counts.docFreq();
     } else if (termStates != null) {

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import wulan.api.query.MatchOptions;
 
 /** Analyzes text into a query on several fields with one analyzer, as if they were one field. */
@@ -15,6 +16,7 @@ final class CrossFieldMatch extends FieldMatch {
   private final List<BoostedField> fields;
   private final float tieBreaker;
   private final boolean lenient;
+  private final @Nullable String analyzerName;
 
   CrossFieldMatch(
       Compilation compilation,
@@ -26,6 +28,7 @@ final class CrossFieldMatch extends FieldMatch {
     this.fields = fields;
     this.tieBreaker = tieBreaker;
     this.lenient = lenient;
+    analyzerName = options.analyzer();
   }
 
   @Override
@@ -69,7 +72,12 @@ final class CrossFieldMatch extends FieldMatch {
       }
     }
     if (!terms.isEmpty()) {
-      disjuncts.add(new CrossFieldTermQuery(terms, tieBreaker));
+      CrossFieldTermQuery.Clause clause =
+          new CrossFieldTermQuery.Clause(
+              fields.getFirst().requestedPatterns(),
+              analyzerName,
+              values.stream().map(BytesRef::utf8ToString).toList());
+      disjuncts.add(new CrossFieldTermQuery(terms, tieBreaker, clause));
     }
     return disjuncts.size() == 1 ? disjuncts.getFirst() : new DisjunctionMaxQuery(disjuncts, 0);
   }

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
@@ -15,6 +17,7 @@ import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The best match of one term in several fields, scored with about the same document frequency in
@@ -24,12 +27,21 @@ import org.apache.lucene.search.QueryVisitor;
 final class CrossFieldTermQuery extends Query {
   record BoostedTerm(Term term, float boost) {}
 
+  /** Identifies the query in the global statistics, also among indices with different fields. */
+  record Clause(Set<String> fieldPatterns, @Nullable String analyzerName, List<String> values) {
+    List<?> listProperties() {
+      return List.of(new TreeSet<>(fieldPatterns), String.valueOf(analyzerName), values);
+    }
+  }
+
   private record TermEntry(BoostedTerm boosted, TermStates states) {}
 
   private final List<BoostedTerm> terms;
   private final float tieBreaker;
+  private final Clause clause;
 
-  CrossFieldTermQuery(List<BoostedTerm> terms, float tieBreaker) {
+  CrossFieldTermQuery(List<BoostedTerm> terms, float tieBreaker, Clause clause) {
+    this.clause = clause;
     this.terms = terms;
     this.tieBreaker = tieBreaker;
   }
@@ -47,6 +59,7 @@ final class CrossFieldTermQuery extends Query {
       }
     }
     entries.sort(Comparator.comparingInt(entry -> -entry.states().docFreq()));
+    String clauseId = BlendedTerm.createClauseId(searcher, clause::listProperties);
     List<Query> disjuncts = new ArrayList<>();
     int previousFrequency = entries.isEmpty() ? 0 : entries.getFirst().states().docFreq();
     int blendedFrequency = (int) Math.min(maxFrequency, previousFrequency);
@@ -65,7 +78,8 @@ final class CrossFieldTermQuery extends Query {
       }
       blended.accumulateStatistics(frequency, Math.max(frequency, entry.states().totalTermFreq()));
       disjuncts.add(
-          Compilation.applyBoost(new BlendedTerm(term, blended), entry.boosted().boost()));
+          Compilation.applyBoost(
+              new BlendedTerm(term, blended, clauseId), entry.boosted().boost()));
     }
     return new DisjunctionMaxQuery(disjuncts, tieBreaker);
   }
@@ -88,6 +102,7 @@ final class CrossFieldTermQuery extends Query {
   public boolean equals(Object other) {
     return other instanceof CrossFieldTermQuery query
         && terms.equals(query.terms)
+        && clause.equals(query.clause)
         && tieBreaker == query.tieBreaker;
   }
 

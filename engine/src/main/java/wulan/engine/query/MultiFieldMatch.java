@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.DisjunctionMaxQuery;
@@ -70,8 +71,9 @@ final class MultiFieldMatch {
                     suffixed == null ? field : suffixed, boost, (left, right) -> left * right);
               }
             });
+    Set<String> requestedPatterns = pattern == null ? match.fields().keySet() : Set.of(pattern);
     return boosts.entrySet().stream()
-        .map(entry -> new BoostedField(entry.getKey(), entry.getValue()))
+        .map(entry -> new BoostedField(entry.getKey(), entry.getValue(), requestedPatterns))
         .toList();
   }
 

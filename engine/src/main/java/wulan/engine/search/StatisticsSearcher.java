@@ -26,7 +26,8 @@ import wulan.engine.plan.ColumnWeight;
 import wulan.engine.query.BlendedTerm;
 
 /** The searcher of one shard. It scores with given statistics, or records the shard's own. */
-final class StatisticsSearcher extends IndexSearcher implements ColumnQuery.Evaluator {
+final class StatisticsSearcher extends IndexSearcher
+    implements ColumnQuery.Evaluator, BlendedTerm.StatisticsSource {
   private final @Nullable ScoreStatistics globalStatistics;
   private @Nullable ScoreStatistics recordedStatistics;
 
@@ -60,6 +61,11 @@ final class StatisticsSearcher extends IndexSearcher implements ColumnQuery.Eval
   }
 
   @Override
+  public boolean usesGlobalStatistics() {
+    return globalStatistics != null || recordedStatistics != null;
+  }
+
+  @Override
   public Weight wrapWeight(
       ColumnQuery query, Weight luceneWeight, ScoreMode scoreMode, float boost) {
     return new ColumnWeight(query, luceneWeight, scoreMode, boost);
@@ -68,23 +74,19 @@ final class StatisticsSearcher extends IndexSearcher implements ColumnQuery.Eval
   @Override
   public TermStatistics termStatistics(Term term, int docFreq, long totalTermFreq)
       throws IOException {
-    boolean blended = BlendedTerm.isCreatingWeight();
-    if (recordedStatistics != null && blended) {
+    String clauseId = BlendedTerm.findCurrentClauseId();
+    if (recordedStatistics != null && clauseId != null) {
       IndexReader reader = getIndexReader();
-      TermCounts own = new TermCounts(reader.docFreq(term), reader.totalTermFreq(term));
-      recordedStatistics.terms().put(toKey(term), own);
-      // Several clauses can blend one term differently, in any order.
-      recordedStatistics
-          .terms()
-          .merge(
-              toKey(term).toBlendingKey(),
-              new TermCounts(docFreq - own.docFreq(), totalTermFreq - own.totalTermFreq()),
-              (left, right) -> left.docFreq() >= right.docFreq() ? left : right);
+      recordedStatistics.recordBlendedTerm(
+          toKey(term),
+          new TermCounts(reader.docFreq(term), reader.totalTermFreq(term)),
+          clauseId,
+          new TermCounts(docFreq, totalTermFreq));
     } else if (recordedStatistics != null) {
-      recordedStatistics.terms().put(toKey(term), new TermCounts(docFreq, totalTermFreq));
+      recordedStatistics.recordTerm(toKey(term), new TermCounts(docFreq, totalTermFreq));
     }
     TermCounts counts =
-        globalStatistics == null ? null : globalStatistics.findCounts(toKey(term), blended);
+        globalStatistics == null ? null : globalStatistics.findCounts(toKey(term), clauseId);
     return counts == null
         ? super.termStatistics(term, docFreq, totalTermFreq)
         : new TermStatistics(

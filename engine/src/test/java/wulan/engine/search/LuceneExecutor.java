@@ -28,6 +28,7 @@ import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.engine.aggregation.Aggregator;
 import wulan.engine.aggregation.Segment;
 import wulan.engine.column.SearchShard;
+import wulan.engine.query.BlendedTerm;
 import wulan.engine.store.ShardSnapshot;
 
 /**
@@ -119,25 +120,33 @@ final class LuceneExecutor implements SearchExecutor {
   /** Returns a searcher with the search's statistics that leaves every clause to Lucene. */
   private IndexSearcher createSearcher(ShardSnapshot snapshot) {
     IndexSearcher statistics = search.createSearcher(snapshot);
-    IndexSearcher searcher =
-        new IndexSearcher(snapshot.getReader()) {
-          @Override
-          public Weight createWeight(Query query, ScoreMode scoreMode, float boost)
-              throws IOException {
-            return new PresentWeight(super.createWeight(query, scoreMode, boost));
-          }
+    class ReferenceSearcher extends IndexSearcher implements BlendedTerm.StatisticsSource {
+      ReferenceSearcher() {
+        super(snapshot.getReader());
+      }
 
-          @Override
-          public TermStatistics termStatistics(Term term, int docFreq, long totalTermFreq)
-              throws IOException {
-            return statistics.termStatistics(term, docFreq, totalTermFreq);
-          }
+      @Override
+      public boolean usesGlobalStatistics() {
+        return search.job().statistics() != null;
+      }
 
-          @Override
-          public CollectionStatistics collectionStatistics(String field) throws IOException {
-            return statistics.collectionStatistics(field);
-          }
-        };
+      @Override
+      public Weight createWeight(Query query, ScoreMode scoreMode, float boost) throws IOException {
+        return new PresentWeight(super.createWeight(query, scoreMode, boost));
+      }
+
+      @Override
+      public TermStatistics termStatistics(Term term, int docFreq, long totalTermFreq)
+          throws IOException {
+        return statistics.termStatistics(term, docFreq, totalTermFreq);
+      }
+
+      @Override
+      public CollectionStatistics collectionStatistics(String field) throws IOException {
+        return statistics.collectionStatistics(field);
+      }
+    }
+    IndexSearcher searcher = new ReferenceSearcher();
     searcher.setQueryCache(null);
     return searcher;
   }
