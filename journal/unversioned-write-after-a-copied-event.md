@@ -7,9 +7,13 @@ counted the edits of a former routing, which the source has in another shard.
 
 **Fix.** If the destination's live document is the event itself, a copied write that followed that event wins, whatever its `_version`. The rule restores no deleted document.
 
-**Open.** If writes without a version have followed the event in both indices, `_version` still decides, because the destination's can be its clients' own.
-A fix needs the source's `_version` in each copied record. After this fix, one of 9,000 listings stayed live in three runs.
+**After a copied edit.** That rule left one of 9,000 listings live, because a copied edit looked like an edit by a client of the destination. A copy now stores its
+origin in its version marker: the source shard, and the `_version` there. A later write from that shard wins. Any write of a client and a delete by query remove the origin.
 
-**Cost.** None.
+**Open.** A live reindex or a restore of the source gives it new shards, so the destination's `_version` decides again until the document is copied once more.
+Comparing the origin with any index was rejected: a backup of the destination has the higher `_version`, and would undo a copied delete.
 
-**Test.** `ReroutedReindexTest.copiesAnUnversionedWriteThatFollowsTheCopiedEvent`. `copiesAnUnversionedDeleteThatFollowsACopiedEdit` is expected to fail.
+**Cost.** The origin takes about 12 to 30 bytes in each copied record that has an external version. It needs format version 3, so earlier copies have none.
+
+**Test.** `ReroutedReindexTest.copiesAnUnversionedWriteThatFollowsTheCopiedEvent` and `copiesTheUnversionedWritesThatFollowACopiedEdit`.
+`copiesAnUnversionedDeleteAfterItsSourceWasReplaced` is expected to fail.

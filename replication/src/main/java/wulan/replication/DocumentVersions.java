@@ -11,7 +11,8 @@ import wulan.runtime.ShardId;
 /**
  * The rules for a document's two versions. Every write can raise {@code _version}, which never
  * falls. The external version belongs to the client's feed, and only a write that carries one
- * changes it. In each method, {@code latest} is the document or its tombstone, or null.
+ * changes it. In each method, {@code latest} is the document or its tombstone, or null, and {@code
+ * source} is the shard that the write's job reads, or null.
  *
  * <p>A {@link VersionMarker} changes neither version of its tombstone. Where nothing was deleted,
  * that tombstone has a {@code _version} of 0 and no external version.
@@ -68,26 +69,27 @@ final class DocumentVersions {
           case WriteItem.ExternalVersion external
               when fromJob && precedesUnversionedWrites(external, latest) ->
               describeExternalConflict(requireNonNull(latest).version(), external);
-          case WriteItem.ExternalVersion external -> findExternalConflict(external, latest);
-          case WriteItem.Copied copied -> findCopyConflict(item, copied, latest);
+          case WriteItem.ExternalVersion external -> findExternalConflict(external, latest, source);
+          case WriteItem.Copied copied -> findCopyConflict(item, copied, latest, source);
         };
     boolean overflows =
         latest != null
             && getBaseVersion(latest) == Long.MAX_VALUE
             && findExternalVersion(condition) == null
-            && !addsOnlyMarker(item, latest);
+            && !addsOnlyMarker(item, latest, source);
     return conflict == null && overflows
         ? "current version [" + Long.MAX_VALUE + "] cannot be incremented"
         : conflict;
   }
 
   /** Returns the {@code _version} after a write that has no conflict. */
-  static long computeVersion(WriteItem item, @Nullable StoredDocument latest) {
+  static long computeVersion(
+      WriteItem item, @Nullable StoredDocument latest, @Nullable ShardId source) {
     WriteItem.Condition condition = item.condition();
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
       return copied.version();
     }
-    if (addsOnlyMarker(item, latest)) {
+    if (addsOnlyMarker(item, latest, source)) {
       return latest == null ? 0 : latest.version();
     }
     if (findExternalVersion(condition)
@@ -98,6 +100,7 @@ final class DocumentVersions {
       boolean repeatsLastWrite =
           externalVersion == latest.externalVersion()
               && !followsEvent(condition, latest)
+              && !followsOrigin(version, latest, source)
               && (version == latest.version()
                   || (latest.isExternalWrite() && isExternalWrite(condition)));
       if (repeatsLastWrite || latest.version() == Long.MAX_VALUE) {
@@ -117,12 +120,13 @@ final class DocumentVersions {
   }
 
   /** Returns the external version after a write that has no conflict. */
-  static long computeExternalVersion(WriteItem item, @Nullable StoredDocument latest) {
+  static long computeExternalVersion(
+      WriteItem item, @Nullable StoredDocument latest, @Nullable ShardId source) {
     WriteItem.Condition condition = item.condition();
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
       return copied.externalVersion();
     }
-    if (addsOnlyMarker(item, latest)) {
+    if (addsOnlyMarker(item, latest, source)) {
       return latest == null ? Operation.NO_EXTERNAL_VERSION : latest.externalVersion();
     }
     if (findExternalVersion(condition)
@@ -146,57 +150,74 @@ final class DocumentVersions {
       boolean fromJob,
       @Nullable ShardId source) {
     boolean externalWrite =
-        addsOnlyMarker(item, latest)
+        addsOnlyMarker(item, latest, source)
             ? latest != null && latest.externalWrite()
             : isExternalWrite(item.condition());
     Operation completed =
         externalWrite && operation.version() > operation.externalVersion()
             ? operation.markExternalWrite()
             : operation;
-    VersionMarker marker = fromJob ? computeMarker(item, latest, source) : null;
-    boolean obsolete =
-        !operation.isDelete()
-            && VersionMarker.computeLastRefusedVersion(operation.externalVersion(), marker)
-                == operation.externalVersion();
-    return marker == null || obsolete ? completed : completed.withMarker(marker);
+    VersionMarker marker = fromJob ? computeMarker(operation, item, latest, source) : null;
+    return marker == null ? completed : completed.withMarker(marker);
   }
 
-  /** Returns the marker after a job's write that has no conflict, or null. */
+  /** Returns the marker of {@code operation}, which a job writes for {@code item}, or null. */
   private static @Nullable VersionMarker computeMarker(
-      WriteItem item, @Nullable StoredDocument latest, @Nullable ShardId source) {
-    VersionMarker marker = latest == null ? null : latest.marker();
+      Operation operation,
+      WriteItem item,
+      @Nullable StoredDocument latest,
+      @Nullable ShardId source) {
+    VersionMarker marker =
+        latest == null || latest.deleted()
+            ? findActiveMarker(latest)
+            : VersionMarker.removeOrigin(latest.externalVersion(), latest.marker());
     if (latest != null && latest.externalVersion() >= 0 && replacesOtherRouting(item, latest)) {
       marker = VersionMarker.selectNewer(marker, new VersionMarker(latest.externalVersion(), true));
     }
-    if (!(item.condition() instanceof WriteItem.Copied copied)) {
-      return marker;
-    } else if (copied.mode() == WriteItem.CopyMode.OVERWRITE) {
-      return null;
-    }
-    marker = VersionMarker.selectNewer(marker, copied.marker());
-    ShardId deleteOrigin = null;
-    if (copied.mode().isExact()) {
-      deleteOrigin = findDeleteOrigin(copied.marker());
-    } else if (addsOnlyMarker(item, latest)) {
-      deleteOrigin = findDeleteOrigin(findActiveMarker(latest));
-    } else if (item.action() instanceof WriteItem.Delete && copied.externalVersion() >= 0) {
-      deleteOrigin = source;
+    if (item.condition() instanceof WriteItem.Copied copied) {
       marker =
-          VersionMarker.selectNewer(marker, new VersionMarker(copied.externalVersion(), false));
+          copied.mode() == WriteItem.CopyMode.OVERWRITE
+              ? null
+              : VersionMarker.selectNewer(marker, copied.marker());
+    }
+    if (!operation.isDelete()) {
+      marker = VersionMarker.removeOrigin(operation.externalVersion(), marker);
+    }
+    VersionMarker.Origin origin = computeOrigin(item, latest, source);
+    if (origin != null) {
+      marker =
+          VersionMarker.selectNewer(marker, new VersionMarker(operation.externalVersion(), false));
     }
     return marker == null
         ? null
-        : new VersionMarker(marker.externalVersion(), marker.superseded(), deleteOrigin);
+        : new VersionMarker(marker.externalVersion(), marker.superseded(), origin);
+  }
+
+  /** Returns the origin after a job's write. Only a record with an external version has one. */
+  private static VersionMarker.@Nullable Origin computeOrigin(
+      WriteItem item, @Nullable StoredDocument latest, @Nullable ShardId source) {
+    // The update of a job does not change the document's source.
+    if (item.action() instanceof WriteItem.Update || addsOnlyMarker(item, latest, source)) {
+      return latest == null ? null : findOrigin(latest.marker());
+    }
+    if (item.condition() instanceof WriteItem.Copied copied && copied.mode().isExact()) {
+      return findOrigin(copied.marker());
+    }
+    WriteItem.ExternalVersion external = findExternalVersion(item.condition());
+    return source == null || external == null
+        ? null
+        : new VersionMarker.Origin(source, external.documentVersion());
   }
 
   /** Returns whether a copied tombstone has a marker, but no delete that follows {@code latest}. */
-  static boolean addsOnlyMarker(WriteItem item, @Nullable StoredDocument latest) {
+  static boolean addsOnlyMarker(
+      WriteItem item, @Nullable StoredDocument latest, @Nullable ShardId source) {
     return item.condition() instanceof WriteItem.Copied copied
         && item.action() instanceof WriteItem.Delete
         && copied.marker() != null
         && !copied.mode().isExact()
         && (copied.externalVersion() < 0
-            || findCopiedVersionConflict(copied, false, latest) != null);
+            || findCopiedVersionConflict(copied, false, latest, source) != null);
   }
 
   private static @Nullable VersionMarker findActiveMarker(@Nullable StoredDocument latest) {
@@ -210,10 +231,10 @@ final class DocumentVersions {
    */
   private static boolean replacesCopiedDelete(
       WriteItem item, @Nullable StoredDocument latest, ShardId source) {
-    ShardId origin = findDeleteOrigin(findActiveMarker(latest));
+    VersionMarker.Origin origin = findOrigin(findActiveMarker(latest));
     return origin != null
-        && origin.index().equals(source.index())
-        && origin.number() != source.number()
+        && origin.shardId().index().equals(source.index())
+        && origin.shardId().number() != source.number()
         && !(item.action() instanceof WriteItem.Delete);
   }
 
@@ -224,8 +245,8 @@ final class DocumentVersions {
         && !Objects.equals(item.routing(), latest.routing());
   }
 
-  private static @Nullable ShardId findDeleteOrigin(@Nullable VersionMarker marker) {
-    return marker == null ? null : marker.deleteOrigin();
+  private static VersionMarker.@Nullable Origin findOrigin(@Nullable VersionMarker marker) {
+    return marker == null ? null : marker.origin();
   }
 
   private static boolean hasNewerMarker(WriteItem.Copied copied, StoredDocument latest) {
@@ -269,6 +290,16 @@ final class DocumentVersions {
     return !latest.deleted() && latest.isExternalWrite() && !isExternalWrite(copy);
   }
 
+  /**
+   * Returns whether {@code latest} is a copy of a record that precedes {@code version} in {@code
+   * source}. A client's write removes the origin, so this never overrides one.
+   */
+  private static boolean followsOrigin(
+      long version, StoredDocument latest, @Nullable ShardId source) {
+    VersionMarker.Origin origin = findOrigin(latest.marker());
+    return origin != null && origin.shardId().equals(source) && origin.version() < version;
+  }
+
   /** Returns whether {@code provided} repeats an event that an unversioned write has followed. */
   private static boolean undoesLaterWrite(
       WriteItem.ExternalVersion provided, @Nullable StoredDocument latest) {
@@ -290,7 +321,10 @@ final class DocumentVersions {
   }
 
   private static @Nullable String findCopyConflict(
-      WriteItem item, WriteItem.Copied copied, @Nullable StoredDocument latest) {
+      WriteItem item,
+      WriteItem.Copied copied,
+      @Nullable StoredDocument latest,
+      @Nullable ShardId source) {
     if (latest == null
         || copied.mode() == WriteItem.CopyMode.OVERWRITE
         || copied.mode().isExact()) {
@@ -308,15 +342,19 @@ final class DocumentVersions {
     }
     return copied.externalVersion() < 0 && !deletes
         ? null
-        : findCopiedVersionConflict(copied, !deletes, latest);
+        : findCopiedVersionConflict(copied, !deletes, latest, source);
   }
 
   private static @Nullable String findCopiedVersionConflict(
-      WriteItem.Copied copied, boolean allowEqual, @Nullable StoredDocument latest) {
+      WriteItem.Copied copied,
+      boolean allowEqual,
+      @Nullable StoredDocument latest,
+      @Nullable ShardId source) {
     return findExternalConflict(
         new WriteItem.ExternalVersion(
             copied.externalVersion(), allowEqual, copied.version(), copied.externalWrite()),
-        latest);
+        latest,
+        source);
   }
 
   private static @Nullable String findSeqNoConflict(
@@ -337,13 +375,16 @@ final class DocumentVersions {
   }
 
   private static @Nullable String findExternalConflict(
-      WriteItem.ExternalVersion provided, @Nullable StoredDocument latest) {
+      WriteItem.ExternalVersion provided,
+      @Nullable StoredDocument latest,
+      @Nullable ShardId source) {
     if (latest == null
         || provided.version() > latest.externalVersion()
         || (provided.version() == latest.externalVersion()
             && (provided.allowEqual()
                 || provided.documentVersion() > latest.version()
-                || followsEvent(provided, latest)))) {
+                || followsEvent(provided, latest)
+                || followsOrigin(provided.documentVersion(), latest, source)))) {
       return null;
     }
     return describeExternalConflict(latest.externalVersion(), provided);

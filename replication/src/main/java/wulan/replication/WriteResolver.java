@@ -376,7 +376,7 @@ final class WriteResolver {
                 && copied.mode() == WriteItem.CopyMode.EVICT ->
             resolveWrite(item, itemIndex, latest, live.routing(), null, null);
         case WriteItem.Delete _
-            when latest != null && DocumentVersions.addsOnlyMarker(item, latest) ->
+            when latest != null && DocumentVersions.addsOnlyMarker(item, latest, findJobSource()) ->
             resolveWrite(item, itemIndex, latest, latest.routing(), null, null);
         case WriteItem.Delete _ ->
             resolveWrite(item, itemIndex, latest, item.routing(), null, null);
@@ -563,10 +563,10 @@ final class WriteResolver {
               nextSeqNo + entries.size(),
               item.id(),
               routing,
-              DocumentVersions.computeVersion(item, latest),
+              DocumentVersions.computeVersion(item, latest, findJobSource()),
               source == null ? null : source.json(),
               index.mapping().version(),
-              DocumentVersions.computeExternalVersion(item, latest),
+              DocumentVersions.computeExternalVersion(item, latest, findJobSource()),
               shard.elapsedMillis());
       if (shard.state().formatVersion() >= 3) {
         operation =

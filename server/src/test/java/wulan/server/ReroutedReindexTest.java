@@ -125,19 +125,99 @@ class ReroutedReindexTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'version_type':'external'", ",'version_type':'external_gte'"})
+  void copiesTheUnversionedWritesThatFollowACopiedEdit(String options) {
+    String alias = "edited-" + options.length();
+    String copyPath = "/" + alias + "-2/_doc/1";
+    String path = copyEditAfterMove(alias, options);
+    cluster.sendOk("POST", "/" + alias + "-2/_forcemerge?max_num_segments=1", null);
+
+    cluster.sendExpecting(200, "PUT", path, "{'price':1}");
+    sendReindex(200, alias, "", options);
+    assertThat(cluster.sendOk("GET", copyPath, null).at("/_source/price").asInt()).isOne();
+
+    cluster.sendExpecting(200, "DELETE", path, null);
+    assertThat(sendReindex(200, alias, "", options).path("deleted").asInt()).isOne();
+    sendEvent(409, "PUT", alias + "-2", 1, 3);
+
+    cluster.sendExpecting(201, "PUT", path, "{}");
+    assertThat(sendReindex(200, alias, "", options).path("created").asInt()).isOne();
+    sendEvent(200, "PUT", alias + "-2", 1, 4);
+  }
+
   @Test
-  @ExpectedToFail(
-      value =
-          "A copied edit with a higher _version cannot be told from an edit of the destination.",
-      withExceptions = AssertionError.class)
-  void copiesAnUnversionedDeleteThatFollowsACopiedEdit() {
-    String path = "/edited/_doc/1?routing=" + LiveReindexTest.findRouting(1);
-    copyEditsAndMove("edited", 6, "");
-    cluster.sendExpecting(200, "PUT", path, "{}");
-    sendReindex(200, "edited", "", "");
+  void copiesAnUnversionedDeleteAfterAnUpdateByQueryOfTheDestination() {
+    createIndices("rewritten");
+    sendEvent(201, "PUT", "rewritten", 1, 1);
+    sendReindex(200, "rewritten", "", "");
+    cluster.sendOk("POST", "/rewritten-2/_update_by_query", null);
+    cluster.sendOk("DELETE", "/rewritten/_doc/1?routing=" + LiveReindexTest.findRouting(1), null);
+
+    assertThat(sendReindex(200, "rewritten", "", "").path("deleted").asInt()).isOne();
+  }
+
+  @Test
+  void unchangedCopiedEditIsAConflictWithExternalVersions() {
+    copyEditAfterMove("unchanged", "");
+
+    sendReindex(409, "unchanged", "", ",'version_type':'external'");
+  }
+
+  @Test
+  void keepsAnEditOfTheDestinationThatHasAHigherVersionThanTheDelete() {
+    String path = copyEditAfterMove("kept", "");
+    cluster.sendOk("POST", "/kept-2/_update/1", "{\"doc\":{\"price\":1}}");
     cluster.sendExpecting(200, "DELETE", path, null);
 
-    assertThat(sendReindex(200, "edited", "", "").path("deleted").asInt()).isOne();
+    assertThat(sendReindex(200, "kept", "", "").path("deleted").asInt()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsADeleteOfTheDestinationThatHasAHigherVersionThanTheEdit(boolean byQuery) {
+    String alias = "removed-" + byQuery;
+    String path = copyEditAfterMove(alias, "");
+    if (byQuery) {
+      cluster.sendExpecting(
+          200, "POST", "/" + alias + "-2/_delete_by_query", "{'query':{'match_all':{}}}");
+    } else {
+      cluster.sendExpecting(200, "DELETE", "/" + alias + "-2/_doc/1", null);
+    }
+    cluster.sendExpecting(200, "PUT", path, "{}");
+
+    sendReindex(409, alias, "", ",'version_type':'external'");
+  }
+
+  /** The {@code _version} of the backup is above that of the source's delete. */
+  @Test
+  void copiedUnversionedDeleteRefusesABackupOfTheDestination() {
+    String path = copyEditAfterMove("saved", "");
+    String body = "{'source':{'index':'%s'},'dest':{'index':'%s','version_type':'external'}}";
+    cluster.sendExpecting(200, "POST", "/_reindex", body.formatted("saved-2", "saved-3"));
+    cluster.sendExpecting(200, "DELETE", path, null);
+    sendReindex(200, "saved", "", "");
+
+    cluster.sendExpecting(409, "POST", "/_reindex", body.formatted("saved-3", "saved-2"));
+
+    cluster.sendExpecting(404, "GET", "/saved-2/_doc/1", null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The _version of a copy's origin is compared only within its own source shard.",
+      withExceptions = AssertionError.class)
+  void copiesAnUnversionedDeleteAfterItsSourceWasReplaced() {
+    String path = copyEditAfterMove("swapped", "");
+    cluster.sendExpecting(200, "PUT", "/swapped-3", "{'settings':{'number_of_shards':2}}");
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/_reindex",
+        "{'source':{'index':'swapped'},'dest':{'index':'swapped-3'},'swap_alias':'swapped'}");
+    cluster.sendExpecting(200, "DELETE", path, null);
+
+    assertThat(sendReindex(200, "swapped", "", "").path("deleted").asInt()).isOne();
   }
 
   @Test
@@ -209,6 +289,15 @@ class ReroutedReindexTest {
             .formatted(backup, current));
 
     cluster.sendExpecting(404, "GET", "/" + current + "-2/_doc/1", null);
+  }
+
+  /** Returns the path of a source document whose copy has a higher {@code _version}. */
+  private static String copyEditAfterMove(String alias, String options) {
+    String path = "/" + alias + "/_doc/1?routing=" + LiveReindexTest.findRouting(1);
+    copyEditsAndMove(alias, 6, options);
+    cluster.sendExpecting(200, "PUT", path, "{}");
+    sendReindex(200, alias, "", options);
+    return path;
   }
 
   private static void copyEditsAndMove(String alias, int editCount, String options) {

@@ -10,11 +10,15 @@ import wulan.runtime.ShardId;
  *
  * @param superseded whether {@code externalVersion} itself is refused too, because it is that of a
  *     delete, or a write without a version had followed it
- * @param deleteOrigin the shard from which a reindex has copied the delete of the marker's
- *     tombstone, or null
+ * @param origin the record of which the marker's document or tombstone is a copy, or null. A marker
+ *     that exists only for this component has the external version of its record
  */
-public record VersionMarker(
-    long externalVersion, boolean superseded, @Nullable ShardId deleteOrigin) {
+public record VersionMarker(long externalVersion, boolean superseded, @Nullable Origin origin) {
+  /**
+   * The shard from which a reindex has copied a record, and the record's {@code _version} there.
+   */
+  public record Origin(ShardId shardId, long version) {}
+
   public VersionMarker(long externalVersion, boolean superseded) {
     this(externalVersion, superseded, null);
   }
@@ -25,6 +29,17 @@ public record VersionMarker(
     return marker == null
         ? externalVersion
         : Math.max(externalVersion, marker.externalVersion - (marker.superseded ? 0 : 1));
+  }
+
+  /**
+   * Returns the {@code marker} of a live document without its origin, or null if it refuses no
+   * version above the document's {@code externalVersion}.
+   */
+  public static @Nullable VersionMarker removeOrigin(
+      long externalVersion, @Nullable VersionMarker marker) {
+    return marker == null || computeLastRefusedVersion(externalVersion, marker) == externalVersion
+        ? null
+        : new VersionMarker(marker.externalVersion, marker.superseded);
   }
 
   /** Returns the newer of two markers, or null if both are null. */

@@ -1,6 +1,7 @@
 package wulan.coordinator.job;
 
 import org.jspecify.annotations.Nullable;
+import wulan.api.write.VersionMarker;
 import wulan.api.write.WriteItem;
 import wulan.replication.Operation;
 import wulan.replication.protocol.ScanRequest;
@@ -80,7 +81,14 @@ final class JobItems {
         operation.id(),
         operation.routing(),
         new WriteItem.Delete(),
-        copyVersions(operation, WriteItem.CopyMode.EVICT));
+        new WriteItem.Copied(
+            operation.version(),
+            operation.externalVersion(),
+            WriteItem.CopyMode.EVICT,
+            operation.externalWrite(),
+            operation.isDelete()
+                ? operation.marker()
+                : VersionMarker.removeOrigin(operation.externalVersion(), operation.marker())));
   }
 
   private static WriteItem.Condition createCondition(

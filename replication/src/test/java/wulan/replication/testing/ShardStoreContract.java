@@ -302,7 +302,10 @@ public abstract class ShardStoreContract {
                 new VersionMarker(
                     seqNo + 3,
                     seqNo % 2 == 0,
-                    seqNo % 5 == 0 ? new ShardId(INDEX.uuid(), 2) : null))
+                    seqNo % 5 == 0
+                        ? new VersionMarker.Origin(
+                            new ShardId(INDEX.uuid(), 2), Long.MAX_VALUE - seqNo)
+                        : null))
             : operation;
     source.applyOperations(INDEX, List.of(operation));
     latestOperations.put(id, operation);

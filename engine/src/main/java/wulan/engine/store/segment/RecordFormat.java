@@ -37,7 +37,7 @@ final class RecordFormat {
   static final long FORMAT_1_WALL_MILLIS = 1;
 
   private static final int PREFIX_LENGTH = 2 * Integer.BYTES;
-  private static final int MAX_FIXED_HEADER_LENGTH = 112;
+  private static final int MAX_FIXED_HEADER_LENGTH = 128;
   private static final int MAX_VALUE_ENTRY_LENGTH = 56;
 
   /** The fields that precede the ID. */
@@ -99,10 +99,11 @@ final class RecordFormat {
     if (marker != null) {
       fields.writeVLong(marker.externalVersion());
       fields.writeByte((byte) (marker.superseded() ? 1 : 0));
-      ShardId origin = marker.deleteOrigin();
-      fields.writeVInt(origin == null ? 0 : origin.number() + 1);
+      VersionMarker.Origin origin = marker.origin();
+      fields.writeVInt(origin == null ? 0 : origin.shardId().number() + 1);
       if (origin != null) {
-        fields.writeLong(origin.index().value());
+        fields.writeLong(origin.shardId().index().value());
+        fields.writeVLong(origin.version());
       }
     }
     output.writeInt(fields.getPosition());
@@ -142,8 +143,7 @@ final class RecordFormat {
     }
     VersionMarker marker =
         fields.getPosition() < PREFIX_LENGTH + readHeaderLength(bytes)
-            ? new VersionMarker(
-                fields.readVLong(), fields.readByte() != 0, readDeleteOrigin(fields))
+            ? new VersionMarker(fields.readVLong(), fields.readByte() != 0, readOrigin(fields))
             : null;
     Operation header =
         new Operation(
@@ -240,9 +240,12 @@ final class RecordFormat {
     return text;
   }
 
-  private static @Nullable ShardId readDeleteOrigin(ByteArrayDataInput fields) {
+  private static VersionMarker.@Nullable Origin readOrigin(ByteArrayDataInput fields) {
     int shardNumber = fields.readVInt() - 1;
-    return shardNumber < 0 ? null : new ShardId(new IndexUuid(fields.readLong()), shardNumber);
+    return shardNumber < 0
+        ? null
+        : new VersionMarker.Origin(
+            new ShardId(new IndexUuid(fields.readLong()), shardNumber), fields.readVLong());
   }
 
   private static int readHeaderLength(byte[] bytes) {
