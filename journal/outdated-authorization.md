@@ -13,7 +13,7 @@ state, in the same task of the data loop in which the handler then resolves its 
 resolve names later. A refusal by a node without the lease is a 503. Health, metrics and the status page still answer without the lease, because
 they are how an operator sees that it is missing.
 
-A write is not checked again once it has started, since a refusal would then be false. An item whose name
+A write [repeats them before each attempt](waiting-write-of-a-deleted-credential.md). An item whose name
 [becomes a filtered alias](write-through-a-newly-filtered-alias.md) before it is routed gets a 503.
 
 **Cost.** `local=true` reads other than health need the lease, unless the client is the built-in `admin`.

@@ -17,6 +17,9 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -409,6 +412,30 @@ class SecurityTest {
               .method(method, HttpRequest.BodyPublishers.noBody())
               .build(),
           HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  /** The write creates its index, and then waits for a second copy. */
+  @Test
+  void refusesTheWaitingWriteOfADeletedCredential() throws Exception {
+    startCluster(1);
+    String credentialPath = "/_security/credentials/site";
+    String credential =
+        "site:"
+            + sendRequest(adminCredential, "PUT", credentialPath, "{\"write\":[\"*\"]}")
+                .body()
+                .path("secret")
+                .asText();
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<NodeClient.Response> write =
+          executor.submit(
+              () -> sendRequest(credential, "PUT", "/cars/_doc/1?wait_for_active_shards=2", "{}"));
+      TestCluster.waitUntil(
+          () -> sendRequest(adminCredential, "GET", "/cars", null).status() == 200);
+
+      sendRequest(adminCredential, "DELETE", credentialPath, null);
+
+      assertThat(write.get().status()).isEqualTo(401);
     }
   }
 

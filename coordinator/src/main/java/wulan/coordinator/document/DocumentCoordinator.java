@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
+import wulan.api.document.RequestAuthorization;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.WriteItem;
@@ -95,11 +96,21 @@ public final class DocumentCoordinator {
     return itemCount >= MIN_IMPORT_ITEM_COUNT || (itemCount > 1 && byteCount >= MIN_IMPORT_BYTES);
   }
 
-  /**
-   * Executes {@code writes}; those of one document in the given order. Each applies at most once.
-   */
+  /** Executes {@code writes} for a client whose privileges cannot change. */
   public void writeDocuments(
       List<DocumentWrite> writes, WriteOptions options, Callback<List<WriteOutcome>> callback) {
+    writeDocuments(writes, options, RequestAuthorization.IRREVOCABLE, callback);
+  }
+
+  /**
+   * Executes {@code writes}; those of one document in the given order. Each applies at most once.
+   * {@code authorization} is checked before an index is created, and before each attempt.
+   */
+  public void writeDocuments(
+      List<DocumentWrite> writes,
+      WriteOptions options,
+      RequestAuthorization authorization,
+      Callback<List<WriteOutcome>> callback) {
     long sourceBytes = 0;
     for (DocumentWrite write : writes) {
       sourceBytes += write.action().countSourceBytes();
@@ -125,6 +136,7 @@ public final class DocumentCoordinator {
         admitted ->
             prepareIndices(
                 writes,
+                authorization,
                 Math.max(0, deadlineNanos - context.scheduler().getNanos()),
                 admitted.onResult(
                     creationFailures ->
@@ -134,28 +146,38 @@ public final class DocumentCoordinator {
                                 options,
                                 imported,
                                 authorizedState,
+                                authorization,
                                 admitted)
                             .startWrites(writes, creationFailures))));
   }
 
   /** Calls back with the failure of each index that is missing and could not be created. */
   private void prepareIndices(
-      List<DocumentWrite> writes, long timeoutNanos, Callback<Map<String, Failure>> callback) {
+      List<DocumentWrite> writes,
+      RequestAuthorization authorization,
+      long timeoutNanos,
+      Callback<Map<String, Failure>> callback) {
     long deadlineNanos = context.scheduler().getNanos() + timeoutNanos;
     clusterView.awaitLease(
         timeoutNanos,
         callback.onResult(
-            state ->
-                autoCreator.createMissingIndices(
-                    state,
-                    writes,
-                    deadlineNanos,
-                    creationFailures ->
-                        newIndexGate.awaitKnownIndices(
-                            writes,
-                            DocumentWrite::index,
-                            deadlineNanos,
-                            callback.onResult(_ -> callback.onSuccess(creationFailures))))));
+            state -> {
+              Failure refusal = WriteDispatch.findAuthorizationFailure(authorization);
+              if (refusal != null) {
+                callback.onFailure(refusal.toException());
+                return;
+              }
+              autoCreator.createMissingIndices(
+                  state,
+                  writes,
+                  deadlineNanos,
+                  creationFailures ->
+                      newIndexGate.awaitKnownIndices(
+                          writes,
+                          DocumentWrite::index,
+                          deadlineNanos,
+                          callback.onResult(_ -> callback.onSuccess(creationFailures))));
+            }));
   }
 
   /** Calls back once the last change of each of {@code aliases} is acknowledged. */
@@ -219,7 +241,11 @@ public final class DocumentCoordinator {
   }
 
   /** Creates the index {@code name} if a write would, and fails if a write could not address it. */
-  public void prepareWriteTarget(String name, boolean requireAlias, Callback<Unit> callback) {
+  public void prepareWriteTarget(
+      String name,
+      boolean requireAlias,
+      RequestAuthorization authorization,
+      Callback<Unit> callback) {
     DocumentWrite write =
         new DocumentWrite(
             name,
@@ -230,6 +256,7 @@ public final class DocumentCoordinator {
             requireAlias);
     prepareIndices(
         List.of(write),
+        authorization,
         WriteOptions.DEFAULT.timeoutNanos(),
         callback.onResult(
             creationFailures -> {

@@ -81,6 +81,11 @@ abstract class PrimaryDispatch<I, R extends Message> {
   /** Reports the outcomes to the client. Called once. */
   protected abstract void completeRequest();
 
+  /** Returns the failure that ends every waiting shard without a further attempt, or null. */
+  protected @Nullable Failure findRefusal() {
+    return null;
+  }
+
   /** Returns why a shard with an active primary cannot be sent to yet, or null. */
   protected @Nullable String findDelayReason(
       ShardBatch<I> batch, ShardRouting shard, ClusterState state) {
@@ -258,6 +263,11 @@ abstract class PrimaryDispatch<I, R extends Message> {
     ShardCopy primary = shard.findActivePrimary(state);
     String delayReason =
         primary == null ? "primary shard is not active" : findDelayReason(batch, shard, state);
+    Failure refusal = findRefusal();
+    if (refusal != null) {
+      failBatch(batch, refusal);
+      return null;
+    }
     if (primary != null
         && delayReason == null
         && (!expired || batch.primaryTerm == 0 || batch.prepared)) {

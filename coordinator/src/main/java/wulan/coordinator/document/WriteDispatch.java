@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentWrite;
+import wulan.api.document.RequestAuthorization;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.RefreshPolicy;
@@ -53,6 +54,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   /** The state on which the request's credential can have been checked, or null. */
   private final @Nullable ClusterState authorizedState;
 
+  private final RequestAuthorization authorization;
+
   /**
    * False in format version 2, where the nodes' monotonic clocks bound the first attempt instead.
    */
@@ -76,11 +79,13 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       WriteOptions options,
       boolean imported,
       @Nullable ClusterState authorizedState,
+      RequestAuthorization authorization,
       Callback<List<WriteOutcome>> callback) {
     super(context, deadlineNanos);
     this.options = options;
     this.imported = imported;
     this.authorizedState = authorizedState;
+    this.authorization = authorization;
     this.callback = callback.runBefore(sourceMemory::close);
     requestId = context.scheduler().getRandom().nextLong() | 1;
     startNanos = context.scheduler().getNanos();
@@ -177,9 +182,37 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     return Base64.getUrlEncoder().encodeToString(bytes);
   }
 
+  /**
+   * Returns why {@code authorization} no longer holds, or null. A 403 can concern a single alias of
+   * the request, so it becomes a 503, after which the client sends the other items again.
+   */
+  static @Nullable Failure findAuthorizationFailure(RequestAuthorization authorization) {
+    try {
+      authorization.repeatChecks();
+      return null;
+    } catch (WulanException exception) {
+      Failure failure = exception.getFailure();
+      return failure.status() == 403
+          ? new Failure(
+                  503,
+                  "cluster_block_exception",
+                  "an alias of the request changed while the write waited; send the write again")
+              .withCause(failure)
+          : failure;
+    }
+  }
+
+  @Override
+  protected @Nullable Failure findRefusal() {
+    return findAuthorizationFailure(authorization);
+  }
+
   @Override
   protected @Nullable String findDelayReason(
       ShardBatch<WriteItem> batch, ShardRouting shard, ClusterState state) {
+    if (!authorization.isCurrent()) {
+      return "the credential cannot be checked without the state lease";
+    }
     IndexMetadata index = requireNonNull(state.getIndex(batch.shardId.index())).metadata();
     int requiredCount = RequiredCopies.resolveCount(options.requiredCopyCount(), index);
     // A blocked index refuses the write without its copies.
@@ -360,10 +393,34 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       }
     }
     if (replacedItems.isEmpty()) {
-      callback.onSuccess(Arrays.asList(outcomes));
+      reportOutcomes();
     } else {
       routeAgain(replacedItems, swapVersion);
     }
+  }
+
+  /** An executed item keeps its result if the authorization has ended, but returns no source. */
+  private void reportOutcomes() {
+    if (!sourceItems.isEmpty() && findRefusal() != null) {
+      sourceItems.stream().forEach(i -> outcomes[i] = removeSource(outcomes[i]));
+    }
+    callback.onSuccess(Arrays.asList(outcomes));
+  }
+
+  private static WriteOutcome removeSource(WriteOutcome outcome) {
+    return outcome.result() instanceof WriteResult.Success success
+        ? new WriteOutcome(
+            outcome.index(),
+            outcome.id(),
+            new WriteResult.Success(
+                success.kind(),
+                success.version(),
+                success.seqNo(),
+                success.primaryTerm(),
+                success.totalCopyCount(),
+                success.successfulCopyCount(),
+                null))
+        : outcome;
   }
 
   /**
@@ -377,9 +434,9 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
               for (int i = 0; i < itemIndices.size(); i++) {
                 outcomes[itemIndices.get(i)] = newOutcomes.get(i);
               }
-              callback.onSuccess(Arrays.asList(outcomes));
+              reportOutcomes();
             },
-            _ -> callback.onSuccess(Arrays.asList(outcomes)));
+            _ -> reportOutcomes());
     context
         .clusterView()
         .awaitState(
@@ -388,7 +445,13 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
             merge.onResult(
                 _ ->
                     new WriteDispatch(
-                            context, deadlineNanos, options, imported, authorizedState, merge)
+                            context,
+                            deadlineNanos,
+                            options,
+                            imported,
+                            authorizedState,
+                            authorization,
+                            merge)
                         .startWrites(itemIndices.stream().map(writes::get).toList(), Map.of())));
   }
 }

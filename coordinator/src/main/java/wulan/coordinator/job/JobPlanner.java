@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.RequestAuthorization;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
@@ -47,6 +48,7 @@ final class JobPlanner {
   private static final int MAX_AUTOMATIC_PART_COUNT = 128;
 
   private final JobContext context;
+  private final RequestAuthorization authorization;
   private final Callback<DocumentJob> callback;
   private final Map<ShardId, IndexMetadata> sources = new LinkedHashMap<>();
   private final Map<IndexUuid, Query> aliasFilters = new LinkedHashMap<>();
@@ -56,9 +58,14 @@ final class JobPlanner {
   private long matchCount;
 
   /** The definition that {@code callback} gets has no streams if there is nothing to do. */
-  JobPlanner(JobContext context, JobParameters parameters, Callback<DocumentJob> callback) {
+  JobPlanner(
+      JobContext context,
+      JobParameters parameters,
+      RequestAuthorization authorization,
+      Callback<DocumentJob> callback) {
     this.context = context;
     this.parameters = parameters;
+    this.authorization = authorization;
     this.callback = callback;
   }
 
@@ -212,6 +219,7 @@ final class JobPlanner {
         .prepareWriteTarget(
             copy.destination(),
             copy.requireAlias(),
+            authorization,
             continueWith(
                 _ -> {
                   IndexResolver.DocumentTarget target =
@@ -282,9 +290,18 @@ final class JobPlanner {
             }));
   }
 
+  /** The client's credential can have been deleted while the plan waited for shards. */
   private void completePlan(@Nullable IndexUuid destination, boolean hasWork) {
+    if (!authorization.isCurrent()) {
+      context
+          .clusterView()
+          .awaitLease(
+              JobContext.CALL_TIMEOUT_NANOS, continueWith(_ -> completePlan(destination, hasWork)));
+      return;
+    }
+    authorization.repeatChecks();
     if (hasWork && !checkWritable(destination)) {
-      new JobPlanner(context, parameters, callback).planJob();
+      new JobPlanner(context, parameters, authorization, callback).planJob();
       return;
     }
     List<JobStream> streams = new ArrayList<>();

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.RequestAuthorization;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.runtime.Callback;
@@ -109,13 +110,23 @@ public final class JobService {
         "task [" + taskId + "] isn't running and hasn't stored its results");
   }
 
+  /** Starts the job of a client whose privileges cannot change. */
+  public void startJob(
+      JobParameters parameters, double rate, boolean detached, Callback<Job> callback) {
+    startJob(parameters, rate, detached, RequestAuthorization.IRREVOCABLE, callback);
+  }
+
   /**
    * Starts a reindex or a write by query. Calls back with the job once every node knows it if it is
    * {@code detached}, and otherwise once it has ended.
    */
   public void startJob(
-      JobParameters parameters, double rate, boolean detached, Callback<Job> callback) {
-    starter.startJob(parameters, rate, detached, callback);
+      JobParameters parameters,
+      double rate,
+      boolean detached,
+      RequestAuthorization authorization,
+      Callback<Job> callback) {
+    starter.startJob(parameters, rate, detached, authorization, callback);
   }
 
   /** Answers the clients that wait for a job with a 408 that names its task. The jobs continue. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.RequestAuthorization;
 import wulan.api.query.Query;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
@@ -25,7 +26,12 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
   private static final int MAX_QUERY_BYTES = 4 << 20;
 
   /** See {@link JobService#startJob}. */
-  void startJob(JobParameters parameters, double rate, boolean detached, Callback<Job> callback) {
+  void startJob(
+      JobParameters parameters,
+      double rate,
+      boolean detached,
+      RequestAuthorization authorization,
+      Callback<Job> callback) {
     int queryBytes =
         RecordCodec.getCodec(Query.class)
             .encodeValue(parameters.query(), FormatVersions.getLatest())
@@ -65,7 +71,7 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
             failure -> {
               // The master has refused the job, and this node now knows the alias's new index.
               if (failure.hasType(JobRequest.INDEX_REPLACED)) {
-                startJob(parameters, rate, detached, callback);
+                startJob(parameters, rate, detached, authorization, callback);
               } else {
                 callback.onFailure(failure);
               }
@@ -73,6 +79,7 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
     new JobPlanner(
             context,
             parameters,
+            authorization,
             Callback.createCallback(
                 definition -> {
                   if (definition.streams().isEmpty()) {
@@ -86,7 +93,13 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
                         submitted);
                   }
                 },
-                failure -> endAtOnce.accept(failure.getFailure())))
+                failure -> {
+                  if (failure.hasType("security_exception")) {
+                    callback.onFailure(failure);
+                  } else {
+                    endAtOnce.accept(failure.getFailure());
+                  }
+                }))
         .planJob();
   }
 

@@ -9,14 +9,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
+import wulan.api.document.RequestAuthorization;
 import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
@@ -156,6 +159,24 @@ class DocumentCoordinatorTest {
     }
   }
 
+  private static final class ManualAuthorization implements RequestAuthorization {
+    boolean current = true;
+    @Nullable Integer refusalStatus;
+
+    @Override
+    public boolean isCurrent() {
+      return current;
+    }
+
+    @Override
+    public void repeatChecks() {
+      if (refusalStatus != null) {
+        throw new WulanException(refusalStatus, "security_exception", "refused");
+      }
+    }
+  }
+
+  private final ManualAuthorization authorization = new ManualAuthorization();
   private final ManualMaster master = new ManualMaster();
   private final Simulation simulation = new Simulation(1);
   private final FixedView view = new FixedView();
@@ -244,6 +265,7 @@ class DocumentCoordinatorTest {
     coordinator.writeDocuments(
         Collections.nCopies(count, write),
         OPTIONS,
+        authorization,
         Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
     simulation.runFor(Nanos.ofMillis(5));
   }
@@ -485,6 +507,74 @@ class DocumentCoordinatorTest {
     assertThat(((WriteResult.Failed) awaitResult()).failure().reason()).contains("got a filter");
     submitWrites("cars", 1);
     assertThat(attempts).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"401,401", "403,503"})
+  void refusesAWaitingWriteWhoseAuthorizationHasEnded(int refusalStatus, int expectedStatus) {
+    submitWrite();
+    authorization.refusalStatus = refusalStatus;
+
+    promoteCopy(0, 1);
+
+    assertThat(attempts).isEmpty();
+    assertThat(((WriteResult.Failed) awaitResult()).failure().status()).isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfTheAuthorizationEndsAfterALostAttempt() {
+    promoteCopy(0, 1);
+    submitWrite();
+    authorization.refusalStatus = 401;
+
+    promoteCopy(1, 2);
+
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
+    assertThat(attempts).hasSize(1);
+  }
+
+  @Test
+  void sendsNoAttemptWhileTheAuthorizationCannotBeChecked() {
+    submitWrite();
+    authorization.current = false;
+    promoteCopy(0, 1);
+    simulation.runFor(Nanos.ofSeconds(1));
+    assertThat(attempts).isEmpty();
+
+    authorization.current = true;
+
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void createsNoIndexAfterTheAuthorizationHasEnded() {
+    authorization.refusalStatus = 401;
+
+    submitWrites("missing", 1);
+
+    assertThat(master.callbacks).isEmpty();
+    assertThat(refusals).extracting(Failure::status).containsExactly(401);
+  }
+
+  @Test
+  void executedUpdateReturnsNoSourceAfterTheAuthorizationHasEnded() {
+    byte[] source = "{}".getBytes(UTF_8);
+    WriteItem.Update update = new WriteItem.Update(source, source, false, true);
+    promoteCopy(0, 1);
+    coordinator.writeDocuments(
+        List.of(new DocumentWrite("listings", "a", null, update, WriteItem.Condition.NONE, false)),
+        OPTIONS,
+        authorization,
+        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
+    Attempt attempt = awaitAttempt(0);
+    authorization.refusalStatus = 401;
+
+    attempt.sendReply(
+        new WriteResponse.Completed(
+            List.of(new WriteResult.Success(WriteResult.Kind.CREATED, 1, 0, 1, 2, 2, source))));
+
+    assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
   static List<Alias> listChangedAliases() {

@@ -68,6 +68,7 @@ final class BulkHandler implements RestHandler {
         coordinator.writeDocuments(
             writes,
             options,
+            request.getAuthorizer(),
             callback.onResult(
                 outcomes -> {
                   long tookMillis = Nanos.toMillis(System.nanoTime() - startNanos);

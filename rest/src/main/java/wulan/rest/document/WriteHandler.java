@@ -61,6 +61,7 @@ final class WriteHandler implements RestHandler {
         coordinator.writeDocuments(
             writes,
             options,
+            request.getAuthorizer(),
             callback.onResult(
                 outcomes ->
                     callback.onSuccess(createResponse(outcomes.getFirst(), options, spec))));

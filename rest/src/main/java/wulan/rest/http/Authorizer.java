@@ -1,12 +1,13 @@
 package wulan.rest.http;
 
+import wulan.api.document.RequestAuthorization;
 import wulan.runtime.Callback;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 
 /** The privileges of the client of one request. Thread-safe. */
 @FunctionalInterface
-public interface Authorizer {
+public interface Authorizer extends RequestAuthorization {
   Authorizer UNRESTRICTED = (_, _) -> {};
 
   /** A probe without a credential, whose body is discarded. */
@@ -46,16 +47,8 @@ public interface Authorizer {
     return Access.ADMIN;
   }
 
-  /** Returns whether this node would know of every acknowledged change of the privileges. */
-  default boolean isCurrent() {
-    return true;
-  }
-
   /** Calls back once {@link #isCurrent} holds, or fails with a 503. Data loop only. */
   default void awaitCurrent(long timeoutNanos, Callback<Unit> callback) {
     callback.onSuccess(Unit.INSTANCE);
   }
-
-  /** Repeats the request's successful checks on the latest state, and throws as they would. */
-  default void repeatChecks() {}
 }

@@ -72,6 +72,7 @@ record JobRequestParser(RestRequest request, JsonOptions body) {
             parameters,
             rate,
             !waits,
+            request.getAuthorizer(),
             callback.onResult(
                 job ->
                     callback.onSuccess(
