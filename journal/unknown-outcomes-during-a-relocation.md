@@ -26,7 +26,8 @@ One shard with 11,000 initial documents was moved in a loop for 20 s under four 
 **Cost.** A hand-over can be later, and can force a refresh within its pause of at most 1 s. A retry that used to fail at once waits for a former primary
 that is online, until the write's `timeout`. The fix needs format version 3, but changes no record. If the primary crashes just after a copy's recovery, the outcome is still unknown.
 
-**Open.** An independent test with relocations and rolling restarts got an unknown outcome for 5 of 4,053 bulk requests. Those that it logged had spanned two hand-overs of a shard,
-and a coordinator keeps only its first call. `DocumentCoordinatorTest.takesTheResultOfARetryAfterASecondHandOver` is expected to fail.
+**Two hand-overs.** An independent test with relocations and rolling restarts got an unknown outcome for 5 of 4,053 bulk requests. Those that it logged had spanned two hand-overs of a shard,
+and a coordinator kept only its first call. It now keeps each, and uses a response once all later attempts are known to have written nothing.
+`DocumentCoordinatorTest.takesTheResultOfARetryAfterASecondHandOver` and the three tests after it show that.
 
 **Test.** The three tests of relocations in `WriteScenarioTest`, and `DocumentCoordinatorTest.sendsAnUnverifiedRetryAgainIfTheFormerPrimaryRefusedTheWrite` with the two after it.

@@ -55,6 +55,22 @@ abstract class PrimaryDispatch<I, R extends Message> {
     }
   }
 
+  /** An attempt whose call is kept after its primary was replaced. */
+  static final class AbandonedAttempt {
+    private final Call call;
+
+    /** The value of {@link ShardBatch#possiblyExecuted} before this attempt. */
+    private final boolean retry;
+
+    /** Handles the response; null until that has arrived. */
+    private @Nullable Runnable outcomeHandler;
+
+    private AbandonedAttempt(Call call, boolean retry) {
+      this.call = call;
+      this.retry = retry;
+    }
+  }
+
   protected final DispatchContext context;
   protected final long deadlineNanos;
   private final Map<ShardId, ShardBatch<I>> batches = new LinkedHashMap<>();
@@ -97,8 +113,12 @@ abstract class PrimaryDispatch<I, R extends Message> {
     return false;
   }
 
-  /** As {@link #handleOutcome}, for the only attempt that can have been executed. */
-  protected void handleLateOutcome(ShardBatch<I> batch, R response, int outcomeIndex) {
+  /**
+   * As {@link #handleOutcome}, for the latest attempt that can have been executed. If {@code retry}
+   * is set, an earlier one can have been too.
+   */
+  protected void handleLateOutcome(
+      ShardBatch<I> batch, R response, int outcomeIndex, boolean retry) {
     handleOutcome(batch, response, outcomeIndex);
   }
 
@@ -182,7 +202,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
       Call call = batch.call;
       if (call != null) {
         ShardRouting shard = state.getShard(batch.shardId);
-        if (call == batch.abandonedCall
+        if (findAbandonedAttempt(batch, call) != null
             ? !isOnline(call)
             : shard == null || shard.primaryTerm() != batch.primaryTerm) {
           abandonAttempt(batch, call);
@@ -197,38 +217,48 @@ abstract class PrimaryDispatch<I, R extends Message> {
   }
 
   private void abandonAttempt(ShardBatch<I> batch, Call call) {
-    boolean keepsCall =
-        keepsAbandonedCalls() && !batch.possiblyExecuted && !batch.preparing && isOnline(call);
-    markAttemptLost(batch, "the primary was replaced before it answered");
-    if (keepsCall) {
-      batch.abandonedCall = call;
+    String problem = "the primary was replaced before it answered";
+    if (keepsAbandonedCalls() && !batch.preparing && isOnline(call)) {
+      batch.abandonedAttempts.add(new AbandonedAttempt(call, batch.possiblyExecuted));
       abandonedCalls.add(call);
-    } else if (--call.batchCount == 0) {
-      call.handle.cancelTask();
+      markAttemptUnanswered(batch, problem);
+    } else {
+      markAttemptLost(batch, problem);
+      if (--call.batchCount == 0) {
+        call.handle.cancelTask();
+      }
     }
   }
 
   /**
-   * Takes the outcome of {@code batch} from its former primary, now or when that answers. Requires
-   * that the latest attempt has executed nothing. Returns false if no such answer can decide it.
+   * Takes the outcome of {@code batch} from its latest former primary, now or when that answers.
+   * Requires that the latest attempt has executed nothing. Returns false if no such answer can
+   * decide it.
    */
   protected final boolean resumeAbandonedAttempt(ShardBatch<I> batch) {
-    Runnable handler = batch.lateOutcomeHandler;
-    if (handler != null) {
-      forgetAbandonedCall(batch);
-      handler.run();
-      return true;
-    }
-    if (batch.abandonedCall == null || !isOnline(batch.abandonedCall)) {
+    if (batch.abandonedAttempts.isEmpty()) {
       return false;
     }
-    batch.call = batch.abandonedCall;
+    AbandonedAttempt attempt = batch.abandonedAttempts.getLast();
+    if (attempt.outcomeHandler != null) {
+      batch.abandonedAttempts.removeLast();
+      attempt.outcomeHandler.run();
+      return true;
+    }
+    if (!isOnline(attempt.call)) {
+      return false;
+    }
+    batch.call = attempt.call;
     return true;
   }
 
-  private static void forgetAbandonedCall(ShardBatch<?> batch) {
-    batch.abandonedCall = null;
-    batch.lateOutcomeHandler = null;
+  private static @Nullable AbandonedAttempt findAbandonedAttempt(ShardBatch<?> batch, Call call) {
+    for (AbandonedAttempt attempt : batch.abandonedAttempts) {
+      if (attempt.call == call) {
+        return attempt;
+      }
+    }
+    return null;
   }
 
   private boolean isOnline(Call call) {
@@ -311,9 +341,11 @@ abstract class PrimaryDispatch<I, R extends Message> {
     boolean anyPrepared = false;
     for (int i = 0; i < nodeBatches.size(); i++) {
       ShardBatch<I> batch = nodeBatches.get(i);
-      if (batch.abandonedCall == call) {
+      AbandonedAttempt abandoned = findAbandonedAttempt(batch, call);
+      if (abandoned != null) {
         int outcomeIndex = i;
-        batch.lateOutcomeHandler = () -> handleLateOutcome(batch, response, outcomeIndex);
+        abandoned.outcomeHandler =
+            () -> handleLateOutcome(batch, response, outcomeIndex, abandoned.retry);
         if (batch.call == call) {
           batch.call = null;
           resumeAbandonedAttempt(batch);
@@ -335,13 +367,15 @@ abstract class PrimaryDispatch<I, R extends Message> {
       Call call, List<ShardBatch<I>> nodeBatches, WulanException exception) {
     Failure failure = exception.getFailure();
     for (ShardBatch<I> batch : nodeBatches) {
+      AbandonedAttempt abandoned = findAbandonedAttempt(batch, call);
       if (batch.call == call && isFinalFailure(exception)) {
         batch.call = null;
         failBatch(batch, failure);
       } else if (batch.call == call) {
         markAttemptLost(batch, failure.reason());
-      } else if (batch.abandonedCall == call) {
-        forgetAbandonedCall(batch);
+      } else if (abandoned != null) {
+        // No response to an earlier attempt can show that this one has executed nothing.
+        batch.abandonedAttempts.subList(0, batch.abandonedAttempts.indexOf(abandoned) + 1).clear();
       }
     }
     completeOrScheduleRetry();
@@ -357,8 +391,12 @@ abstract class PrimaryDispatch<I, R extends Message> {
   }
 
   protected final void markAttemptLost(ShardBatch<I> batch, String problem) {
+    batch.abandonedAttempts.clear();
+    markAttemptUnanswered(batch, problem);
+  }
+
+  private static void markAttemptUnanswered(ShardBatch<?> batch, String problem) {
     batch.call = null;
-    forgetAbandonedCall(batch);
     batch.possiblyExecuted |= !batch.preparing;
     batch.lastProblem = problem;
   }

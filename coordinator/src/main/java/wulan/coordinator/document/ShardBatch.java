@@ -19,13 +19,10 @@ final class ShardBatch<I> {
   PrimaryDispatch.@Nullable Call call;
 
   /**
-   * The call to a former primary whose attempt is the only one that can have been executed, or
-   * null.
+   * The attempts whose former primaries can still report their outcomes, oldest first. No other
+   * attempt that has ended since the first of them can have been executed.
    */
-  PrimaryDispatch.@Nullable Call abandonedCall;
-
-  /** Handles the response of {@link #abandonedCall}; null until that has arrived. */
-  @Nullable Runnable lateOutcomeHandler;
+  final List<PrimaryDispatch.AbandonedAttempt> abandonedAttempts = new ArrayList<>(0);
 
   /** The primary term of the latest attempt; 0 before the first. */
   long primaryTerm;

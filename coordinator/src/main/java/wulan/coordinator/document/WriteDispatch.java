@@ -347,9 +347,9 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
 
   @Override
   protected void handleLateOutcome(
-      ShardBatch<WriteItem> batch, WriteResponse response, int outcomeIndex) {
+      ShardBatch<WriteItem> batch, WriteResponse response, int outcomeIndex, boolean retry) {
     batch.possiblyExecuted =
-        !(response.shards().get(outcomeIndex) instanceof WriteResponse.NotExecuted);
+        retry || !(response.shards().get(outcomeIndex) instanceof WriteResponse.NotExecuted);
     handleOutcome(batch, response, outcomeIndex);
   }
 

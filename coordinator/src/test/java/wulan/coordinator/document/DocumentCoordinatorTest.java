@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
@@ -414,9 +413,6 @@ class DocumentCoordinatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A coordinator keeps its call to only the first of two former primaries.",
-      withExceptions = AssertionError.class)
   void takesTheResultOfARetryAfterASecondHandOver() {
     abandonFirstAttempt();
     awaitAttempt(1).sendReply(TERM_ENDED);
@@ -426,6 +422,55 @@ class DocumentCoordinatorTest {
     awaitAttempt(3).sendReply(UNVERIFIED);
 
     assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void takesTheFirstResultIfBothRetriesAreUnverified() {
+    abandonFirstAttempt();
+    promoteCopy(0, 3);
+
+    for (int attemptIndex : List.of(3, 2)) {
+      awaitAttempt(attemptIndex).sendReply(UNVERIFIED);
+      simulation.runFor(Nanos.ofMillis(100));
+    }
+    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void sendsAWriteAgainOnlyAfterBothFormerPrimariesHaveRefusedIt() {
+    abandonFirstAttempt();
+    promoteCopy(0, 3);
+    awaitAttempt(2).sendReply(TERM_ENDED);
+    awaitAttempt(3).sendReply(UNVERIFIED);
+    assertThat(awaitAttempt(4).getShard().retry()).isTrue();
+
+    awaitAttempt(4).sendReply(UNVERIFIED);
+    awaitAttempt(1).sendReply(TERM_ENDED);
+
+    awaitAttempt(5).sendReply(new WriteResponse.CommitPoint(41));
+    assertThat(awaitAttempt(6).getShard().retry()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void reportsAnUnknownOutcomeIfTheCallToOneOfTwoFormerPrimariesFails(int lostAttemptIndex) {
+    abandonFirstAttempt();
+    promoteCopy(0, 3);
+    awaitAttempt(lostAttemptIndex)
+        .reply()
+        .onFailure(new WulanException(503, "node_closed_exception", "closed"));
+    awaitAttempt(3 - lostAttemptIndex).sendReply(TERM_ENDED);
+    simulation.runFor(Nanos.ofMillis(100));
+
+    for (int attemptIndex = 3; outcomes.isEmpty(); attemptIndex++) {
+      assertThat(awaitAttempt(attemptIndex).getShard().retry()).isTrue();
+      awaitAttempt(attemptIndex).sendReply(UNVERIFIED);
+      simulation.runFor(Nanos.ofMillis(100));
+    }
+
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
   }
 
   /** Leaves attempt 1 unanswered on the former primary, and attempt 2 on the new one. */
