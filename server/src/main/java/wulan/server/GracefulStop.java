@@ -73,7 +73,9 @@ record GracefulStop(
     releaseClients();
     awaitStep("handing over primaries", startOnDataLoop(this::handOverPrimaries));
     MasterService masterService = services.getMasterService();
-    boolean endsQuorum = masterService != null && !remainsQuorum(masterService.getStats().voters());
+    boolean endsQuorum =
+        masterService != null
+            && !remainsQuorum(getState(), getLocalId(), masterService.getStats().voters());
     if (masterService != null && !endsQuorum) {
       CompletableFuture<Unit> steppedDown = new CompletableFuture<>();
       masterService.transferMastership(() -> steppedDown.complete(Unit.INSTANCE));
@@ -118,19 +120,20 @@ record GracefulStop(
     waitWhile(condition, timeoutNanos - (System.nanoTime() - startNanos));
   }
 
-  /** An elected master that has recorded its shutdown is offline, but waits for the other stops. */
   private boolean isQuorumStopping() {
-    ClusterState state = services.getClusterService().getClusterView().getState();
-    NodeId localId = services.getRuntime().getIdentity().id();
+    return isQuorumStopping(getState(), getLocalId());
+  }
+
+  /** A master that has recorded its shutdown is offline, but can still wait for the other stops. */
+  static boolean isQuorumStopping(ClusterState state, NodeId localId) {
     List<NodeId> masters =
         state.nodes().values().stream()
             .filter(NodeInfo::masterEligible)
             .map(NodeInfo::getId)
             .toList();
-    return !remainsQuorum(masters)
+    return !remainsQuorum(state, localId, masters)
         && state.nodes().values().stream()
             .filter(node -> !node.getId().equals(localId))
-            .filter(node -> node.online() || node.getId().equals(state.masterId()))
             .anyMatch(node -> node.masterEligible() && node.shuttingDown());
   }
 
@@ -153,9 +156,9 @@ record GracefulStop(
   }
 
   /** Returns whether most of {@code voters} are online, and are not stopping. */
-  private boolean remainsQuorum(List<NodeId> voters) {
+  private static boolean remainsQuorum(ClusterState state, NodeId localId, List<NodeId> voters) {
     return 2
-            * listOtherOnlineNodes().stream()
+            * listOtherOnlineNodes(state, localId).stream()
                 .filter(node -> !node.shuttingDown() && voters.contains(node.getId()))
                 .count()
         > voters.size();
@@ -180,9 +183,20 @@ record GracefulStop(
     return services.getClusterService().getStats().masterAddress() != null;
   }
 
+  private ClusterState getState() {
+    return services.getClusterService().getClusterView().getState();
+  }
+
+  private NodeId getLocalId() {
+    return services.getRuntime().getIdentity().id();
+  }
+
   private List<NodeInfo> listOtherOnlineNodes() {
-    NodeId localId = services.getRuntime().getIdentity().id();
-    return services.getClusterService().getClusterView().getState().nodes().values().stream()
+    return listOtherOnlineNodes(getState(), getLocalId());
+  }
+
+  private static List<NodeInfo> listOtherOnlineNodes(ClusterState state, NodeId localId) {
+    return state.nodes().values().stream()
         .filter(node -> node.online() && !node.getId().equals(localId))
         .toList();
   }
@@ -224,7 +238,7 @@ record GracefulStop(
   }
 
   private boolean holdsMovablePrimary(ClusterState state) {
-    NodeId localId = services.getRuntime().getIdentity().id();
+    NodeId localId = getLocalId();
     return state.indices().values().stream()
         .flatMap(index -> index.shards().stream())
         .anyMatch(

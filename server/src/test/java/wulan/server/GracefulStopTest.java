@@ -17,6 +17,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wulan.runtime.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.state.ClusterState;
+import wulan.state.NodeInfo;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
 
 class GracefulStopTest {
   @TempDir Path directory;
@@ -64,6 +71,32 @@ class GracefulStopTest {
       assertThat(cluster.sendOk("GET", "/listings/_doc/1", null).path("found").asBoolean())
           .isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "2,true"})
+  void dataNodeDetectsAnOfflineFollowerThatEndsTheQuorum(
+      int stoppedFollowerCount, boolean expected) {
+    StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+    for (int id = 1; id <= 4; id++) {
+      NodeAddress address = new NodeAddress("node-" + id, 9700);
+      boolean stopped = id <= stoppedFollowerCount;
+      NodeInfo node =
+          new NodeInfo(
+              new NodeIdentity(new NodeId(id), 1, address),
+              "node-" + id,
+              address,
+              "",
+              id <= 3,
+              id == 4,
+              !stopped,
+              false);
+      builder.applyChange(new StateChange.PutNode(stopped ? node.withShuttingDown() : node));
+    }
+    builder.applyChange(new StateChange.SetMaster(1, new NodeId(3), ClusterState.DEFAULT_NAME, 1));
+
+    assertThat(GracefulStop.isQuorumStopping(builder.getState(), new NodeId(4)))
+        .isEqualTo(expected);
   }
 
   @Test
