@@ -91,24 +91,25 @@ final class Pipelines {
   private List<Bucket> sortBuckets(
       BucketSort sort, Aggregation parent, AggregationResult result, List<Bucket> buckets) {
     List<Bucket> sorted = new ArrayList<>(buckets);
+    // A gap ranks a bucket last, and a gap in every key skips it.
+    Predicate<Bucket> hasOnlyGaps = _ -> !sort.order().isEmpty();
     for (BucketOrder order : sort.order().reversed()) {
       if (order.path().equals(BucketOrder.KEY)) {
+        hasOnlyGaps = _ -> false;
         Comparator<Bucket> ascending = createKeyComparator(parent.type(), result);
         sorted.sort(order.ascending() ? ascending : ascending.reversed());
       } else {
         ToDoubleFunction<Bucket> getter =
             resolveValue(order.path(), parent.children(), sort.insertsZeros());
         Predicate<Bucket> hasGap = bucket -> Double.isNaN(getter.applyAsDouble(bucket));
-        // A gap in the first key skips a bucket, and one in a later key ranks it last.
-        if (order.equals(sort.order().getFirst())) {
-          sorted.removeIf(hasGap);
-        }
+        hasOnlyGaps = hasOnlyGaps.and(hasGap);
         Comparator<Bucket> ascending = Comparator.comparingDouble(getter);
         sorted.sort(
             Comparator.comparing(hasGap::test)
                 .thenComparing(order.ascending() ? ascending : ascending.reversed()));
       }
     }
+    sorted.removeIf(hasOnlyGaps);
     return sorted.stream().skip(sort.from()).limit(sort.size()).toList();
   }
 
