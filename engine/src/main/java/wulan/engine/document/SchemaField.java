@@ -114,14 +114,15 @@ public final class SchemaField {
       if (text || parent == null) {
         String name = mapping.findString("analyzer");
         indexAnalyzer = analyzers.getAnalyzer(name == null ? "default" : name);
+        boolean useIndexDefaults = name == null || analysisVersion >= 3;
         searchAnalyzer =
             selectAnalyzer(
-                analyzers, "search_analyzer", name == null, "default_search", indexAnalyzer);
+                analyzers, "search_analyzer", useIndexDefaults, "default_search", indexAnalyzer);
         searchQuoteAnalyzer =
             selectAnalyzer(
                 analyzers,
                 "search_quote_analyzer",
-                name == null,
+                useIndexDefaults,
                 "default_search_quoted",
                 searchAnalyzer);
       } else {

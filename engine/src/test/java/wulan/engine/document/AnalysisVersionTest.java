@@ -59,6 +59,21 @@ class AnalysisVersionTest {
         .isEqualTo(earlier.toEpochMilli());
   }
 
+  @ParameterizedTest
+  @CsvSource({"default_search, default_search", "default_search_quoted, simple"})
+  void prefersADefaultSearchAnalyzerToTheAnalyzerOfAField(String defaultName, String expectedName) {
+    IndexMetadata index =
+        createIndex(
+            "{'properties':{'title':{'type':'text','analyzer':'simple'}}}",
+            "{'analysis.analyzer." + defaultName + ".tokenizer':'whitespace'}");
+    SchemaField field = SCHEMAS.getSchema(index).findField("title");
+    assertThat(field.getSearchAnalyzer().name()).isEqualTo(expectedName);
+    assertThat(field.getSearchQuoteAnalyzer().name()).isEqualTo(defaultName);
+    SchemaField earlierField = SCHEMAS.getSchema(toVersion2(index)).findField("title");
+    assertThat(earlierField.getSearchAnalyzer().name()).isEqualTo("simple");
+    assertThat(earlierField.getSearchQuoteAnalyzer().name()).isEqualTo("simple");
+  }
+
   private static void assertTerms(
       IndexMetadata index, String text, String expectedTerms, String earlierTerms) {
     String source = "{'title':'" + text + "'}";
