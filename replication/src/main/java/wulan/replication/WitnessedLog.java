@@ -25,7 +25,7 @@ final class WitnessedLog {
    */
   long advanceMark() {
     long durableSeqNo = log.getDurableSeqNo();
-    if (!marks.isEnabled()) {
+    if (!marks.isRequired()) {
       return durableSeqNo;
     }
     if (durableSeqNo > requestedSeqNo) {

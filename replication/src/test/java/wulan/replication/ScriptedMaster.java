@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import wulan.master.MasterContext;
 import wulan.master.shard.ShardSupervisor;
+import wulan.master.shard.WalWitnessAssigner;
 import wulan.master.shard.WalWitnessComponent;
 import wulan.runtime.Lane;
 import wulan.runtime.Message;
@@ -31,10 +32,12 @@ import wulan.state.StateDelta;
 final class ScriptedMaster implements MasterContext {
   private final Scheduler scheduler;
   private final ShardSupervisor supervisor = new ShardSupervisor(this);
+  private final WalWitnessAssigner witnessAssigner = new WalWitnessAssigner();
   private final List<ClusterState> states = new ArrayList<>(List.of(ClusterState.EMPTY));
   private final List<List<StateChange>> deltas = new ArrayList<>(List.of(List.of()));
   private final List<ScriptedMasterLink> links = new ArrayList<>();
   final List<MasterRequest> executedRequests = new ArrayList<>();
+  boolean assignsWitnesses = true;
 
   ScriptedMaster(Simulation simulation) {
     this(simulation, "master");
@@ -74,6 +77,9 @@ final class ScriptedMaster implements MasterContext {
     StateBuilder builder = new StateBuilder(state);
     batch.accept(builder);
     supervisor.reconcileState(builder);
+    if (assignsWitnesses) {
+      witnessAssigner.reconcileState(builder);
+    }
     if (!builder.getChanges().isEmpty()) {
       deltas.add(builder.getChanges());
       StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges());
