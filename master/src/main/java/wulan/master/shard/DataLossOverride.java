@@ -133,8 +133,12 @@ final class DataLossOverride {
         : routing;
   }
 
+  /**
+   * Two rollbacks to one version differ only while the clock is ahead of {@code number}. So it
+   * counts in milliseconds: each restore adds up to 2^30 to a term, which is 34 years in seconds.
+   */
   private static long skipLostNumbers(long number, long generation) {
-    return Math.max(number + ROLLBACK_TERM_INCREMENT, generation / 1000);
+    return Math.max(number + ROLLBACK_TERM_INCREMENT, generation);
   }
 
   /**
