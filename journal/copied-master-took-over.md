@@ -22,3 +22,6 @@ stays refused; see `refusedCopyStaysRefusedAfterACleanShutdownOfTheOriginal`.
 original is cleanly stopped is taken for a move. The address in a mark needs format version 3.
 
 **Tests.** `SoleMasterTest.copyAtAnUnlistedAddressDoesNotReplaceThePausedOriginal`, and the two tests of a move beside it.
+
+**Open until finalization.** A restarted witness stores the copy's marks, and the original then stops at its next start.
+`CopiedMasterTest.originalRestartsBeforeTheFinalization` is expected to fail.
