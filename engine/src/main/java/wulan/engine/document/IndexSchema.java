@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
 import org.apache.lucene.document.Document;
@@ -120,7 +122,7 @@ public final class IndexSchema {
   public StepBudget.Origin getTextOrigin(SchemaField field) {
     return analyzers.mayPredateLimits()
             && isAnalyzedOnWrite(field)
-            && listValidatedPaths(field, 1).containsAll(listSourcePaths(field))
+            && isValidatedAtEveryVersion(field)
         ? analyzers.getValidatedTextOrigin()
         : analyzers.getStoredTextOrigin();
   }
@@ -138,6 +140,17 @@ public final class IndexSchema {
                     source.type().isString()
                         && !source.multiField()
                         && hasEnabledAncestors(source));
+  }
+
+  private boolean isValidatedAtEveryVersion(SchemaField field) {
+    List<String> sourcePaths = listSourcePaths(field);
+    LongStream revisionVersions =
+        Stream.concat(Stream.of(field.getPath()), sourcePaths.stream())
+            .flatMap(path -> requireNonNull(fields.get(path)).getMapping().revisions().stream())
+            .mapToLong(FieldMapping.Revision::sinceVersion);
+    return LongStream.concat(LongStream.of(1), revisionVersions)
+        .distinct()
+        .allMatch(version -> listValidatedPaths(field, version).containsAll(sourcePaths));
   }
 
   private boolean hasEnabledAncestors(FieldMapping field) {

@@ -209,6 +209,31 @@ class AnalysisLimitsTest {
                 : StepBudget.Origin.STORED_WITHOUT_LIMIT);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+      title | 'ignore_above':200                   | STORED_WITHOUT_LIMIT
+      note  | 'ignore_above':200                   | VALIDATED
+      note  | 'ignore_above':10,'copy_to':'title'  | STORED_WITHOUT_LIMIT
+      note  | 'ignore_above':300,'copy_to':'title' | VALIDATED
+      """)
+  void keepsTheLimitOfTextsThatARevertedMappingChangeExcluded(
+      String path, String temporaryParameters, StepBudget.Origin expectedOrigin) {
+    String template = "{'properties':{'title':{'type':'text'},'note':{'type':'keyword',%s}}}";
+    String mapping = template.formatted("'ignore_above':200,'copy_to':'title'");
+    IndexMetadata index =
+        createIndex(
+            mapping,
+            "{'analysis.analyzer.default.type':'pattern','analysis.analyzer.default.pattern':'-'}");
+    index = addMapping(addMapping(index, template.formatted(temporaryParameters)), mapping);
+    IndexSchema schema = SCHEMAS.getSchema(toVersion2(index));
+
+    assertThat(schema.getTextOrigin(schema.findField(path))).isEqualTo(expectedOrigin);
+  }
+
   @Test
   void indexesADeepMatchOnASmallStack() {
     IndexMetadata index =
