@@ -1,11 +1,17 @@
 package wulan.server;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import wulan.runtime.WulanException;
 
 /** Runs one node until the process is signalled. */
 @Command(
@@ -19,10 +25,11 @@ final class NodeCommand implements Callable<Integer> {
   private static final int HALT_STATUS = 70;
 
   @Mixin private NodeOptions options = new NodeOptions();
+  @Spec private @Nullable CommandSpec command;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-
+    validateUnits();
     validateLogLevel(System.getenv("WULAN_LOG_LEVEL"));
     Node node = new Node(options, () -> Runtime.getRuntime().halt(HALT_STATUS));
     if (options.pidFile != null) {
@@ -31,6 +38,19 @@ final class NodeCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(node::stopGracefully, "shutdown"));
     Thread.currentThread().join();
     return 0;
+  }
+
+  /** A malformed duration or size is a usage error, after which systemd restarts no node. */
+  private void validateUnits() {
+    try {
+      var _ = options.getWarmUpDuration();
+      var _ = options.getShutdownGraceNanos();
+      var _ = options.createNodeMemory();
+      var _ = options.getMaxBodyBytes();
+    } catch (IllegalArgumentException | WulanException exception) {
+      throw new ParameterException(
+          requireNonNull(command).commandLine(), exception.getMessage(), exception);
+    }
   }
 
   /** Logback takes an unknown level for DEBUG. */

@@ -48,11 +48,18 @@ record OptionDefaults(Function<String, @Nullable String> environment)
       return null;
     }
     String value = expandVariables(option.command(), source, text).strip();
-    if (value.isEmpty() && !key.equals("zone")) {
+    if (value.isEmpty()
+        && (!key.equals("zone") || hasConfiguredZone(option.command(), configPath))) {
       throw new ParameterException(option.command().commandLine(), source + " is empty");
     }
     // picocli would expand the variables in the result again.
     return normalizeValue(option, value).replace("${", "$${");
+  }
+
+  /** A node needs no zone, but an empty variable must not discard the zone of the file. */
+  private boolean hasConfiguredZone(CommandSpec command, @Nullable String configPath) {
+    String text = configPath == null ? null : readConfigFile(command, configPath).get("zone");
+    return text != null && !expandVariables(command, configPath + ": 'zone'", text).isBlank();
   }
 
   private static String getVariableName(String key) {

@@ -44,6 +44,10 @@ class CommandErrorTest {
       2 | node --datadir DIR | --data-dir
       2 | node --http 9200 | HOST:PORT
       2 | node --config DIR/absent.yml | absent.yml
+      2 | node --data-dir DIR --shutdown-grace 7 | --shutdown-grace
+      2 | node --data-dir DIR --warm-up 20 | --warm-up
+      2 | node --data-dir DIR --block-cache-size lots | --block-cache-size
+      2 | node --data-dir DIR --max-content-length lots | --max-content-length
       1 | node --data-dir DIR --security-dir DIR | ca.pem; --security-dir must be
       1 | node --data-dir DIR --max-content-length 0b | must be positive
       1 | node --data-dir DIR --roles data --transport 0.0.0.0:1 --masters 127.0.0.1:2 | --transport-bind

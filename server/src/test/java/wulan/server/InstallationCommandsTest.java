@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -73,6 +74,30 @@ class InstallationCommandsTest {
       assertThat(options.masterAddresses).isEqualTo(master.masterAddresses);
       assertThat(options.securityDirectory).isEqualTo(master.securityDirectory);
     }
+  }
+
+  @Test
+  void startScriptPassesEveryLineOfTheJavaOptions(@TempDir Path directory) throws Exception {
+    for (String file : List.of("bin/wulan", "bin/find-jdk", "config/jvm.options")) {
+      Files.createDirectories(directory.resolve(file).getParent());
+      Files.copy(HOME.resolve(file), directory.resolve(file), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    Files.writeString(Files.createDirectory(directory.resolve("lib")).resolve("VERSION"), "1");
+    ProcessBuilder builder =
+        new ProcessBuilder(directory.resolve("bin/wulan").toString()).redirectErrorStream(true);
+    builder.environment().put("WULAN_JAVA_HOME", System.getProperty("java.home"));
+    builder
+        .environment()
+        .put(
+            "WULAN_JAVA_OPTIONS",
+            "-XshowSettings:properties -Dfirst.line=1\n-Dsecond.line=2 -version");
+
+    Process process = builder.start();
+
+    assertThat(process.getInputStream().readAllBytes())
+        .asString()
+        .contains("first.line = 1", "second.line = 2");
+    assertThat(process.waitFor()).isZero();
   }
 
   /** Returns the unquoted arguments of the first example of {@code subcommand} in the manual. */

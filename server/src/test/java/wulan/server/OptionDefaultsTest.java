@@ -99,6 +99,15 @@ class OptionDefaultsTest {
   }
 
   @Test
+  void refusesAnEmptyZoneOnlyIfItOverridesTheFile() throws IOException {
+    assertThat(parseOptions("zone: ${ZONE:-}", Map.of()).zone).isEmpty();
+    assertThat(parseOptions("name: a", Map.of("WULAN_ZONE", "")).zone).isEmpty();
+    assertThat(parseOptions("zone: ${WULAN_ZONE:-}", Map.of("WULAN_ZONE", "")).zone).isEmpty();
+    assertThatThrownBy(() -> parseOptions("zone: a", Map.of("WULAN_ZONE", "")))
+        .hasMessageContaining("WULAN_ZONE is empty");
+  }
+
+  @Test
   void refusesEmptyVariablesAndArguments() {
     assertThatThrownBy(() -> parseOptions("name: a", Map.of("WULAN_MASTERS", "")))
         .hasMessageContaining("WULAN_MASTERS is empty");
