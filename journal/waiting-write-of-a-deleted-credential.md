@@ -11,5 +11,5 @@ executed, the refusal is an unknown outcome. An executed item keeps its result w
 **Cost.** A retry for a credential other than the built-in `admin` waits for the lease. If one alias of a bulk request gets a filter that its credential
 cannot write through, all of the request's waiting items get a 503.
 
-**Tests.** `SecurityTest.refusesTheWaitingWriteOfADeletedCredential`, and
+**Tests.** `SecurityTest.refusesTheWaitingWriteOfADeletedCredential`, `JobScenarioTest.startsNoJobWhoseAuthorizationHasEndedDuringItsPlanning`, and
 `DocumentCoordinatorTest.refusesAWaitingWriteWhoseAuthorizationHasEnded` with the four after it.

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
+import wulan.api.document.RequestAuthorization;
 import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
 import wulan.api.job.JobCounts;
@@ -39,6 +40,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
@@ -181,6 +183,32 @@ class JobScenarioTest {
     assertThat(readDocument(getClient(), "listings", "a")).isNull();
     assertThatThrownBy(() -> readDocument(stale, "listings", "a"))
         .hasMessageContaining("cluster_block_exception");
+  }
+
+  @Test
+  void startsNoJobWhoseAuthorizationHasEndedDuringItsPlanning() {
+    JobParameters parameters =
+        createParameters(new JobAction.Delete(), List.of(), 2, Long.MAX_VALUE, Long.MAX_VALUE);
+    RequestAuthorization revoked =
+        new RequestAuthorization() {
+          @Override
+          public void repeatChecks() {
+            throw new WulanException(401, "security_exception", "the credential is deleted");
+          }
+        };
+
+    assertThatThrownBy(
+            () ->
+                this.<Job>awaitResult(
+                    getClient(),
+                    done ->
+                        getClient()
+                            .services()
+                            .getJobService()
+                            .startJob(parameters, Double.POSITIVE_INFINITY, false, revoked, done)))
+        .hasMessageContaining("the credential is deleted");
+
+    assertThat(listLiveIds()).isEqualTo(IDS);
   }
 
   private NodeProcess findFollower() {
