@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The external versions and tombstones that {@code _reindex} carries into its destination. */
 class ReindexVersionTest {
@@ -147,6 +148,54 @@ class ReindexVersionTest {
 
     JsonNode response = cluster.sendExpecting(200, "POST", "/many-copy/_bulk", createBulk(index));
     assertThat(response.findValuesAsText("status")).hasSize(6000).containsOnly("409");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An ID that is created again during a reindex is neither a match nor a tombstone.",
+      withExceptions = AssertionError.class)
+  void refusesALateEventOfAnIdThatIsCreatedAgainDuringTheCopy() throws Exception {
+    recreateDuringCopy("recreated");
+
+    sendEvent(409, "recreated-copy", "sold", 5, "active");
+  }
+
+  @Test
+  void acceptsTheReplayOfTheEventsThatTheCopyHasMissed() throws Exception {
+    recreateDuringCopy("replayed");
+
+    sendEvent(201, "replayed-copy", "sold", 11, "active");
+    sendPartialEvent("replayed-copy");
+  }
+
+  private static void recreateDuringCopy(String index) throws Exception {
+    cluster.sendExpecting(200, "PUT", "/" + index, "{'settings':{'number_of_shards':1}}");
+    sendEvent(201, index, "other", 1, "active");
+    sendEvent(404, index, "sold", 10, null);
+    String task =
+        cluster
+            .sendExpecting(
+                200,
+                "POST",
+                "/_reindex?wait_for_completion=false&requests_per_second=0.001",
+                "{'source':{'index':'%1$s'},'dest':{'index':'%1$s-copy'}}".formatted(index))
+            .path("task")
+            .asText();
+    TestCluster.waitUntil(
+        () ->
+            cluster.sendOk("GET", "/_tasks/" + task, null).at("/task/status/created").asInt() == 1);
+    sendEvent(201, index, "sold", 11, "active");
+    sendPartialEvent(index);
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+    cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion&timeout=90s", null);
+  }
+
+  private static void sendPartialEvent(String index) {
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/" + index + "/_update/sold?version_type=external&version=12",
+        "{'doc':{'status':'reserved'}}");
   }
 
   private static String createBulk(String template) {
