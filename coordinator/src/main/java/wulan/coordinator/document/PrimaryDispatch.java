@@ -185,6 +185,14 @@ abstract class PrimaryDispatch<I, R extends Message> {
     finishBatch(batch);
   }
 
+  /**
+   * Returns whether {@code failure} is that of a deleted index, and {@code name} is still an alias.
+   */
+  protected final boolean hasSuccessor(String name, Failure failure) {
+    return failure.type().equals(IndexResolver.INDEX_NOT_FOUND)
+        && !context.clusterView().getState().getAliasedIndices(name).isEmpty();
+  }
+
   /** Leaves the batch for a retry if the node was not its primary, and fails it otherwise. */
   protected final void handleRefusal(ShardBatch<I> batch, Failure failure) {
     if (failure.type().equals(ShardFailures.NOT_PRIMARY)) {

@@ -3,6 +3,8 @@ package wulan.coordinator.document;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +35,9 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
   private final Callback<List<ReadOutcome>> callback;
   private final ResponseBudget budget = new ResponseBudget();
   private ReadOutcome[] outcomes = {};
+
+  /** The reads, by item index, whose index was deleted and whose alias has another one. */
+  private final Map<Integer, DocumentRead> reroutedReads = new LinkedHashMap<>();
 
   /** For each shard with a corrupt document, how many of its first items an attempt carries. */
   private final Map<ShardId, Integer> maxItemCounts = new HashMap<>();
@@ -174,12 +179,27 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
                 failure.details(),
                 null)
             : failure;
-    batch.itemIndices.forEach(
-        itemIndex -> outcomes[itemIndex] = new ReadOutcome(batch.index, null, reported));
+    for (int i = 0; i < batch.items.size(); i++) {
+      outcomes[batch.itemIndices.get(i)] = new ReadOutcome(batch.index, null, reported);
+      if (hasSuccessor(batch.items.get(i).index(), failure)) {
+        reroutedReads.put(batch.itemIndices.get(i), batch.items.get(i));
+      }
+    }
   }
 
   @Override
   protected void completeRequest() {
-    callback.onSuccess(Arrays.asList(outcomes));
+    if (reroutedReads.isEmpty()) {
+      callback.onSuccess(Arrays.asList(outcomes));
+      return;
+    }
+    Callback<List<ReadOutcome>> merge =
+        callback.onResult(
+            newOutcomes -> {
+              Iterator<ReadOutcome> remaining = newOutcomes.iterator();
+              reroutedReads.keySet().forEach(itemIndex -> outcomes[itemIndex] = remaining.next());
+              callback.onSuccess(Arrays.asList(outcomes));
+            });
+    new ReadDispatch(context, deadlineNanos, merge).startReads(List.copyOf(reroutedReads.values()));
   }
 }

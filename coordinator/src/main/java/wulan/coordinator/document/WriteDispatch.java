@@ -73,6 +73,11 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   /** The indices of the routed items that return a source. */
   private final BitSet sourceItems = new BitSet(0);
 
+  /**
+   * The indices of the unexecuted items whose index was deleted and whose alias has another one.
+   */
+  private final BitSet reroutedItems = new BitSet(0);
+
   WriteDispatch(
       DispatchContext context,
       long deadlineNanos,
@@ -358,18 +363,22 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     boolean deleted = failure.type().equals(IndexResolver.INDEX_NOT_FOUND);
     // The source of a live reindex can be deleted as soon as its documents are in the destination.
     boolean replaced = deleted && IndexSwap.retainsTombstones(batch.index);
-    boolean unknown = batch.possiblyExecuted && (!deleted || replaced);
-    WriteResult result =
-        new WriteResult.Failed(
-            unknown
-                ? ShardFailures.createUnknownOutcome(batch.shardId, batch.lastProblem)
-                    .withDetail("index", batch.index.name())
-                    .withCause(failure)
-                : replaced
-                    ? requireNonNull(batch.index.swap()).createReplacedFailure(batch.index)
-                    : failure);
+    Failure unknown =
+        ShardFailures.createUnknownOutcome(batch.shardId, batch.lastProblem)
+            .withDetail("index", batch.index.name())
+            .withCause(failure);
+    Failure refusal =
+        replaced ? requireNonNull(batch.index.swap()).createReplacedFailure(batch.index) : failure;
     for (int i = 0; i < batch.items.size(); i++) {
-      recordResult(batch, i, result);
+      int itemIndex = batch.itemIndices.get(i);
+      // Any reindex can have copied an executed item to the alias's new index.
+      boolean moved = hasSuccessor(writes.get(itemIndex).index(), failure);
+      if (batch.possiblyExecuted && (!deleted || replaced || moved)) {
+        recordResult(batch, i, new WriteResult.Failed(unknown));
+      } else {
+        recordResult(batch, i, new WriteResult.Failed(refusal));
+        reroutedItems.set(itemIndex, moved);
+      }
     }
   }
 
@@ -387,7 +396,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     long swapVersion = -1;
     for (int i = 0; i < outcomes.length; i++) {
       if (outcomes[i].result() instanceof WriteResult.Failed(Failure failure)
-          && IndexSwap.findReplacedVersion(failure) >= 0) {
+          && (reroutedItems.get(i) || IndexSwap.findReplacedVersion(failure) >= 0)) {
         replacedItems.add(i);
         swapVersion = Math.max(swapVersion, IndexSwap.findReplacedVersion(failure));
       }
@@ -425,7 +434,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
 
   /**
    * Sends the items that a primary has refused after the swap of a live reindex to the index that
-   * their name has now. That primary has checked that no earlier attempt executed them.
+   * their name has now. That primary has checked that no earlier attempt executed them. The {@link
+   * #reroutedItems} are sent with them.
    */
   private void routeAgain(List<Integer> itemIndices, long swapVersion) {
     Callback<List<WriteOutcome>> merge =

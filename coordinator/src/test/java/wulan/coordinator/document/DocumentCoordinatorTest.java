@@ -101,7 +101,8 @@ class DocumentCoordinatorTest {
     @Override
     public void awaitState(
         Predicate<ClusterState> condition, long timeoutNanos, Callback<ClusterState> callback) {
-      throw new UnsupportedOperationException();
+      assertThat(condition).accepts(getState());
+      callback.onSuccess(getState());
     }
 
     @Override
@@ -620,6 +621,69 @@ class DocumentCoordinatorTest {
             List.of(new WriteResult.Success(WriteResult.Kind.CREATED, 1, 0, 1, 2, 2, source))));
 
     assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cars,unknown_write_outcome_exception", "listings,index_not_found_exception"})
+  void reportsAnUnknownOutcomeIfTheAliasOfADeletedIndexHasASuccessor(
+      String name, String expectedType) {
+    putAliases(new Alias("cars", null, null, null, null, null));
+    promoteCopy(0, 1);
+    submitWrites(name, 1);
+
+    replaceIndex();
+
+    assertThat(awaitFailureType()).isEqualTo(expectedType);
+    assertThat(attempts).hasSize(1);
+  }
+
+  @Test
+  void sendsAnUnexecutedWriteToTheSuccessorOfItsDeletedIndex() {
+    putAliases(new Alias("cars", null, null, null, null, null));
+    submitWrites("cars", 1);
+
+    replaceIndex();
+
+    assertThat(awaitAttempt(0).getShard().shardId()).isNotEqualTo(SHARD_ID);
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void sendsOnlyAGetThroughAnAliasToTheSuccessorOfItsDeletedIndex() {
+    coordinator =
+        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    putAliases(new Alias("cars", null, null, null, null, null));
+    List<ReadOutcome> reads = new ArrayList<>();
+    coordinator.readDocuments(
+        List.of(
+            new DocumentRead("listings", "1", null, SourceFilter.ALL, false),
+            new DocumentRead("cars", "1", null, SourceFilter.ALL, false)),
+        Callback.createCallback(reads::addAll, failure -> refusals.add(failure.getFailure())));
+
+    replaceIndex();
+
+    assertThat(reads).extracting(read -> read.document() != null).containsExactly(false, true);
+    assertThat(reads.getFirst().failure().status()).isEqualTo(404);
+  }
+
+  /** Deletes the index, after a successor has got its aliases. */
+  private void replaceIndex() {
+    IndexUuid uuid = new IndexUuid(2);
+    view.applyChange(
+        new StateChange.PutIndex(
+            new IndexMetadata(
+                uuid,
+                "successor",
+                1,
+                1,
+                Settings.EMPTY,
+                Mapping.EMPTY,
+                view.getState().getIndex(SHARD_ID.index()).metadata().aliases())));
+    view.applyChange(
+        new StateChange.PutShard(new ShardId(uuid, 0), new ShardRouting(1, 0, 1, copies)));
+    view.applyChange(new StateChange.RemoveIndex(SHARD_ID.index()));
+    simulation.runFor(Nanos.ofMillis(5));
   }
 
   static List<Alias> listChangedAliases() {

@@ -1,0 +1,12 @@
+# A request through an alias got a 404 when its former index was deleted
+
+**Found by** an independent test of the core. A response was delayed while a live reindex swapped the alias and the old index was deleted.
+A get of an existing document was a 404. So was a write that had been executed, and copied to the new index.
+
+**Cause.** A coordinator reported the deletion of the index to which it had routed an item, without resolving the item's name again.
+
+**Fix.** If that name is still an alias, a get or an unexecuted write is routed again, and a write that can have been executed has an unknown outcome.
+
+**Cost.** None.
+
+**Tests.** `DocumentCoordinatorTest.reportsAnUnknownOutcomeIfTheAliasOfADeletedIndexHasASuccessor` and the two after it.
