@@ -9,10 +9,12 @@ the sales that had been acknowledged in between, on the intact replica too.
 
 **Fix.** The replay of a segment ends at the position that the next one continues. Any other overlap counts as corruption.
 
-**Test.** `WriteAheadLogTest.groupThatWasTakenForATornTailIsNotReplayedAfterALaterOne`.
+**Tests.** `WriteAheadLogTest.groupThatWasTakenForATornTailIsNotReplayedAfterALaterOne`, `groupThatAnIdleProcessTookForATornTailIsNotReplayed`, and
+`DiscardedWalGroupTest.unacknowledgedWriteStaysDiscardedAfterAnIdleProcess`.
 
-**Cost.** A start reads the first group of each segment twice.
+**An idle process.** Another independent test showed that a process which appended nothing left no such segment, so documents changed under a write block.
+A process now appends a group without records when it joins, before any copy answers its primary. Earlier releases read that group.
 
-**Open.** If the process that discards the group appends nothing, no segment records that, and the next start replays it. No acknowledged
-write is lost, but documents can change under a write block. A durable group at each start would close this, and must not prevent a start on a
-full disk; it was not attempted. `groupThatAnIdleProcessTookForATornTailIsNotReplayed` is expected to fail.
+**Cost.** A start reads the first group of each segment twice, and begins a segment even if the node stays idle.
+
+**Limit.** A node at the flood stage appends the group only once that stage ends, because a stalled WAL would keep its copies from rejoining.

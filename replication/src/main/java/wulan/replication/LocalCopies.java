@@ -88,6 +88,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     context.throttle.applySettings(state);
     context.pacer.applySettings(state);
     context.diskMonitor.updateFloodStage();
+    recordReplayedEnd();
     listCopies().forEach(LocalCopy::reconcileState);
   }
 
@@ -97,6 +98,7 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
       return;
     }
     tickCount++;
+    recordReplayedEnd();
     listCopies().forEach(LocalCopy::handleTick);
     if (tickCount % REPORT_TICKS == 0) {
       sendReports();
@@ -105,6 +107,13 @@ final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     context.throttle.handleTick();
     context.fileCopies.admitWaiting();
     capacityReporter.handleTick();
+  }
+
+  /** On a full disk, the write would stall every copy that waits for an fsync of the WAL. */
+  private void recordReplayedEnd() {
+    if (!context.diskMonitor.isAtFloodStage()) {
+      context.nodeLog.getWal().recordReplayedEnd();
+    }
   }
 
   @Override

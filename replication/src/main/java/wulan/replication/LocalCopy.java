@@ -467,6 +467,13 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
       lifecycle.recordInSync();
     }
     if (primary == null && isAssignedPrimary()) {
+      if (routing.historyId() == routing.primaryTerm()) {
+        // An operator has chosen this copy, so it serves all that its disk has.
+        int entryCount = log.restoreDiscardedEntries();
+        if (entryCount > 0) {
+          LOG.warn("shard {}: restored {} operations that an earlier start could not read", shardId, entryCount);
+        }
+      }
       primary =
           new Primary(
               context,

@@ -28,6 +28,11 @@ final class Group {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_REUSED_BYTES = 2 << 20;
 
+  @FunctionalInterface
+  interface RecordVisitor {
+    void onRecord(long position, byte[] record) throws IOException;
+  }
+
   final long position;
   final long previousEnd;
   private ByteBuffer buffer;
@@ -106,7 +111,7 @@ final class Group {
     return position + start;
   }
 
-  void visitRecords(WriteAheadLog.Visitor visitor) throws IOException {
+  void visitRecords(RecordVisitor visitor) throws IOException {
     for (int start = HEADER_BYTES; start < buffer.position(); ) {
       int end = start + RECORD_HEADER_BYTES + buffer.getInt(start + 4);
       visitor.onRecord(

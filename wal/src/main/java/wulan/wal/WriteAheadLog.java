@@ -40,6 +40,9 @@ public final class WriteAheadLog {
   public interface Visitor {
     void onRecord(long position, byte[] record) throws IOException;
 
+    /** Receives a valid record of a group that an earlier process discarded as a torn tail. */
+    default void onDiscardedRecord(byte[] record) throws IOException {}
+
     /**
      * Reports that records which were durable, from {@code start} to {@code end}, are unreadable.
      */
@@ -130,6 +133,19 @@ public final class WriteAheadLog {
       }
     }
     return lastRecordPosition;
+  }
+
+  /**
+   * Appends a group without records, unless the log has no segment or this process has appended a
+   * group. Once that is durable, no later process replays what this one took for a torn tail.
+   */
+  public void recordReplayedEnd() {
+    if (lastRecordPosition == 0 && !files.getSegments().isEmpty()) {
+      openGroup = new Group(nextGroupPosition, sealedEndPosition, null);
+      lastRecordPosition = nextGroupPosition;
+      sealDue = true;
+      scheduler.executeTask(this::sealOpenGroup);
+    }
   }
 
   /**
@@ -270,9 +286,14 @@ public final class WriteAheadLog {
         } else if (lastGroup != null && group.previousEnd < intactEnd) {
           visitor.onCorruption(group.previousEnd, intactEnd);
         }
-        group.visitRecords(visitor);
+        group.visitRecords(visitor::onRecord);
         lastGroup = group;
         position = group.getEndPosition();
+      }
+      for (Group group = findGroup(entry.getValue(), position);
+          group != null;
+          group = findGroup(entry.getValue(), group.getEndPosition())) {
+        group.visitRecords((_, record) -> visitor.onDiscardedRecord(record));
       }
     }
     if (readFailure != null) {
@@ -299,17 +320,23 @@ public final class WriteAheadLog {
    */
   private static long findContinuedPosition(NavigableMap<Long, DiskFile> laterSegments) {
     for (Map.Entry<Long, DiskFile> entry : laterSegments.entrySet()) {
-      try {
-        Group group =
-            Group.readGroup(entry.getValue(), Positions.encodePosition(entry.getKey(), 0));
-        if (group != null) {
-          return group.previousEnd;
-        }
-      } catch (IOException _) {
-        // The replay of that segment reports the failure.
+      Group group = findGroup(entry.getValue(), Positions.encodePosition(entry.getKey(), 0));
+      if (group != null) {
+        return group.previousEnd;
       }
     }
     return Long.MAX_VALUE;
+  }
+
+  /** Returns null also after a failed read, which the replay reports if it needs that position. */
+  private static @Nullable Group findGroup(DiskFile file, long position) {
+    try {
+      return Positions.getOffset(position) + Group.BLOCK_BYTES <= file.getSize()
+          ? Group.readGroup(file, position)
+          : null;
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   private void sealOpenGroup() {

@@ -11,7 +11,6 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Disk;
 import wulan.runtime.Nanos;
@@ -138,7 +137,6 @@ class WriteAheadLogTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/revived-wal-group.md", withExceptions = AssertionError.class)
   void groupThatAnIdleProcessTookForATornTailIsNotReplayed() throws IOException {
     WriteAheadLog log = openLog();
     long first = appendDurably(log, new byte[] {1});
@@ -146,7 +144,7 @@ class WriteAheadLogTest {
     machine.killProcess();
     Disk directory = machine.getDisk().getRoot().openDirectory("wal");
     directory.openFile("segment-0000000001").writeBytes(offset, ByteBuffer.wrap(new byte[] {9}));
-    openLog();
+    openLog().recordReplayedEnd();
     simulation.runFor(TIMEOUT_NANOS);
     machine.killProcess();
     directory.openFile("segment-0000000001").writeBytes(offset, ByteBuffer.wrap(new byte[] {2}));

@@ -2,6 +2,7 @@ package wulan.replication.log;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class LogIndex {
   final LongWindow positions = new LongWindow();
   final RequestTable requests;
+
+  /**
+   * Contiguous entries that an earlier process discarded as a torn tail, and that are readable now.
+   * A later append or truncation clears them.
+   */
+  final List<LogEntry> discardedEntries = new ArrayList<>();
+
   TermHistory terms = TermHistory.EMPTY;
   long commitPoint = -1;
   long flushedSeqNo = -1;
@@ -47,6 +55,7 @@ final class LogIndex {
       if (seqNo <= getLastSeqNo()) {
         positions.setValue(seqNo, position);
       } else {
+        discardedEntries.clear();
         positions.addValue(position);
         terms = terms.extendHistory(entry.operation().primaryTerm(), seqNo);
         requests.addEntry(entry, nowNanos);
@@ -74,6 +83,7 @@ final class LogIndex {
   }
 
   void truncateAfter(long lastSeqNo) {
+    discardedEntries.clear();
     positions.removeFrom(lastSeqNo + 1);
     requests.truncateAfter(getLastSeqNo());
     terms = terms.truncateAfter(lastSeqNo);

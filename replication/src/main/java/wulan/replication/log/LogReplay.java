@@ -77,6 +77,18 @@ final class LogReplay implements WriteAheadLog.Visitor {
   }
 
   @Override
+  public void onDiscardedRecord(byte[] record) throws IOException {
+    if (NodeLog.decodeRecord(record) instanceof WalRecord.Entries batch) {
+      List<LogEntry> discarded = getIndex(batch.shardId()).discardedEntries;
+      long firstSeqNo = batch.entries().getFirst().operation().seqNo();
+      if (!discarded.isEmpty() && discarded.getLast().operation().seqNo() != firstSeqNo - 1) {
+        discarded.clear();
+      }
+      discarded.addAll(batch.entries());
+    }
+  }
+
+  @Override
   public void onCorruption(long start, long end) {
     LOG.error("the WAL is corrupt from position {} to {}", start, end);
     corruptRanges.add(new CorruptRangeFile.Range(start, end));

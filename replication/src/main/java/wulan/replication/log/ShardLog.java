@@ -177,6 +177,19 @@ public final class ShardLog {
     awaitDurable(onDurable);
   }
 
+  /**
+   * Appends the entries that an earlier process discarded as a torn tail, if they still continue
+   * the log, and returns their number. They can have been acknowledged.
+   */
+  public int restoreDiscardedEntries() {
+    List<LogEntry> entries = List.copyOf(index.discardedEntries);
+    if (entries.isEmpty() || entries.getFirst().operation().seqNo() != getLastSeqNo() + 1) {
+      return 0;
+    }
+    appendEntries(entries, 0, () -> {});
+    return entries.size();
+  }
+
   /** Runs {@code action} once all changes of this log so far are durable. */
   public void awaitDurable(Runnable action) {
     long seqNo = getLastSeqNo();
@@ -220,6 +233,7 @@ public final class ShardLog {
   /** Accepts a damaged log as it is. The copy must no longer count as holding what it lost. */
   public void repairLog() {
     nodeLog.appendRecord(new WalRecord.Repair(shardId, getLastSeqNo(), getLastTerm()));
+    index.discardedEntries.clear();
     index.damaged = false;
     appendSummary();
   }
@@ -230,6 +244,7 @@ public final class ShardLog {
     index.restartAt(0, nodeLog.getNanos());
     index.flushedSeqNo = -1;
     index.replayedSummary = null;
+    index.discardedEntries.clear();
     index.damaged = false;
     discardCache();
     awaitDurable(onDurable);
