@@ -106,7 +106,7 @@ final class FileRetention {
    * Returns whether the closed store and its log may be deleted. It returns false until the active
    * primary has been asked.
    *
-   * @param commitReadable false if the store's commit is corrupt, so that the log is known only as
+   * @param commitReadable false if the store's commit is corrupt or mismatched, so that the log is known only as
    *     far as the WAL has it
    */
   boolean mayDiscardFiles(boolean commitReadable) {

@@ -369,7 +369,7 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
         && state.backups().findAwaitedRestore(shardId, routing) != null) {
       // The restore supplies the first store, here or on the node that becomes the primary.
       if (needsInspection(files)) {
-        lifecycle.inspectStore();
+        lifecycle.inspectStore(false);
       }
     } else if (index == null && state.isIndexDeleted(shardId.index())) {
       lifecycle.deleteStore(true, this::removeIfUnassigned);
@@ -384,9 +384,14 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
             copy.isInSync() ? context.backgroundExecutor : context.copyExecutor);
       }
     } else if (files == null) {
-      lifecycle.inspectStore();
+      lifecycle.inspectStore(true);
     } else if (index == null) {
       retention.reportUnknownIndex();
+    } else if (files.mismatched()) {
+      // Joining discards the log's entries, so it needs the same evidence as a deletion.
+      if (retention.mayDiscardFiles(false)) {
+        lifecycle.inspectStore(false);
+      }
     } else if (retention.mayDiscardFiles(files.commitReadable())) {
       if (copy != null) {
         deleteStore("they are corrupt, and are rebuilt from the primary");

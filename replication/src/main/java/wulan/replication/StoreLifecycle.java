@@ -53,8 +53,12 @@ final class StoreLifecycle {
   /** A restore writes the files of the closed store. */
   record Restoring() implements State {}
 
-  /** The files of a closed store. If their commit is readable, the log has been joined to it. */
-  record Files(boolean commitReadable, long sizeBytes) {}
+  /** The files of a closed store. The log is joined to a readable commit, unless {@code mismatched}. */
+  record Files(boolean commitReadable, long sizeBytes, boolean mismatched) {
+    Files(boolean commitReadable, long sizeBytes) {
+      this(commitReadable, sizeBytes, false);
+    }
+  }
 
   /** Observes the store. */
   interface Listener extends StoreDriver.Listener {
@@ -160,9 +164,7 @@ final class StoreLifecycle {
         Callback.createCallback(
             opened -> {
               CommitPosition commit = opened.position;
-              if (preservesLog
-                  && !log.isDamaged()
-                  && !log.continuesCommit(commit.seqNo, commit.terms)) {
+              if (preservesLog && isMismatched(commit)) {
                 closeDetached(opened.store, () -> refuseCommit(commit));
                 return;
               }
@@ -186,14 +188,24 @@ final class StoreLifecycle {
     return () -> log.resetLog(() -> enterClosed(null));
   }
 
-  /** Reads the position of a store that is not opened, and deletes its abandoned received files. */
-  void inspectStore() {
+  /**
+   * Reads the position of a store that is not opened, and deletes its abandoned received files.
+   *
+   * @param preservesLog whether to keep unflushed entries that do not continue the commit
+   */
+  void inspectStore(boolean preservesLog) {
     leaveClosed(new Inspecting());
     boolean damaged = failures.isUnopenable();
     runInBackground(
         () -> describeFiles(damaged),
         inspected -> {
           if (inspected.position != null) {
+            if (preservesLog
+                && log.getLastSeqNo() > log.getFlushedSeqNo()
+                && isMismatched(inspected.position)) {
+              enterClosed(new Files(true, inspected.files.sizeBytes, true));
+              return;
+            }
             log.attachCommit(inspected.position.seqNo, inspected.position.terms);
           }
           enterClosed(inspected.files);
@@ -324,6 +336,10 @@ final class StoreLifecycle {
       }
       return new InspectedStore(new Files(false, 0), null);
     }
+  }
+
+  private boolean isMismatched(CommitPosition commit) {
+    return !log.isDamaged() && !log.continuesCommit(commit.seqNo, commit.terms);
   }
 
   private void refuseCommit(CommitPosition commit) {

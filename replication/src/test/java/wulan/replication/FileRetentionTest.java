@@ -16,6 +16,8 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
+import java.nio.ByteBuffer;
+import wulan.runtime.Disk;
 import wulan.state.StateChange;
 
 /** Files are deleted, replaced or truncated only on evidence. */
@@ -68,6 +70,25 @@ final class FileRetentionTest {
     assertThat(first.service.getStats().walSegmentCount())
         .isLessThanOrEqualTo(2 * DataNode.OPTIONS.retainedSegmentCount() + 3);
     first.crashNode();
+    first.startNode();
+
+    assertFirstIsRetainedAndCanBeChosen();
+  }
+
+  @Test
+  void retainedLogSurvivesOneStartWithoutItsStore() throws IOException {
+    fixture.createIndex(OTHER_SHARD, List.of(first));
+    fixture.flushCopy(first);
+    recovery.rollOverWal(OTHER_SHARD);
+    loseWriteToAnOldDisk(false);
+    fixture.addCopy(third, null);
+    fixture.assertConverges(List.of(second, third));
+    moveStore("stores", "unmounted");
+    first.startNode();
+    fixture.runForMillis(10_000);
+    first.crashNode();
+    moveStore("unmounted", "stores");
+
     first.startNode();
 
     assertFirstIsRetainedAndCanBeChosen();
@@ -228,6 +249,19 @@ final class FileRetentionTest {
 
     assertThat(fixture.findPrimary()).isSameAs(first);
     assertThat(fixture.getDocument("a")).isEqualTo("2");
+  }
+
+  private void moveStore(String sourceName, String targetName) throws IOException {
+    Disk source = first.machine.getDisk().getRoot().openDirectory(sourceName);
+    Disk target = first.machine.getDisk().getRoot().openDirectory(targetName);
+    try (DiskFile input = source.openFile(SHARD.toString());
+        DiskFile output = target.openFile(SHARD.toString())) {
+      output.writeBytes(0, ByteBuffer.wrap(input.readBytes(0, (int) input.getSize())));
+      output.syncFile();
+    }
+    source.deleteFile(SHARD.toString());
+    source.syncDirectory();
+    target.syncDirectory();
   }
 
   private void crashBoth() {

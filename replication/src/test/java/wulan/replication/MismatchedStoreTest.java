@@ -96,6 +96,21 @@ final class MismatchedStoreTest {
     assertThat(first.searchDocument("a")).isEqualTo("sold");
   }
 
+  @Test
+  void unassignedStoreIsDeletedIfThePrimaryHasItsLog() throws IOException {
+    fixture.putDocument("a", "sold");
+    first.crashNode();
+    first.forgetNode();
+    fixture.addCopy(fixture.nodes.get(2), null);
+    fixture.assertConverges(List.of(second, fixture.nodes.get(2)));
+    writeStore(oldStore);
+
+    first.startNode();
+
+    fixture.runForMillis(10_000);
+    assertThat(openStores().listFiles()).doesNotContain(SHARD.toString());
+  }
+
   private byte[] readStore() throws IOException {
     try (DiskFile file = openStores().openFile(SHARD.toString())) {
       return file.readBytes(0, (int) file.getSize());
