@@ -1,12 +1,15 @@
-# A corrupt copy is deleted before the other one is verified
+# A corrupt copy was deleted before the other one was verified
 
-**Found by** a code review. It is open.
+**Found by** a code review.
 
-**How it shows.** Each of a shard's two copies has a different corrupt document. The copy that finds its corruption first deletes its files. The file copy then finds the other document corrupt, and records it as lost.
+**How it showed.** Each of a shard's two copies had a different corrupt document. The copy that found its corruption first deleted its files. The file copy then found the other document corrupt, and recorded it as lost.
 
-**Cause.** A primary [withholds the evidence for a deletion](unassigned-files-had-an-intact-document.md) only for corruption that it knows of.
+**Cause.** A primary [withheld the evidence for a deletion](unassigned-files-had-an-intact-document.md) only for corruption that it knew of.
 
-**Options.** The primary could first read all its files, but the request for evidence does not say that the sender is corrupt, so every stale copy would cause that read. The corrupt copy could keep its files until the new ones
-are complete, but a recovery starts only from an open store. Both change the recovery protocol, and neither was built.
+**Fix.** Only a corrupt copy asks for that evidence while it is assigned. For such a request, the primary first verifies all its committed files, once for each allocation.
+From format version 3 on, the request names the allocation; before, the primary takes it from its own cluster state, which can lag. If the primary is corrupt too, both copies keep their files,
+and [two restarts](../docs/storage.md#lost-documents) return both documents. Keeping the old files beside the new ones was rejected, because it needs twice the space and a recovery without an open store.
 
-**Test.** `CorruptStoreTest.aDocumentSurvivesIfTheOtherCopyHasAnotherCorruptDocument`, which is expected to fail.
+**Test.** `CorruptStoreTest.aDocumentSurvivesIfTheOtherCopyHasAnotherCorruptDocument`.
+
+**Cost.** The rebuild of a corrupt copy starts after an unthrottled read of the primary's files. With two corrupt copies, the shard stays yellow until an operator acts.

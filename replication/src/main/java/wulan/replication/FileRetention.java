@@ -171,13 +171,14 @@ final class FileRetention {
       return;
     }
     fetching = true;
+    ShardCopy copy = routing.findCopy(context.identity.id());
     boolean repeated = findCurrentHistory(routing) != null;
     context
         .recoveryLane
         .rpc()
         .callNode(
             requireNonNull(state.getNode(primary.nodeId())).getAddress(),
-            new RecoveryMessages.FetchHistory(shardId, routing.primaryTerm()),
+            new RecoveryMessages.FetchHistory(shardId, routing.primaryTerm(), copy == null ? 0 : copy.allocationId()),
             FETCH_TIMEOUT_NANOS,
             Callback.createCallback(
                 fetched -> {

@@ -5,6 +5,7 @@ import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
+import java.util.Iterator;
 import wulan.runtime.Unit;
 
 /** Counts and logs the lost documents of an open store. Data loop only. */
@@ -79,6 +80,27 @@ final class LossMonitor {
     } else if (store.mayHaveLostDocuments()) {
       throw StoreFailures.createRefusal("the primary has lost documents, which its log names");
     }
+  }
+
+  /** Reads all committed files, so that {@link #checkDocumentsIntact} knows of their corruption. */
+  void verifyFiles(Callback<Unit> callback) {
+    verifyNextFile(store.listCommittedFiles().iterator(), callback);
+  }
+
+  /** Each file has its own task, because closing the store waits for the running one. */
+  private void verifyNextFile(Iterator<String> names, Callback<Unit> callback) {
+    if (!names.hasNext()) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    String name = names.next();
+    driver.runTask(
+        context.copyExecutor,
+        _ -> {
+          store.verifyFile(name);
+          return Unit.INSTANCE;
+        },
+        callback.onResult(_ -> verifyNextFile(names, callback)));
   }
 
   /** An export rewrites damaged files, and records no document as lost. */

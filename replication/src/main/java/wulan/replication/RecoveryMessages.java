@@ -7,6 +7,7 @@ import wulan.runtime.ByteChunk;
 import wulan.runtime.Message;
 import wulan.runtime.Request;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -66,9 +67,12 @@ final class RecoveryMessages {
   /**
    * Asks the primary of {@code primaryTerm} which operations the in-sync copies contain. Fails with
    * {@link StoreFailures#REFUSED} while one of its documents is corrupt, unreadable or lost.
+   *
+   * @param allocationId the copy that is to replace the sender's corrupt files, for which the
+   *     primary first verifies its own; 0 if the files are unassigned, or if that is unknown
    */
   @TypeId(6475)
-  record FetchHistory(ShardId shardId, long primaryTerm) implements Request<CommittedHistory> {}
+  record FetchHistory(ShardId shardId, long primaryTerm, @Since(value = 3, droppable = true) long allocationId) implements Request<CommittedHistory> {}
 
   /** Every in-sync copy has the operations of {@code terms} up to {@code commitPoint}. */
   @TypeId(6476)

@@ -14,6 +14,8 @@ import wulan.replication.log.ShardLog;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.ByteChunk;
 import wulan.runtime.Callback;
+import wulan.runtime.NodeId;
+import wulan.runtime.WulanException;
 import wulan.runtime.Unit;
 
 /**
@@ -88,6 +90,8 @@ final class RecoverySource {
   private final StoreDriver store;
   private final List<Recovery> recoveries = new ArrayList<>();
   private final Set<String> verifyingFiles = new TreeSet<>();
+  private final Set<Long> verifiedAllocationIds = new TreeSet<>();
+  private boolean verifyingStore;
 
   RecoverySource(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
     this.context = context;
@@ -144,10 +148,52 @@ final class RecoverySource {
   }
 
   /**
+   * An assigned copy deletes its files before it receives new ones, so the primary's files are
+   * verified first, once for each allocation.
+   */
+  void fetchHistory(
+      NodeId senderId, RecoveryMessages.FetchHistory request, Callback<CommittedHistory> reply) {
+    CommittedHistory history = describeHistory();
+    long allocationId =
+        request.allocationId() != 0 ? request.allocationId() : findAllocationId(senderId);
+    if (allocationId == 0 || verifiedAllocationIds.contains(allocationId)) {
+      reply.onSuccess(history);
+      return;
+    } else if (verifyingStore) {
+      throw new WulanException(503, RecoveryMessages.PENDING, "the primary is verifying its files");
+    }
+    verifyingStore = true;
+    store.losses.verifyFiles(
+        Callback.createCallback(
+            _ -> {
+              verifyingStore = false;
+              verifiedAllocationIds.add(allocationId);
+              try {
+                reply.onSuccess(describeHistory());
+              } catch (WulanException refusal) {
+                reply.onFailure(refusal);
+              }
+            },
+            failure -> {
+              verifyingStore = false;
+              reply.onFailure(failure);
+            }));
+  }
+
+  /** Returns 0 if the primary knows of no copy on {@code nodeId}. */
+  private long findAllocationId(NodeId nodeId) {
+    return group.inSync.getReplicas().stream()
+        .filter(replica -> replica.node.id().equals(nodeId))
+        .mapToLong(replica -> replica.allocationId)
+        .findAny()
+        .orElse(0);
+  }
+
+  /**
    * Describes what the in-sync copies hold, as evidence for deleting the files of another node. It
    * refuses while those files can have the last intact version of a document.
    */
-  CommittedHistory describeHistory() {
+  private CommittedHistory describeHistory() {
     if (!group.isActive()) {
       throw ShardFailures.createNotPrimary(group.shardId, "its term is not established")
           .toException();

@@ -78,9 +78,8 @@ final class ShardRequestHandlers {
         (_, request, reply) -> requireSource(request.header()).readChunk(request, reply));
     rpc.registerHandler(
         RecoveryMessages.FetchHistory.class,
-        (_, request, reply) ->
-            reply.onSuccess(
-                requireSource(request.shardId(), request.primaryTerm()).describeHistory()));
+        (sender, request, reply) ->
+            requireSource(request.shardId(), request.primaryTerm()).fetchHistory(sender.id(), request, reply));
   }
 
   private void handleStreamMessage(NodeIdentity sender, StreamMessage message) {

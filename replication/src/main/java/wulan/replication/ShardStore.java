@@ -239,6 +239,9 @@ public interface ShardStore extends Closeable {
    */
   StoreExport exportLastCommit() throws IOException;
 
+  /** Returns the names that {@link #verifyFile} can read. Never blocks. */
+  List<String> listCommittedFiles();
+
   /** Reads a file of the last commit. Corruption is repaired, or becomes a {@link Fault}. */
   void verifyFile(String name) throws IOException;
 

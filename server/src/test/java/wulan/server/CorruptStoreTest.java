@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import java.time.Duration;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bytes of a shard's files change while its store is open. */
 class CorruptStoreTest {
@@ -238,9 +238,6 @@ class CorruptStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A corrupt copy deletes its files before those of the primary are verified.",
-      withExceptions = AssertionError.class)
   void aDocumentSurvivesIfTheOtherCopyHasAnotherCorruptDocument() throws Exception {
     int primary = createIndex(1);
     rollOverWal();
@@ -248,10 +245,20 @@ class CorruptStoreTest {
     Path replicaFile = corruptFile(1 - primary, createSource(7), 12, 1);
 
     cluster.sendOk(1 - primary, "GET", "/ads/_search?q=title:7&preference=_local", null);
-    TestCluster.waitUntil(() -> !Files.exists(replicaFile));
-    cluster.waitForGreen();
+    Thread.sleep(Duration.ofSeconds(5));
+    assertThat(replicaFile).exists();
 
-    assertThat(cluster.sendRequest("GET", "/ads/_doc/42", null).body()).contains("motor 42");
+    // A restarted copy catches up and replaces the primary, whose corruption is known.
+    for (int id : List.of(42, 7)) {
+      int node = id == 42 ? 1 - primary : primary;
+      cluster.stopNode(node);
+      cluster.startNode(node);
+      String path = "/ads/_doc/" + id;
+      TestCluster.waitUntil(() -> cluster.sendRequest("GET", path, null).body().contains(createSource(id)));
+      cluster.sendOk("PUT", path, createSource(id));
+    }
+    cluster.waitForGreen();
+    assertBothCopiesAnswer();
   }
 
   @Test

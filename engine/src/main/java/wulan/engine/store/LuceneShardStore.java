@@ -365,6 +365,11 @@ final class LuceneShardStore implements ShardStore {
   }
 
   @Override
+  public List<String> listCommittedFiles() {
+    return commits.getLastFileNames();
+  }
+
+  @Override
   public void verifyFile(String name) throws IOException {
     verifier.verifyFile(name, _ -> {});
   }

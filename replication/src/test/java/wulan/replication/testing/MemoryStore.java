@@ -31,6 +31,7 @@ import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import java.util.stream.IntStream;
 import wulan.state.IndexMetadata;
 
 /**
@@ -408,6 +409,11 @@ public final class MemoryStore implements ShardStore {
   @Override
   public StoreExport exportLastCommit() throws IOException {
     return new MemoryExport(committed.commit, pinLastCommit());
+  }
+
+  @Override
+  public List<String> listCommittedFiles() {
+    return IntStream.range(0, CONTENT_FILE_COUNT).mapToObj(i -> MemoryFileReceiver.CONTENT_PREFIX + i).toList();
   }
 
   /** Files are encoded from memory when they are pinned, so they cannot be corrupt. */
