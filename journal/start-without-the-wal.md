@@ -1,19 +1,20 @@
-# One start without the WAL marks a disk as old for good
-
-This bug is open.
+# One start without the WAL marked a disk as old for good
 
 **Finder.** An independent test of the storage fixes.
 
-**Symptom.** A node starts once with an empty `wal` directory, as when that is a mount point. After the directory is back, shards with no
-other in-sync copy stay red. `accept-data-loss` on that node returns them with all their writes.
+**Symptom.** A node started once with an empty `wal` directory, as when that is a mount point. After the directory was back, shards with no
+other in-sync copy stayed red. If the node had become in sync in between, the original WAL looked current, because it had higher positions.
 
-By reading, the return is unsafe if the node has become in sync in between. The original WAL has higher positions, so it looks current
-although it lacks the later writes. Keep `wal` on the file system of the data directory.
+**Cause.** `MembershipFile.recordBoot` lowered each earlier process's position to the end of the WAL that it found. It must, because a shortened
+WAL grows again. Nothing identified which of two WALs a position belonged to.
 
-**Cause.** `MembershipFile.recordBoot` lowers each earlier process's position to the end of the WAL that it finds. It must, because a shortened
-WAL grows again. Nothing identifies which of two WALs a position belongs to.
+**Fix.** A restart that finds an empty WAL gives it an ID. When the ID differs from that of the last start, `WalHistoryFile` stores each process's WAL and position.
+A process of another WAL is reported at position 0, so the masters' rules are unchanged. A start without the data role counts as another WAL too.
+The membership file keeps its format and the reported positions, so a rollback to 0.2.0 reads it as before.
 
 **Designs that were rejected.** Refusing to start would keep a node whose WAL is really lost from recovering by itself. Keeping the original
-positions would make the unsafe return look complete. A fix needs an identity of the WAL in each boot's record; none was built.
+positions would make the unsafe return look complete.
 
-**Test.** `MembershipKnownIssuesTest`, which is expected to fail.
+**Test.** `MembershipFileTest`.
+
+**Cost.** Two small files. If the disk is too full to create them, the node starts, and lowers the positions permanently.

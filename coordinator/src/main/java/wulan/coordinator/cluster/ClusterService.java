@@ -31,6 +31,7 @@ import wulan.state.RecordShutdownRequest;
 public final class ClusterService {
   private final NodeRuntime runtime;
   private final String clusterName;
+  private final boolean dataNode;
   private final MembershipFile membership;
   private final Scheduler controlLoop;
   private final Scheduler dataLoop;
@@ -47,6 +48,7 @@ public final class ClusterService {
       NodeRuntime runtime, NodeInfo localNode, String clusterName, List<NodeAddress> masters) {
     this.runtime = runtime;
     this.clusterName = clusterName;
+    dataNode = localNode.dataNode();
     controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
     dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     view = new LeasedClusterView(dataLoop, runtime.getIdentity());
@@ -90,7 +92,7 @@ public final class ClusterService {
     DelayMonitor monitor = new DelayMonitor(runtime, view, reportSupplier);
     delayNanos = monitor::getDelayNanos;
     try {
-      membership.recordBoot(monitor.createReport().walPosition());
+      membership.recordBoot(monitor.createReport().walPosition(), dataNode);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -50,15 +50,11 @@ final class MembershipFile {
   }
 
   /** Durably adds the current boot, whose WAL starts at {@code walPosition}. Blocks; at startup. */
-  void recordBoot(long walPosition) throws IOException {
-    List<BootSummary> boots = new ArrayList<>();
-    for (BootSummary boot : content.endedBoots()) {
-      // A WAL that has lost its end has lost it for every process that wrote there.
-      boots.add(
-          new BootSummary(
-              boot.bootId(), Math.min(boot.walPosition(), walPosition), boot.shutdownToken()));
-    }
-    content.bootIds().forEach(bootId -> boots.add(new BootSummary(bootId, walPosition, 0)));
+  void recordBoot(long walPosition, boolean dataNode) throws IOException {
+    List<BootSummary> earlierBoots = new ArrayList<>(content.endedBoots());
+    content.bootIds().forEach(bootId -> earlierBoots.add(new BootSummary(bootId, Long.MAX_VALUE, 0)));
+    List<BootSummary> boots =
+        new ArrayList<>(new WalHistoryFile(runtime, dataNode).recordWal(earlierBoots, walPosition));
     if (boots.size() > MAX_BOOT_COUNT) {
       boots.remove(RETAINED_BOOT_COUNT + 1);
     }

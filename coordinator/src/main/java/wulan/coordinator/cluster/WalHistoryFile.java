@@ -1,0 +1,123 @@
+package wulan.coordinator.cluster;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.runtime.CorruptDataException;
+import wulan.runtime.Disk;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.RecordFile;
+import wulan.state.BootSummary;
+
+/**
+ * Remembers to which WAL each earlier process wrote, once a node has started with more than one, as
+ * after a missing mount. A position counts only in its own WAL. Every method blocks; at startup.
+ */
+final class WalHistoryFile {
+  private static final Logger LOG = LoggerFactory.getLogger(WalHistoryFile.class);
+  private static final String ID_FILE_NAME = "id";
+
+  /** The ID of a WAL without an ID file. */
+  private static final long ORIGINAL_WAL_ID = 0;
+
+  /** The ID during a start without the data role. */
+  private static final long NO_WAL_ID = -1;
+
+  /** The boot ID of the process that found the WAL empty. */
+  record WalId(long value) {}
+
+  record Boot(long bootId, long walId, long walPosition) {}
+
+  /**
+   * The stored record.
+   *
+   * @param walId the WAL of the latest start, and of every process that {@code boots} lacks
+   */
+  record Content(long walId, List<Boot> boots) {}
+
+  private final NodeRuntime runtime;
+  private final boolean dataNode;
+  private final RecordFile<Content> file;
+  private final Content content;
+
+  WalHistoryFile(NodeRuntime runtime, boolean dataNode) throws IOException {
+    this.runtime = runtime;
+    this.dataNode = dataNode;
+    file = new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "wal-history", Content.class);
+    content = Objects.requireNonNullElse(file.readRecord(), new Content(ORIGINAL_WAL_ID, List.of()));
+  }
+
+  /**
+   * Durably records the current WAL, which ends at {@code walPosition}, and returns how far it has
+   * the writes of each of {@code earlierBoots}.
+   */
+  List<BootSummary> recordWal(List<BootSummary> earlierBoots, long walPosition) throws IOException {
+    boolean mayBeReplaced = walPosition == 0 && !earlierBoots.isEmpty();
+    try {
+      return limitPositions(earlierBoots, dataNode ? identifyWal(mayBeReplaced) : NO_WAL_ID, walPosition);
+    } catch (IOException exception) {
+      if (walPosition > 0 || file.readRecord() != null) {
+        throw exception;
+      }
+      // A node that has never written to its WAL must restart on a full disk too.
+      LOG.warn("cannot record that this start has an empty WAL or none: {}", exception.toString());
+      if (dataNode) {
+        openWalDirectory().deleteFile(ID_FILE_NAME);
+        openWalDirectory().syncDirectory();
+      }
+      return limitPositions(earlierBoots, ORIGINAL_WAL_ID, 0);
+    }
+  }
+
+  /** Gives a WAL without an ID a new one if the original {@code mayBeReplaced} by it. */
+  private long identifyWal(boolean mayBeReplaced) throws IOException {
+    RecordFile<WalId> idFile = new RecordFile<>(openWalDirectory(), ID_FILE_NAME, WalId.class);
+    try {
+      WalId stored = idFile.readRecord();
+      if (stored != null) {
+        return stored.value;
+      } else if (!mayBeReplaced) {
+        return ORIGINAL_WAL_ID;
+      }
+    } catch (CorruptDataException exception) {
+      LOG.error("the WAL counts as an old disk, because its {}", exception.getMessage());
+    }
+    long walId = runtime.getIdentity().bootId();
+    idFile.writeRecord(new WalId(walId));
+    return walId;
+  }
+
+  private List<BootSummary> limitPositions(List<BootSummary> earlierBoots, long walId, long walPosition)
+      throws IOException {
+    Map<Long, Boot> storedBoots = new HashMap<>();
+    content.boots.forEach(boot -> storedBoots.put(boot.bootId, boot));
+    boolean changed = walId != content.walId;
+    List<Boot> boots = new ArrayList<>();
+    List<BootSummary> summaries = new ArrayList<>();
+    for (BootSummary summary : earlierBoots) {
+      long bootId = summary.bootId();
+      Boot boot = storedBoots.getOrDefault(bootId, new Boot(bootId, content.walId, summary.walPosition()));
+      if (boot.walId == walId && boot.walPosition > walPosition) {
+        // A WAL that has lost its end has lost it for every process that wrote there.
+        boot = new Boot(bootId, walId, walPosition);
+        changed |= storedBoots.containsKey(bootId);
+      }
+      boots.add(boot);
+      summaries.add(new BootSummary(bootId, boot.walId == walId ? boot.walPosition : 0, summary.shutdownToken()));
+    }
+    if (changed) {
+      file.writeRecord(new Content(walId, boots));
+      file.reserveNextWrite();
+    }
+    return summaries;
+  }
+
+  private Disk openWalDirectory() throws IOException {
+    return runtime.getDisk().openDirectory("wal");
+  }
+}

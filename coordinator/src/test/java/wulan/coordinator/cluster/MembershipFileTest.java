@@ -1,0 +1,109 @@
+package wulan.coordinator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.runtime.Disk;
+import wulan.simulation.SimulatedDisk;
+import wulan.simulation.SimulatedMachine;
+import wulan.simulation.Simulation;
+import wulan.state.BootSummary;
+
+final class MembershipFileTest {
+  private final SimulatedMachine machine = new Simulation(1).addMachine("node");
+
+  @BeforeEach
+  void recordFirstBoot() throws IOException {
+    recordBoot(0);
+  }
+
+  @Test
+  void reportsThePositionOfAWalThatWasAbsentDuringOneStart() throws IOException {
+    replaceWal("original", "empty");
+    assertThat(recordBoot(0)).containsExactly(0L);
+
+    replaceWal("empty", "original");
+
+    assertThat(recordBoot(8192)).containsExactly(8192L, 0L);
+  }
+
+  @Test
+  void reportsEachPositionOnlyWithItsOwnWal() throws IOException {
+    recordBoot(4096);
+    replaceWal("original", "other");
+    recordBoot(0);
+    assertThat(recordBoot(20_480)).containsExactly(0L, 0L, 20_480L);
+
+    replaceWal("other", "original");
+    assertThat(recordBoot(8192)).containsExactly(4096L, 8192L, 0L, 0L);
+
+    replaceWal("original", "other");
+    assertThat(recordBoot(24_576)).containsExactly(0L, 0L, 20_480L, 24_576L, 0L);
+  }
+
+  @Test
+  void shortenedWalStaysOldAfterItHasGrownAgain() throws IOException {
+    replaceWal("original", "empty");
+    recordBoot(0);
+    replaceWal("empty", "original");
+    recordBoot(8192);
+
+    recordBoot(4096);
+
+    assertThat(recordBoot(12_288)).containsExactly(4096L, 0L, 4096L, 12_288L);
+  }
+
+  @Test
+  void reportsThePositionAfterOneStartWithoutTheDataRole() throws IOException {
+    assertThat(recordBoot(0, false)).containsExactly(0L);
+
+    assertThat(recordBoot(8192)).containsExactly(8192L, 0L);
+  }
+
+  @Test
+  void unwrittenWalRestartsOnAFullDisk() throws IOException {
+    machine.getDisk().setFull(true);
+    recordBoot(0);
+    machine.getDisk().setFull(false);
+
+    assertThat(recordBoot(4096)).containsExactly(0L, 4096L);
+  }
+
+  @Test
+  void walWithACorruptIdHasNoEarlierPosition() throws IOException {
+    recordBoot(0);
+    SimulatedDisk.corruptByte(machine.getDisk().getRoot().openDirectory("wal").openFile("id"), 8);
+
+    assertThat(recordBoot(4096)).containsExactly(0L, 0L);
+  }
+
+  /** Hides the files of the current WAL under a prefix, and uncovers those of {@code nextName}. */
+  private void replaceWal(String currentName, String nextName) throws IOException {
+    Disk wal = machine.getDisk().getRoot().openDirectory("wal");
+    for (String name : wal.listFiles()) {
+      if (!name.contains(":")) {
+        wal.renameFile(name, currentName + ":" + name);
+      }
+    }
+    for (String name : wal.listFiles()) {
+      if (name.startsWith(nextName + ":")) {
+        wal.renameFile(name, name.substring(nextName.length() + 1));
+      }
+    }
+  }
+
+  private List<Long> recordBoot(long walPosition) throws IOException {
+    return recordBoot(walPosition, true);
+  }
+
+  /** Returns the reported positions of the earlier processes. */
+  private List<Long> recordBoot(long walPosition, boolean dataNode) throws IOException {
+    MembershipFile membership = new MembershipFile(machine.startProcess());
+    membership.recordBoot(walPosition, dataNode);
+    machine.killProcess();
+    return membership.listEndedBoots().stream().map(BootSummary::walPosition).toList();
+  }
+}
