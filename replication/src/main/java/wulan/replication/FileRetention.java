@@ -106,8 +106,8 @@ final class FileRetention {
    * Returns whether the closed store and its log may be deleted. It returns false until the active
    * primary has been asked.
    *
-   * @param commitReadable false if the store's commit is corrupt or mismatched, so that the log is known only as
-   *     far as the WAL has it
+   * @param commitReadable false if the store's commit is corrupt or mismatched, so that the log is
+   *     known only as far as the WAL has it
    */
   boolean mayDiscardFiles(boolean commitReadable) {
     ClusterState state = context.clusterView.getState();
@@ -178,7 +178,8 @@ final class FileRetention {
         .rpc()
         .callNode(
             requireNonNull(state.getNode(primary.nodeId())).getAddress(),
-            new RecoveryMessages.FetchHistory(shardId, routing.primaryTerm(), copy == null ? 0 : copy.allocationId()),
+            new RecoveryMessages.FetchHistory(
+                shardId, routing.primaryTerm(), copy == null ? 0 : copy.allocationId()),
             FETCH_TIMEOUT_NANOS,
             Callback.createCallback(
                 fetched -> {

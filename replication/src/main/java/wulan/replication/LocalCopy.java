@@ -476,7 +476,10 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
         // An operator has chosen this copy, so it serves all that its disk has.
         int entryCount = log.restoreDiscardedEntries();
         if (entryCount > 0) {
-          LOG.warn("shard {}: restored {} operations that an earlier start could not read", shardId, entryCount);
+          LOG.warn(
+              "shard {}: restored {} operations that an earlier start could not read",
+              shardId,
+              entryCount);
         }
       }
       primary =

@@ -1,11 +1,11 @@
 package wulan.replication;
 
+import java.util.Iterator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
-import java.util.Iterator;
 import wulan.runtime.Unit;
 
 /** Counts and logs the lost documents of an open store. Data loop only. */

@@ -72,7 +72,9 @@ final class RecoveryMessages {
    *     primary first verifies its own; 0 if the files are unassigned, or if that is unknown
    */
   @TypeId(6475)
-  record FetchHistory(ShardId shardId, long primaryTerm, @Since(value = 3, droppable = true) long allocationId) implements Request<CommittedHistory> {}
+  record FetchHistory(
+      ShardId shardId, long primaryTerm, @Since(value = 3, droppable = true) long allocationId)
+      implements Request<CommittedHistory> {}
 
   /** Every in-sync copy has the operations of {@code terms} up to {@code commitPoint}. */
   @TypeId(6476)

@@ -15,8 +15,8 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.ByteChunk;
 import wulan.runtime.Callback;
 import wulan.runtime.NodeId;
-import wulan.runtime.WulanException;
 import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
 
 /**
  * A primary's side of the recoveries of copies that its WAL cannot supply. A recovery is a series

@@ -79,7 +79,8 @@ final class ShardRequestHandlers {
     rpc.registerHandler(
         RecoveryMessages.FetchHistory.class,
         (sender, request, reply) ->
-            requireSource(request.shardId(), request.primaryTerm()).fetchHistory(sender.id(), request, reply));
+            requireSource(request.shardId(), request.primaryTerm())
+                .fetchHistory(sender.id(), request, reply));
   }
 
   private void handleStreamMessage(NodeIdentity sender, StreamMessage message) {

@@ -53,7 +53,9 @@ final class StoreLifecycle {
   /** A restore writes the files of the closed store. */
   record Restoring() implements State {}
 
-  /** The files of a closed store. The log is joined to a readable commit, unless {@code mismatched}. */
+  /**
+   * The files of a closed store. The log is joined to a readable commit, unless {@code mismatched}.
+   */
   record Files(boolean commitReadable, long sizeBytes, boolean mismatched) {
     Files(boolean commitReadable, long sizeBytes) {
       this(commitReadable, sizeBytes, false);

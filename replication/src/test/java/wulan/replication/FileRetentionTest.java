@@ -5,19 +5,19 @@ import static wulan.replication.ShardFixture.SHARD;
 import static wulan.replication.ShardFixture.createIndexItem;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.replication.protocol.CopyStats;
+import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
-import java.nio.ByteBuffer;
-import wulan.runtime.Disk;
 import wulan.state.StateChange;
 
 /** Files are deleted, replaced or truncated only on evidence. */

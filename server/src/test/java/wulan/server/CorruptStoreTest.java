@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -17,7 +18,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import java.time.Duration;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Bytes of a shard's files change while its store is open. */
@@ -254,7 +254,8 @@ class CorruptStoreTest {
       cluster.stopNode(node);
       cluster.startNode(node);
       String path = "/ads/_doc/" + id;
-      TestCluster.waitUntil(() -> cluster.sendRequest("GET", path, null).body().contains(createSource(id)));
+      TestCluster.waitUntil(
+          () -> cluster.sendRequest("GET", path, null).body().contains(createSource(id)));
       cluster.sendOk("PUT", path, createSource(id));
     }
     cluster.waitForGreen();

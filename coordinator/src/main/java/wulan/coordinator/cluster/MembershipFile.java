@@ -52,7 +52,9 @@ final class MembershipFile {
   /** Durably adds the current boot, whose WAL starts at {@code walPosition}. Blocks; at startup. */
   void recordBoot(long walPosition, boolean dataNode) throws IOException {
     List<BootSummary> earlierBoots = new ArrayList<>(content.endedBoots());
-    content.bootIds().forEach(bootId -> earlierBoots.add(new BootSummary(bootId, Long.MAX_VALUE, 0)));
+    content
+        .bootIds()
+        .forEach(bootId -> earlierBoots.add(new BootSummary(bootId, Long.MAX_VALUE, 0)));
     List<BootSummary> boots =
         new ArrayList<>(new WalHistoryFile(runtime, dataNode).recordWal(earlierBoots, walPosition));
     if (boots.size() > MAX_BOOT_COUNT) {

@@ -48,8 +48,10 @@ final class WalHistoryFile {
   WalHistoryFile(NodeRuntime runtime, boolean dataNode) throws IOException {
     this.runtime = runtime;
     this.dataNode = dataNode;
-    file = new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "wal-history", Content.class);
-    content = Objects.requireNonNullElse(file.readRecord(), new Content(ORIGINAL_WAL_ID, List.of()));
+    file =
+        new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "wal-history", Content.class);
+    content =
+        Objects.requireNonNullElse(file.readRecord(), new Content(ORIGINAL_WAL_ID, List.of()));
   }
 
   /**
@@ -59,7 +61,8 @@ final class WalHistoryFile {
   List<BootSummary> recordWal(List<BootSummary> earlierBoots, long walPosition) throws IOException {
     boolean mayBeReplaced = walPosition == 0 && !earlierBoots.isEmpty();
     try {
-      return limitPositions(earlierBoots, dataNode ? identifyWal(mayBeReplaced) : NO_WAL_ID, walPosition);
+      return limitPositions(
+          earlierBoots, dataNode ? identifyWal(mayBeReplaced) : NO_WAL_ID, walPosition);
     } catch (IOException exception) {
       if (walPosition > 0 || file.readRecord() != null) {
         throw exception;
@@ -92,8 +95,8 @@ final class WalHistoryFile {
     return walId;
   }
 
-  private List<BootSummary> limitPositions(List<BootSummary> earlierBoots, long walId, long walPosition)
-      throws IOException {
+  private List<BootSummary> limitPositions(
+      List<BootSummary> earlierBoots, long walId, long walPosition) throws IOException {
     Map<Long, Boot> storedBoots = new HashMap<>();
     content.boots.forEach(boot -> storedBoots.put(boot.bootId, boot));
     boolean changed = walId != content.walId;
@@ -101,14 +104,17 @@ final class WalHistoryFile {
     List<BootSummary> summaries = new ArrayList<>();
     for (BootSummary summary : earlierBoots) {
       long bootId = summary.bootId();
-      Boot boot = storedBoots.getOrDefault(bootId, new Boot(bootId, content.walId, summary.walPosition()));
+      Boot boot =
+          storedBoots.getOrDefault(bootId, new Boot(bootId, content.walId, summary.walPosition()));
       if (boot.walId == walId && boot.walPosition > walPosition) {
         // A WAL that has lost its end has lost it for every process that wrote there.
         boot = new Boot(bootId, walId, walPosition);
         changed |= storedBoots.containsKey(bootId);
       }
       boots.add(boot);
-      summaries.add(new BootSummary(bootId, boot.walId == walId ? boot.walPosition : 0, summary.shutdownToken()));
+      summaries.add(
+          new BootSummary(
+              bootId, boot.walId == walId ? boot.walPosition : 0, summary.shutdownToken()));
     }
     if (changed) {
       file.writeRecord(new Content(walId, boots));

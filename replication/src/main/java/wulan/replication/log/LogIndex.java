@@ -1,8 +1,8 @@
 package wulan.replication.log;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**

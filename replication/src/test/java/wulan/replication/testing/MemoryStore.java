@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.CorruptRecordException;
 import wulan.replication.Operation;
@@ -31,7 +32,6 @@ import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
-import java.util.stream.IntStream;
 import wulan.state.IndexMetadata;
 
 /**
@@ -413,7 +413,9 @@ public final class MemoryStore implements ShardStore {
 
   @Override
   public List<String> listCommittedFiles() {
-    return IntStream.range(0, CONTENT_FILE_COUNT).mapToObj(i -> MemoryFileReceiver.CONTENT_PREFIX + i).toList();
+    return IntStream.range(0, CONTENT_FILE_COUNT)
+        .mapToObj(i -> MemoryFileReceiver.CONTENT_PREFIX + i)
+        .toList();
   }
 
   /** Files are encoded from memory when they are pinned, so they cannot be corrupt. */
