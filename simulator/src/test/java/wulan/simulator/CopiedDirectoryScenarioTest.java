@@ -63,6 +63,7 @@ class CopiedDirectoryScenarioTest {
         _ -> {});
     runSeconds(10);
 
+    checked.checker.allowDiskRollback(clone.getProcess().getIdentity().id());
     original.startNode();
     runSeconds(20);
     assertThat(original.getProcess().services().getClusterService().getStats().refusal())

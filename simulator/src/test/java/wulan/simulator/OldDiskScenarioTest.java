@@ -243,8 +243,7 @@ class OldDiskScenarioTest {
     assertShardWaits("instead of an old one");
     stopNodes(primary);
 
-    primary.getMachine().replaceDisk(currentDisk);
-    startNode(primary);
+    restoreDisk(primary, currentDisk);
 
     assertPromoted(primary, false);
   }
