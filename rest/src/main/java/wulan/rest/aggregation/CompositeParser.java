@@ -11,6 +11,7 @@ import wulan.api.aggregation.AggregationType.CompositeSource;
 import wulan.api.aggregation.Rounding;
 import wulan.rest.admin.JsonFields;
 import wulan.rest.query.JsonOptions;
+import wulan.rest.query.ShardErrors;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 
@@ -37,10 +38,13 @@ final class CompositeParser {
     if (size > Limit.BUCKET_COUNT.getCount()) {
       throw Aggregation.createTooManyBucketsFailure(size);
     }
-    return new AggregationType.Composite(
-        sources,
-        size,
-        options.findNode("after") == null ? null : parseAfter(options.getObject("after"), sources));
+    JsonOptions after = options.findNode("after") == null ? null : options.getObject("after");
+    try {
+      return new AggregationType.Composite(
+          sources, size, after == null ? null : parseAfter(after, sources));
+    } catch (WulanException cause) {
+      throw ShardErrors.wrapCause(cause.getFailure().reason(), cause);
+    }
   }
 
   private static List<@Nullable Object> parseAfter(

@@ -13,6 +13,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.rest.query.JsonOptions;
+import wulan.rest.query.ShardErrors;
 import wulan.rest.search.SearchBodyParser.ParsedBody;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
@@ -47,7 +48,10 @@ final class MultiSearchHandler implements RestHandler {
 
   private record ParsedItem(ParsedBody parsed, SearchRequest search) implements Item {}
 
-  /** A search whose document lookup has failed, or has returned values that its query refuses. */
+  /**
+   * A search whose options conflict, or whose document lookup has failed or has returned values
+   * that its query refuses.
+   */
   private record FailedItem(WulanException failure) implements Item {}
 
   private final SearchCoordinator coordinator;
@@ -109,7 +113,7 @@ final class MultiSearchHandler implements RestHandler {
       ParsedBody parsed = SearchBodyParser.parseBody(body, null, writer.totalAsInteger());
       return new ParsedItem(parsed, SearchParameters.parseRequest(header, body, parsed, writer));
     } catch (WulanException failure) {
-      if (search.hasLookupOutcome()) {
+      if (search.hasLookupOutcome() || ShardErrors.isShardError(failure)) {
         return new FailedItem(failure);
       }
       throw failure;

@@ -22,7 +22,7 @@ import wulan.coordinator.search.SearchRequest;
 import wulan.rest.aggregation.AggregationParser;
 import wulan.rest.query.JsonOptions;
 import wulan.rest.query.QueryParser;
-import wulan.runtime.Failure;
+import wulan.rest.query.ShardErrors;
 import wulan.runtime.Json;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
@@ -53,8 +53,7 @@ public final class SearchBodyParser {
         Objects.requireNonNullElseGet(parseOptionalQuery(options, "query"), Query.MatchAll::new);
     HitsRequest hits = HitsParser.parseHitsRequest(options, 10);
     if (json.hasNonNull("collapse") && json.hasNonNull("rescore")) {
-      throw WulanException.createIllegalArgument(
-          "cannot use `collapse` in conjunction with `rescore`");
+      throw createShardsFailure("cannot use `collapse` in conjunction with `rescore`");
     }
     Double minScore = options.findDouble("min_score");
     JsonNode aggregations = options.findNode(json.has("aggs") ? "aggs" : "aggregations");
@@ -244,8 +243,6 @@ public final class SearchBodyParser {
 
   /** Returns a 400 in the form of the errors that OpenSearch detects on the shards. */
   static WulanException createShardsFailure(String reason) {
-    return new Failure(400, "search_phase_execution_exception", "all shards failed")
-        .withCause(WulanException.createIllegalArgument(reason).getFailure())
-        .toException();
+    return ShardErrors.wrapCause("all shards failed", WulanException.createIllegalArgument(reason));
   }
 }

@@ -12,9 +12,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.server.TestCluster;
 
-/** The document lookups of one search of an {@code _msearch} do not affect the other searches. */
+/**
+ * The document lookups and failures of one search of an {@code _msearch} do not affect the other
+ * searches.
+ */
 class MultiSearchLookupTest {
   private static final String HEADER = "{'index':'listings'}";
   private static final String SIMILAR_LISTINGS =
@@ -55,6 +59,23 @@ class MultiSearchLookupTest {
                 HEADER,
                 "{}"))
         .containsExactly("index_not_found_exception", "2 hits", "parsing_exception", "2 hits");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'sort':['title.keyword'],'search_after':['a',1]}",
+        "{'sort':['title.keyword'],'search_after':['a'],'from':1}",
+        "{'search_after':['a']}",
+        "{'sort':['_score'],'search_after':[1],'collapse':{'field':'title.keyword'}}",
+        "{'collapse':{'field':'title.keyword'},'rescore':{'query':{'rescore_query':{'match_all':{}}}}}",
+        "{'sort':['title.keyword'],'rescore':{'query':{'rescore_query':{'match_all':{}}}}}",
+        "{'track_total_hits':-2}",
+        "{'aggs':{'a':{'composite':{'sources':[{'t':{'terms':{'field':'title.keyword'}}}],'after':{'u':'a'}}}}}"
+      })
+  void failsOnlyTheSearchWhoseOptionsConflict(String body) {
+    assertThat(runSearches("/_msearch", HEADER, body, HEADER, "{}"))
+        .containsExactly("search_phase_execution_exception", "2 hits");
   }
 
   @Test
