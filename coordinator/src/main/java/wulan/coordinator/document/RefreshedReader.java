@@ -38,23 +38,6 @@ import wulan.state.IndexResolver;
 /** Serves gets with {@code realtime=false}, which see what a search sees. Data loop only. */
 public final class RefreshedReader {
   private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
-  private static final HitsRequest ONE_HIT =
-      new HitsRequest(
-          0,
-          1,
-          List.of(),
-          false,
-          new FetchOptions(
-              SourceFilter.ALL,
-              true,
-              true,
-              true,
-              false,
-              List.of(),
-              List.of(),
-              null,
-              List.of(),
-              false));
 
   private final Scheduler scheduler;
   private final ClusterView clusterView;
@@ -150,7 +133,8 @@ public final class RefreshedReader {
     SearchRequest request =
         new SearchRequest(
             scope,
-            SearchBody.createBody(new Query.Ids(List.of(read.id())), ONE_HIT),
+            SearchBody.createBody(
+                new Query.Ids(List.of(read.id())), createHitsRequest(read.sourceFilter())),
             SearchRequest.DEFAULT_TIMEOUT_NANOS,
             false,
             false);
@@ -173,6 +157,16 @@ public final class RefreshedReader {
               }
               next.accept(new ReadOutcome(index, null, failure));
             }));
+  }
+
+  private static HitsRequest createHitsRequest(SourceFilter sourceFilter) {
+    return new HitsRequest(
+        0,
+        1,
+        List.of(),
+        false,
+        new FetchOptions(
+            sourceFilter, true, true, true, false, List.of(), List.of(), null, List.of(), false));
   }
 
   /** A hit lacks the components that only a primary uses. */
