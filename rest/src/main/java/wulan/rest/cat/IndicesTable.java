@@ -87,7 +87,9 @@ record IndicesTable(AdminContext context) implements CatTable<IndicesTable.Row> 
 
   @Override
   public RowLoader<Row> prepareRows(RestRequest request) {
-    var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.STRICT_WITH_HIDDEN);
+    var resolveIndices =
+        IndexParameters.parseIndices(
+            request, IndexOptions.DEFAULT.withExpandWildcards(List.of("open", "closed")));
     String statusText = request.getString("health");
     Health.Status requiredStatus =
         statusText == null ? null : Health.Status.parseStatus(statusText);
