@@ -188,6 +188,7 @@ public sealed interface Query {
    *
    * @param match the text, the default fields and the options for each unprefixed clause
    * @param fuzziness applies to terms that end with {@code ~}
+   * @param hasDefaultField whether the field of {@code match} is from {@code default_field}
    */
   @TypeId(22)
   record QueryString(
@@ -199,7 +200,8 @@ public sealed interface Query {
       boolean allowLeadingWildcard,
       int maxDeterminizedStates,
       @Nullable String rewrite,
-      @Nullable String timeZone)
+      @Nullable String timeZone,
+      @Since(value = 3, droppable = true) boolean hasDefaultField)
       implements Query {}
 
   /**

@@ -99,8 +99,7 @@ final class QueryStringCompiler extends QueryParser {
       return compilation.compileExists(text);
     } else if (quoted) {
       return getFieldQuery(field, text, getPhraseSlop());
-    } else if (!field.equals(DEFAULT_FIELD)
-        && (field.equals(MetaFields.SEQ_NO) || !MetaFieldQueries.isMetaField(field))
+    } else if (supportsComparison(field)
         && text.length() > 1
         && "<>".indexOf(text.charAt(0)) >= 0) {
       boolean inclusive = text.length() > 2 && text.charAt(1) == '=';
@@ -253,6 +252,13 @@ final class QueryStringCompiler extends QueryParser {
     return clauses.isEmpty()
         ? null
         : Compilation.fixPureNegative(new BooleanQuery.Builder().add(clauses).build());
+  }
+
+  /** As in OpenSearch, {@code >a} is plain text in a clause that searches a list of fields. */
+  private boolean supportsComparison(String field) {
+    return field.equals(DEFAULT_FIELD)
+        ? query.hasDefaultField() || (query.match().fields().isEmpty() && match.searchesAllFields())
+        : field.equals(MetaFields.SEQ_NO) || !MetaFieldQueries.isMetaField(field);
   }
 
   private static long countSpaces(String text) {

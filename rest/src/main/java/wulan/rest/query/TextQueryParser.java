@@ -111,7 +111,8 @@ final class TextQueryParser {
         options.getBoolean("allow_leading_wildcard", true),
         parseMaxDeterminizedStates(options),
         options.findString("rewrite"),
-        options.findString("time_zone"));
+        options.findString("time_zone"),
+        defaultField != null);
   }
 
   static Query parseSimpleQueryString(JsonOptions options) {
