@@ -1,12 +1,10 @@
 package wulan.rest.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Json;
-import wulan.runtime.WulanException;
+import wulan.rest.query.WrappedQueries;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.Alias;
 import wulan.state.CreateIndexRequest;
@@ -58,7 +56,8 @@ final class AliasCompatibility {
       List<JsonNode> trees =
           Stream.concat(
                   Stream.of(filter),
-                  filter.findValues("wrapper").stream().flatMap(AliasCompatibility::decodeWrapper))
+                  filter.findValues("wrapper").stream()
+                      .flatMap(wrapper -> Stream.ofNullable(WrappedQueries.findQuery(wrapper))))
               .toList();
       for (Option option : NEW_OPTIONS) {
         if (trees.stream().anyMatch(option::occursIn)) {
@@ -68,16 +67,6 @@ final class AliasCompatibility {
               formatVersion);
         }
       }
-    }
-  }
-
-  private static Stream<JsonNode> decodeWrapper(JsonNode wrapper) {
-    try {
-      byte[] json = Base64.getDecoder().decode(wrapper.path("query").asText());
-      return Stream.of(Json.parseRequest(json, 0, json.length));
-    } catch (IllegalArgumentException | WulanException _) {
-      // The filter has passed the query parser, so this is a field with the name "wrapper".
-      return Stream.empty();
     }
   }
 

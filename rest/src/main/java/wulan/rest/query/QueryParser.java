@@ -2,7 +2,7 @@ package wulan.rest.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Base64;
+import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -227,18 +227,11 @@ public final class QueryParser {
   }
 
   private static Query parseWrapper(JsonOptions options) {
-    byte[] json;
-    try {
-      json = Base64.getDecoder().decode(options.getString("query"));
-    } catch (IllegalArgumentException exception) {
-      throw options.createFailure("[query] is not valid Base64: " + exception.getMessage());
-    }
-    JsonNode query = Json.parseRequest(json, 0, json.length);
-    // Nested wrappers would multiply the limit on JSON depth.
-    if (query.findValue("wrapper") != null) {
-      throw options.createFailure("[query] cannot contain another [wrapper]");
-    }
-    return parseQuery(query);
+    // DocumentLookups replaces the Base64 text of a query that has lookups with its tree.
+    return parseQuery(
+        options.getNode("query") instanceof POJONode node && node.getPojo() instanceof JsonNode tree
+            ? tree
+            : WrappedQueries.decodeQuery(options));
   }
 
   private static Query parseTerm(String field, JsonOptions options) {

@@ -27,6 +27,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.query.JsonOptions;
 import wulan.rest.query.LikedDocument;
+import wulan.rest.query.WrappedQueries;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
@@ -86,6 +87,10 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
       return body;
     }
 
+    private long countLookups() {
+      return (long) lookups.size() + itemsWithoutIndex.size();
+    }
+
     /** Returns whether a lookup has failed, or has copied values into the body. */
     boolean hasLookupOutcome() {
       return filled || failure != null;
@@ -123,10 +128,7 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
       return action;
     }
 
-    checkLookupCount(
-        searches.stream()
-            .mapToLong(search -> (long) search.lookups.size() + search.itemsWithoutIndex.size())
-            .sum());
+    checkLookupCount(searches.stream().mapToLong(Search::countLookups).sum());
     Map<Search, SearchScope> scopes = new LinkedHashMap<>();
     for (Search search : searches) {
       search.lookups.forEach(
@@ -283,6 +285,14 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
     for (JsonNode child : node) {
       if (child.isContainerNode()) {
         extractLookups(child, search);
+      }
+    }
+    if (node.get("wrapper") instanceof ObjectNode wrapper
+        && WrappedQueries.findQuery(wrapper) instanceof ObjectNode query) {
+      long lookupCount = search.countLookups();
+      extractLookups(query, search);
+      if (search.countLookups() > lookupCount) {
+        wrapper.putPOJO("query", query);
       }
     }
   }
