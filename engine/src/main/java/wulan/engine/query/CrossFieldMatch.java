@@ -79,6 +79,8 @@ final class CrossFieldMatch extends FieldMatch {
               values.stream().map(BytesRef::utf8ToString).toList());
       disjuncts.add(new CrossFieldTermQuery(terms, tieBreaker, clause));
     }
-    return disjuncts.size() == 1 ? disjuncts.getFirst() : new DisjunctionMaxQuery(disjuncts, 0);
+    return disjuncts.size() == 1
+        ? disjuncts.getFirst()
+        : new DisjunctionMaxQuery(disjuncts, tieBreaker);
   }
 }

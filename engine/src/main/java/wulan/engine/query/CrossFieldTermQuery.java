@@ -67,7 +67,9 @@ final class CrossFieldTermQuery extends Query {
       Term term = entry.boosted().term();
       blendedFrequency += entry.states().docFreq() < previousFrequency ? 1 : 0;
       previousFrequency = entry.states().docFreq();
-      int frequency = Math.min(blendedFrequency, reader.getDocCount(term.field()));
+      int frequency =
+          (int)
+              Math.min(maxFrequency, Math.min(blendedFrequency, reader.getDocCount(term.field())));
       TermStates blended = new TermStates(searcher.getTopReaderContext());
       for (LeafReaderContext leaf : reader.leaves()) {
         var supplier = entry.states().get(leaf);

@@ -60,21 +60,25 @@ final class MultiFieldMatch {
    * @param suffix appended to a field's name if the result is mapped too
    */
   List<BoostedField> resolveFields(@Nullable String pattern, @Nullable String suffix) {
-    Map<SchemaField, Float> boosts = new LinkedHashMap<>();
-    (pattern == null ? defaultPatterns : Map.of(pattern, 1f))
-        .forEach(
-            (name, boost) -> {
-              for (SchemaField field : listFields(name)) {
+    Set<String> requestedPatterns = pattern == null ? match.fields().keySet() : Set.of(pattern);
+    Map<String, BoostedField> fieldsByName = new LinkedHashMap<>();
+    for (Map.Entry<String, Float> entry :
+        (pattern == null ? defaultPatterns : Map.of(pattern, 1f)).entrySet()) {
+      listFields(entry.getKey())
+          .forEach(
+              (name, field) -> {
                 SchemaField suffixed =
                     suffix == null ? null : compilation.findLeafField(field.getPath() + suffix);
-                boosts.merge(
-                    suffixed == null ? field : suffixed, boost, (left, right) -> left * right);
-              }
-            });
-    Set<String> requestedPatterns = pattern == null ? match.fields().keySet() : Set.of(pattern);
-    return boosts.entrySet().stream()
-        .map(entry -> new BoostedField(entry.getKey(), entry.getValue(), requestedPatterns))
-        .toList();
+                fieldsByName.merge(
+                    suffixed == null ? name : name + suffix,
+                    new BoostedField(
+                        suffixed == null ? field : suffixed, entry.getValue(), requestedPatterns),
+                    (left, right) ->
+                        new BoostedField(
+                            left.field(), left.boost() * right.boost(), requestedPatterns));
+              });
+    }
+    return List.copyOf(fieldsByName.values());
   }
 
   /** Returns the query, or null if analysis leaves no term for any field. */
@@ -141,17 +145,27 @@ final class MultiFieldMatch {
     return groups.values();
   }
 
-  private List<SchemaField> listFields(String pattern) {
+  /** Returns the fields by name, without an alias whose target {@code pattern} also matches. */
+  private Map<String, SchemaField> listFields(String pattern) {
     if (!Wildcards.isPattern(pattern)) {
       SchemaField field = compilation.findLeafField(pattern);
-      return field == null ? List.of() : List.of(field);
+      return field == null ? Map.of() : Map.of(pattern, field);
     }
-    return compilation.schema.findFields(pattern).stream()
-        .filter(field -> field.getType().isOrdered())
-        .filter(
-            field ->
-                field.isIndexed() || (field.hasDocValues() && field.getType() != FieldType.TEXT))
-        .toList();
+    Map<String, SchemaField> fieldsByName = new LinkedHashMap<>();
+    compilation
+        .schema
+        .findFieldsByName(pattern)
+        .forEach(
+            (name, field) -> {
+              if (field.getType().isOrdered()
+                  && (field.isIndexed()
+                      || (field.hasDocValues() && field.getType() != FieldType.TEXT))) {
+                fieldsByName.put(
+                    Wildcards.matchesPattern(pattern, field.getPath()) ? field.getPath() : name,
+                    field);
+              }
+            });
+    return fieldsByName;
   }
 
   private static Map<String, Float> readDefaultFields(IndexSchema schema) {
