@@ -28,9 +28,13 @@ final class Pipelines {
   /** Returns the value of {@code pipeline} over the {@code buckets} of its sibling. */
   AggregationResult summarizeBuckets(
       Pipeline pipeline, List<Aggregation> children, List<Bucket> buckets) {
+    ToDoubleFunction<Bucket> getter =
+        resolveValue(pipeline.path(), children, pipeline.insertsZeros());
+    Predicate<Bucket> hasInput = createInputPredicate(pipeline, children);
     double[] values =
         buckets.stream()
-            .mapToDouble(resolveValue(pipeline.path(), children, pipeline.insertsZeros()))
+            .mapToDouble(
+                bucket -> hasInput.test(bucket) ? getter.applyAsDouble(bucket) : Double.NaN)
             .toArray();
     Stats stats =
         Stats.createEmpty(new ValueFormat(ValueFormat.Kind.DOUBLE, pipeline.format(), null));
@@ -70,8 +74,7 @@ final class Pipelines {
     boolean sums = pipeline.kind() == AggregationType.PipelineKind.CUMULATIVE_SUM;
     ToDoubleFunction<Bucket> getter =
         resolveValue(pipeline.path(), children, sums || pipeline.insertsZeros());
-    int inputIndex =
-        BucketPaths.findIndex(children, BucketPaths.getFirstName(pipeline.path(), children));
+    Predicate<Bucket> hasInput = createInputPredicate(pipeline, children);
     double previous = 0;
     boolean hasPrevious = sums;
     for (Bucket bucket : buckets) {
@@ -82,10 +85,17 @@ final class Pipelines {
             .set(resultIndex, new PipelineValue(sums ? value : value - previous, List.of()));
       }
       previous = value;
-      hasPrevious |=
-          inputIndex < 0
-              || !(bucket.children().get(inputIndex) instanceof AggregationResult.Omitted);
+      hasPrevious |= hasInput.test(bucket);
     }
+  }
+
+  /** Rejects a bucket before the first value of a derivative, to which no gap policy applies. */
+  private static Predicate<Bucket> createInputPredicate(
+      Pipeline pipeline, List<Aggregation> children) {
+    int inputIndex =
+        BucketPaths.findIndex(children, BucketPaths.getFirstName(pipeline.path(), children));
+    return bucket ->
+        inputIndex < 0 || !(bucket.children().get(inputIndex) instanceof AggregationResult.Omitted);
   }
 
   private List<Bucket> sortBuckets(

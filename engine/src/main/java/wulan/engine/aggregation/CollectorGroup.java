@@ -134,6 +134,9 @@ final class CollectorGroup {
               context, filters.queries(), filters.otherBucketKey() != null, nestedPath, children);
       case AggregationType.Global _ -> new GlobalCollector(context, children);
       case AggregationType.Missing(var source) -> new MissingCollector(context, source, children);
+      case AggregationType.Nested(var path)
+          when ReverseNestedCollector.isAtOrBelow(nestedPath, path) ->
+          new ReverseNestedCollector(context, nestedPath, path, children);
       case AggregationType.Nested(var path) ->
           new NestedCollector(context, nestedPath, path, children);
       case AggregationType.ReverseNested(var path) ->

@@ -100,10 +100,8 @@ final class ValueReader implements TermsSelection.KeyOrder {
     // [missing]. The IDs replace that string unless only its presence matters.
     boolean isId = source.field().equals(MetaFields.ID);
     readsIds = isId && usage != Usage.PRESENCE;
-    Object missing =
-        isId || source.field().equals("_index")
-            ? context.compiler.getIndexName()
-            : source.missing();
+    boolean isMetaField = isId || source.field().equals("_index");
+    Object missing = isMetaField ? context.compiler.getIndexName() : source.missing();
     Kind kind = ValueSources.resolveKind(field, source, missing, usage);
     convertsToDouble =
         missing != null
@@ -117,13 +115,18 @@ final class ValueReader implements TermsSelection.KeyOrder {
     if (kind == Kind.DATE) {
       pattern = dateFormat.getPrintPattern();
       DateMath.parseZone(Objects.requireNonNullElse(source.timeZone(), "Z"));
-    } else if (pattern != null && kind != Kind.UNMAPPED) {
+    } else if (kind == Kind.UNMAPPED) {
+      // The pattern can be that of a date field in another index.
+      pattern = pattern != null && ValueSources.isDecimalPattern(pattern) ? pattern : null;
+    } else if (kind == Kind.STRING && field == null && !isMetaField) {
+      pattern = null;
+    } else if (pattern != null) {
       ValueSources.checkDecimalPattern(source.field(), kind, pattern);
     }
     format =
         new ValueFormat(
             convertsToDouble ? Kind.DOUBLE : kind,
-            kind == Kind.UNMAPPED ? null : pattern,
+            pattern,
             source.timeZone(),
             dateFormat.getLocaleTag());
     columnReader = new ColumnReader(context);

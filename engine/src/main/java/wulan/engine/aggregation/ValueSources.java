@@ -82,6 +82,15 @@ final class ValueSources {
     return field;
   }
 
+  static boolean isDecimalPattern(String pattern) {
+    try {
+      DecimalFormats.compilePattern(pattern);
+      return true;
+    } catch (WulanException _) {
+      return false;
+    }
+  }
+
   static void checkDecimalPattern(String path, Kind kind, String pattern) {
     if (kind != Kind.LONG && kind != Kind.DOUBLE) {
       throw WulanException.createIllegalArgument(

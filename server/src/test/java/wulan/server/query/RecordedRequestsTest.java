@@ -20,7 +20,15 @@ import wulan.server.TestCluster;
 class RecordedRequestsTest {
   @ParameterizedTest
   @ValueSource(
-      strings = {"requests", "aggregations", "search-options", "administration", "core", "values"})
+      strings = {
+        "requests",
+        "aggregations",
+        "search-options",
+        "administration",
+        "core",
+        "values",
+        "edge-cases"
+      })
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 2)) {
       for (JsonNode step : readSteps(name)) {

@@ -5,21 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.cases.JsonComparison;
 
 /**
  * Checks that OpenSearch 3.5 gives the responses that {@link RecordedRequestsTest} expects for date
- * formats, word lists, and searches of several indices whose field types differ.
+ * formats, word lists, rare combinations of options, and searches of several indices whose field
+ * types differ.
  */
 @EnabledIfSystemProperty(named = SearchServer.PEER_PROPERTY, matches = ".+")
 class RecordedValuesDifferentialTest {
-  @Test
-  void peerReturnsTheRecordedResponses() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"values", "edge-cases"})
+  void peerReturnsTheRecordedResponses(String name) throws IOException {
     SearchServer peer =
         new SearchServer(URI.create(System.getProperty(SearchServer.PEER_PROPERTY)));
-    for (JsonNode step : RecordedRequestsTest.readSteps("values")) {
+    for (JsonNode step : RecordedRequestsTest.readSteps(name)) {
       JsonNode body = step.path("body");
       JsonNode response =
           peer.sendRequest(
