@@ -8,8 +8,9 @@ The update was applied, and returned the document's source.
 **Fix.** The coordinator repeats the checks, under the state lease, before it creates an index, sends an attempt or submits a job. After an attempt that can have been
 executed, the refusal is an unknown outcome. An executed item keeps its result without the source. A primary does not check credentials, so it executes an attempt that was already sent to it.
 
-**Cost.** A retry for a credential other than the built-in `admin` waits for the lease. If one alias of a bulk request gets a filter that its credential
+**Cost.** A retry for a credential other than the built-in `admin` waits for the lease. So does a response with a source, which lacks the source if its `timeout` ends first;
+an independent test showed that a paused coordinator otherwise returned it. If one alias of a bulk request gets a filter that its credential
 cannot write through, all of the request's waiting items get a 503.
 
 **Tests.** `SecurityTest.refusesTheWaitingWriteOfADeletedCredential`, `JobScenarioTest.startsNoJobWhoseAuthorizationHasEndedDuringItsPlanning`, and
-`DocumentCoordinatorTest.refusesAWaitingWriteWhoseAuthorizationHasEnded` with the four after it.
+`DocumentCoordinatorTest.refusesAWaitingWriteWhoseAuthorizationHasEnded` with the five after it.

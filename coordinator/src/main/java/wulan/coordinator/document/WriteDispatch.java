@@ -408,9 +408,24 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     }
   }
 
-  /** An executed item keeps its result if the authorization has ended, but returns no source. */
+  /** A source is returned only after a check of the authorization under the state lease. */
   private void reportOutcomes() {
-    if (!sourceItems.isEmpty() && findRefusal() != null) {
+    if (authorization.isCurrent()
+        || sourceItems.stream()
+            .noneMatch(i -> outcomes[i].result() instanceof WriteResult.Success)) {
+      reportOutcomes(true);
+    } else {
+      context
+          .clusterView()
+          .awaitLease(
+              Math.max(MIN_EXECUTION_NANOS, deadlineNanos - context.scheduler().getNanos()),
+              Callback.createCallback(_ -> reportOutcomes(true), _ -> reportOutcomes(false)));
+    }
+  }
+
+  /** An executed item keeps its result if the authorization has ended, but returns no source. */
+  private void reportOutcomes(boolean canCheckAuthorization) {
+    if (!sourceItems.isEmpty() && (!canCheckAuthorization || findRefusal() != null)) {
       sourceItems.stream().forEach(i -> outcomes[i] = removeSource(outcomes[i]));
     }
     callback.onSuccess(Arrays.asList(outcomes));

@@ -87,6 +87,8 @@ class DocumentCoordinatorTest {
   private static final class FixedView implements ClusterView {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     final List<Listener> listeners = new ArrayList<>();
+    final List<Callback<ClusterState>> leaseWaiters = new ArrayList<>();
+    boolean leased = true;
 
     @Override
     public ClusterState getState() {
@@ -107,12 +109,16 @@ class DocumentCoordinatorTest {
 
     @Override
     public boolean hasLease() {
-      return true;
+      return leased;
     }
 
     @Override
     public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
-      callback.onSuccess(getState());
+      if (leased) {
+        callback.onSuccess(getState());
+      } else {
+        leaseWaiters.add(callback);
+      }
     }
 
     void startNextVersion() {
@@ -605,6 +611,35 @@ class DocumentCoordinatorTest {
 
   @Test
   void executedUpdateReturnsNoSourceAfterTheAuthorizationHasEnded() {
+    executeUpdate(() -> authorization.refusalStatus = 401);
+
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,,true", "true,401,false", "false,,false"})
+  void executedUpdateReturnsItsSourceOnlyUnderTheLease(
+      boolean getsLease, @Nullable Integer refusalStatus, boolean expectsSource) {
+    executeUpdate(
+        () -> {
+          view.leased = false;
+          authorization.current = false;
+        });
+    assertThat(outcomes).isEmpty();
+
+    authorization.refusalStatus = refusalStatus;
+    if (getsLease) {
+      view.leaseWaiters.getFirst().onSuccess(view.getState());
+    } else {
+      view.leaseWaiters
+          .getFirst()
+          .onFailure(new WulanException(503, "cluster_block_exception", "no lease"));
+    }
+
+    assertThat(((WriteResult.Success) awaitResult()).source() != null).isEqualTo(expectsSource);
+  }
+
+  private void executeUpdate(Runnable beforeReply) {
     byte[] source = "{}".getBytes(UTF_8);
     WriteItem.Update update = new WriteItem.Update(source, source, false, true);
     promoteCopy(0, 1);
@@ -614,13 +649,11 @@ class DocumentCoordinatorTest {
         authorization,
         Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
     Attempt attempt = awaitAttempt(0);
-    authorization.refusalStatus = 401;
-
+    beforeReply.run();
     attempt.sendReply(
         new WriteResponse.Completed(
             List.of(new WriteResult.Success(WriteResult.Kind.CREATED, 1, 0, 1, 2, 2, source))));
-
-    assertThat(awaitResult()).isEqualTo(CREATED);
+    simulation.runFor(Nanos.ofMillis(5));
   }
 
   @ParameterizedTest
