@@ -9,6 +9,8 @@ counted the edits of a former routing, which the source has in another shard.
 
 **After a copied edit.** That rule left one of 9,000 listings live, because a copied edit looked like an edit by a client of the destination. A copy now stores its
 origin in its version marker: the source shard, and the `_version` there. A later write from that shard wins. Any write of a client and a delete by query remove the origin.
+An independent test showed that reindexes in both directions then raised `_version` in every pass, once both indices had had an update by query. So the origin
+decides only for a write that changes the content (`updatesByQueryOfBothIndicesRaiseNoVersionInAReindex`).
 
 **Open.** A live reindex or a restore of the source gives it new shards, so the destination's `_version` decides again until the document is copied once more.
 Comparing the origin with any index was rejected: a backup of the destination has the higher `_version`, and would undo a copied delete.

@@ -300,6 +300,27 @@ final class DocumentVersions {
     return origin != null && origin.shardId().equals(source) && origin.version() < version;
   }
 
+  /**
+   * Returns {@code latest} as a copy of the version of {@code item}, or null unless only its origin
+   * shows that {@code item} is newer.
+   */
+  static @Nullable StoredDocument advanceOrigin(
+      WriteItem item, StoredDocument latest, @Nullable ShardId source) {
+    WriteItem.ExternalVersion provided = findExternalVersion(item.condition());
+    if (provided == null
+        || provided.version() != latest.externalVersion()
+        || provided.documentVersion() > latest.version()
+        || !followsOrigin(provided.documentVersion(), latest, source)) {
+      return null;
+    }
+    VersionMarker marker = requireNonNull(latest.marker());
+    return latest.withMarker(
+        new VersionMarker(
+            marker.externalVersion(),
+            marker.superseded(),
+            new VersionMarker.Origin(requireNonNull(source), provided.documentVersion())));
+  }
+
   /** Returns whether {@code provided} repeats an event that an unversioned write has followed. */
   private static boolean undoesLaterWrite(
       WriteItem.ExternalVersion provided, @Nullable StoredDocument latest) {

@@ -87,6 +87,22 @@ public record StoredDocument(
         null);
   }
 
+  StoredDocument withMarker(VersionMarker newMarker) {
+    return new StoredDocument(
+        primaryTerm,
+        seqNo,
+        version,
+        deleted,
+        routing,
+        source,
+        mappingVersion,
+        externalVersion,
+        elapsedMillis,
+        format1,
+        externalWrite,
+        newMarker);
+  }
+
   /** Returns whether no write without an external version has followed the last one with it. */
   public boolean isExternalWrite() {
     return externalWrite || version == externalVersion;

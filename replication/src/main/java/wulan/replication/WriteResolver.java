@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -347,7 +348,7 @@ final class WriteResolver {
       StoredDocument latest =
           head != null && !head.isDelete()
               ? StoredDocument.fromOperation(head, false)
-              : findLatest(item.id(), false);
+              : findComparedRecord(item);
       StoredDocument live = latest == null || latest.deleted() ? null : latest;
 
       return switch (item.action()) {
@@ -398,6 +399,31 @@ final class WriteResolver {
               404, "document_missing_exception", "[" + item.id() + "]: document missing");
         }
       };
+    }
+
+    /**
+     * Returns the latest record of the ID of {@code item}. A copy that changes nothing is not newer
+     * than that record's origin, or reindexes in both directions would raise {@code _version}
+     * without end.
+     */
+    private @Nullable StoredDocument findComparedRecord(WriteItem item) throws IOException {
+      StoredDocument latest = findLatest(item.id(), false);
+      StoredDocument advanced =
+          latest == null ? null : DocumentVersions.advanceOrigin(item, latest, findJobSource());
+      return advanced != null && repeatsContent(item, advanced) ? advanced : latest;
+    }
+
+    /** Returns false if the source of {@code latest} is unreadable, so that a copy replaces it. */
+    private boolean repeatsContent(WriteItem item, StoredDocument latest) throws IOException {
+      if (!(item.action() instanceof WriteItem.Index(byte[] source))) {
+        return item.action() instanceof WriteItem.Delete && latest.deleted();
+      }
+      try {
+        StoredDocument stored = findLatest(item.id(), true);
+        return stored != null && Arrays.equals(source, stored.source());
+      } catch (CorruptRecordException | ReadFailedException | WulanException _) {
+        return false;
+      }
     }
 
     private boolean matchesFilter(WriteFilter filter, String id, StoredDocument live) {

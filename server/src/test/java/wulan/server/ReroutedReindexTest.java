@@ -158,6 +158,20 @@ class ReroutedReindexTest {
   }
 
   @Test
+  void updatesByQueryOfBothIndicesRaiseNoVersionInAReindex() {
+    String options = ",'version_type':'external'";
+    createIndices("both");
+    sendEvent(201, "PUT", "both", 1, 1);
+    sendReindex(200, "both", "", options);
+    cluster.sendOk("POST", "/both-1,both-2/_update_by_query", null);
+
+    sendReindex(409, "both", "", options);
+    sendReindex(200, "both", "", "");
+
+    assertThat(cluster.sendOk("GET", "/both-2/_doc/1", null).path("_version").asInt()).isEqualTo(2);
+  }
+
+  @Test
   void unchangedCopiedEditIsAConflictWithExternalVersions() {
     copyEditAfterMove("unchanged", "");
 
