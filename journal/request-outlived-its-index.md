@@ -6,7 +6,10 @@ A get of an existing document was a 404. So was a write that had been executed, 
 **Cause.** A coordinator reported the deletion of the index to which it had routed an item, without resolving the item's name again.
 
 **Fix.** If that name is still an alias, a get or an unexecuted write is routed again, and a write that can have been executed has an unknown outcome.
+Like a new write, a rerouted one waits until the alias's change is acknowledged. An independent test showed that a search on another node otherwise missed it.
+
+**Not fixed.** A `_refresh`, or a write by query that is still being planned, fails with a 404 and writes nothing.
 
 **Cost.** None.
 
-**Tests.** `DocumentCoordinatorTest.reportsAnUnknownOutcomeIfTheAliasOfADeletedIndexHasASuccessor` and the two after it.
+**Tests.** `DocumentCoordinatorTest.reportsAnUnknownOutcomeIfTheAliasOfADeletedIndexHasASuccessor` and the four after it.

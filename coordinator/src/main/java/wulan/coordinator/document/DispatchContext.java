@@ -11,4 +11,5 @@ record DispatchContext(
     Rpc rpc,
     ClusterView clusterView,
     CommitPointCache commitPoints,
+    NewIndexGate newIndexGate,
     Set<PrimaryDispatch<?, ?>> activeDispatches) {}

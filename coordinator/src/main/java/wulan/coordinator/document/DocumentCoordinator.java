@@ -25,6 +25,7 @@ import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.IndexMetadata;
+import wulan.state.IndexResolver;
 import wulan.state.MasterClient;
 
 /**
@@ -66,15 +67,16 @@ public final class DocumentCoordinator {
     Lane lane = runtime.getLane(Lane.Kind.DATA);
     this.clusterView = clusterView;
     admission = new RequestAdmission(lane.scheduler(), maxInFlightBytes);
+    newIndexGate = new NewIndexGate(lane.scheduler(), clusterView, masterClient);
     context =
         new DispatchContext(
             lane.scheduler(),
             lane.rpc(),
             clusterView,
             new CommitPointCache(lane.scheduler()),
+            newIndexGate,
             new LinkedHashSet<>());
     autoCreator = new IndexAutoCreator(lane.scheduler(), masterClient);
-    newIndexGate = new NewIndexGate(lane.scheduler(), clusterView, masterClient);
     importLimiter = new ImportLimiter(lane.scheduler());
     clusterView.addListener(
         (_, _, _) ->
@@ -283,12 +285,23 @@ public final class DocumentCoordinator {
   /** Refreshes the shards of {@code reads}, skipping those that cannot be resolved. */
   public void refreshShards(List<DocumentRead> reads, Callback<Unit> callback) {
     long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
+    // The alias of an index that is deleted meanwhile can have another one.
+    Callback<Unit> refreshed =
+        Callback.createCallback(
+            callback::onSuccess,
+            failure -> {
+              if (failure.hasType(IndexResolver.INDEX_NOT_FOUND)) {
+                refreshShards(reads, callback);
+              } else {
+                callback.onFailure(failure);
+              }
+            });
     clusterView.awaitLease(
         READ_TIMEOUT_NANOS,
         callback.onResult(
             _ ->
                 new MaintenanceDispatch(
-                        context, deadlineNanos, new MaintenanceRequest.Refresh(), callback)
+                        context, deadlineNanos, new MaintenanceRequest.Refresh(), refreshed)
                     .startForReads(reads)));
   }
 

@@ -27,6 +27,7 @@ import wulan.runtime.MemoryPool;
 import wulan.runtime.Nanos;
 import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.Alias;
 import wulan.state.ClusterState;
@@ -461,7 +462,27 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
               }
               reportOutcomes();
             },
-            _ -> reportOutcomes());
+            exception -> {
+              WriteResult refusal = new WriteResult.Failed(exception.getFailure());
+              reroutedItems.stream()
+                  .forEach(
+                      i ->
+                          outcomes[i] =
+                              new WriteOutcome(outcomes[i].index(), outcomes[i].id(), refusal));
+              reportOutcomes();
+            });
+    Callback<Unit> dispatch =
+        merge.onResult(
+            _ ->
+                new WriteDispatch(
+                        context,
+                        deadlineNanos,
+                        options,
+                        imported,
+                        authorizedState,
+                        authorization,
+                        merge)
+                    .startWrites(itemIndices.stream().map(writes::get).toList(), Map.of()));
     context
         .clusterView()
         .awaitState(
@@ -469,14 +490,12 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
             Math.max(MIN_EXECUTION_NANOS, deadlineNanos - context.scheduler().getNanos()),
             merge.onResult(
                 _ ->
-                    new WriteDispatch(
-                            context,
+                    context
+                        .newIndexGate()
+                        .awaitKnownIndices(
+                            reroutedItems.stream().mapToObj(writes::get).toList(),
+                            DocumentWrite::index,
                             deadlineNanos,
-                            options,
-                            imported,
-                            authorizedState,
-                            authorization,
-                            merge)
-                        .startWrites(itemIndices.stream().map(writes::get).toList(), Map.of())));
+                            dispatch)));
   }
 }

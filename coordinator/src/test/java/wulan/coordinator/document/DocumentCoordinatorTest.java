@@ -28,6 +28,7 @@ import wulan.api.write.WriteResult;
 import wulan.replication.StoredDocument;
 import wulan.replication.protocol.GetRequest;
 import wulan.replication.protocol.GetResponse;
+import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
@@ -190,6 +191,7 @@ class DocumentCoordinatorTest {
   private final List<Attempt> attempts = new ArrayList<>();
   private final List<WriteOutcome> outcomes = new ArrayList<>();
   private final List<Failure> refusals = new ArrayList<>();
+  private final List<ShardId> refreshedShards = new ArrayList<>();
   private DocumentCoordinator coordinator;
 
   @BeforeEach
@@ -215,6 +217,12 @@ class DocumentCoordinatorTest {
                       new GetResponse(
                           List.of(
                               new GetResponse.Completed(List.of(DOCUMENT_OF_MAPPING_VERSION_1))))));
+      runtime
+          .getLane(Lane.Kind.DATA)
+          .rpc()
+          .registerHandler(
+              MaintenanceRequest.class,
+              (_, request, _) -> refreshedShards.addAll(request.shards()));
       view.applyChange(
           new StateChange.PutNode(
               new NodeInfo(
@@ -698,6 +706,38 @@ class DocumentCoordinatorTest {
 
     assertThat(reads).extracting(read -> read.document() != null).containsExactly(false, true);
     assertThat(reads.getFirst().failure().status()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsAReroutedWriteUntilItsAliasIsAcknowledged(boolean acknowledges) {
+    putAliases(new Alias("cars", null, null, null, null, null));
+    submitWrites("cars", 1);
+    master.holdsAcknowledgements = true;
+    view.startNextVersion();
+
+    replaceIndex();
+
+    assertThat(attempts).isEmpty();
+    if (acknowledges) {
+      master.callbacks.getLast().onSuccess(view.getState());
+      assertThat(awaitAttempt(0).getShard().shardId()).isNotEqualTo(SHARD_ID);
+    } else {
+      assertThat(awaitFailureType()).isEqualTo("cluster_block_exception");
+    }
+  }
+
+  @Test
+  void refreshesTheSuccessorOfADeletedIndexForAGet() {
+    putAliases(new Alias("cars", null, null, null, null, null));
+    coordinator.refreshShards(
+        List.of(new DocumentRead("cars", "1", null, SourceFilter.ALL, false)),
+        Callback.createCallback(_ -> {}, failure -> refusals.add(failure.getFailure())));
+
+    replaceIndex();
+
+    assertThat(refusals).isEmpty();
+    assertThat(refreshedShards).singleElement().isNotEqualTo(SHARD_ID);
   }
 
   /** Deletes the index, after a successor has got its aliases. */
