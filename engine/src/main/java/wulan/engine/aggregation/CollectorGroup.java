@@ -120,6 +120,11 @@ final class CollectorGroup {
   }
 
   private BucketCollector createCollector(Aggregation aggregation, @Nullable String nestedPath) {
+    if (nestedPath != null
+        && aggregation.type() instanceof AggregationType.Nested(var path)
+        && !path.startsWith(nestedPath + ".")) {
+      return new SiblingNestedCollector(context, aggregation, nestedPath);
+    }
     String childPath = aggregation.findChildLevel(nestedPath);
     CollectorGroup children = new CollectorGroup(context, aggregation.children(), childPath);
     return switch (aggregation.type()) {
@@ -134,9 +139,6 @@ final class CollectorGroup {
               context, filters.queries(), filters.otherBucketKey() != null, nestedPath, children);
       case AggregationType.Global _ -> new GlobalCollector(context, children);
       case AggregationType.Missing(var source) -> new MissingCollector(context, source, children);
-      case AggregationType.Nested(var path)
-          when ReverseNestedCollector.isAtOrBelow(nestedPath, path) ->
-          new ReverseNestedCollector(context, nestedPath, path, children);
       case AggregationType.Nested(var path) ->
           new NestedCollector(context, nestedPath, path, children);
       case AggregationType.ReverseNested(var path) ->

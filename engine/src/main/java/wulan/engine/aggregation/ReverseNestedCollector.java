@@ -25,16 +25,12 @@ final class ReverseNestedCollector extends FixedBucketsCollector {
       CollectorGroup children) {
     super(context, 1, children);
     this.path = path;
-    if (nestedPath == null || (path != null && !isAtOrBelow(nestedPath, path))) {
+    if (nestedPath == null || (path != null && !(nestedPath + ".").startsWith(path + "."))) {
       throw WulanException.createIllegalArgument(
           "a [reverse_nested] aggregation can only be used inside a [nested] aggregation below its path");
     } else if (path != null) {
       NestedCollector.checkNestedPath(context, path);
     }
-  }
-
-  static boolean isAtOrBelow(@Nullable String nestedPath, String ancestorPath) {
-    return nestedPath != null && (nestedPath + ".").startsWith(ancestorPath + ".");
   }
 
   @Override
