@@ -19,6 +19,7 @@ import wulan.faults.history.Event;
 import wulan.faults.history.Event.CopyScan;
 import wulan.faults.history.Event.Facets;
 import wulan.faults.history.Event.Get;
+import wulan.faults.history.Event.PageStatus;
 import wulan.faults.history.Event.Refresh;
 import wulan.faults.history.Event.Search;
 import wulan.faults.history.Event.ShardCounts;
@@ -155,11 +156,8 @@ final class DocumentCheck {
               "a hit is repeated, does not match, or is missing from hits.total",
               search));
     }
-    if (!search.sortValues().equals(search.sortValues().stream().sorted().toList().reversed())) {
-      violations.add(
-          Violation.createViolation(
-              Rule.WRONG_CONTENT, "sortValues are not in descending order", search));
-    }
+    checkPages(search);
+    checkOrder(search);
     Facets hitFacets =
         new Facets(hits.size(), hits.values().stream().mapToLong(Document::writeId).sum());
     if (search.succeeded() && search.facets() != null && !search.facets().equals(hitFacets)) {
@@ -174,6 +172,34 @@ final class DocumentCheck {
             search.succeeded()
                 || (shardsByKey.containsKey(key)
                     && !shards.failedShards().contains(shardsByKey.get(key))));
+  }
+
+  /** A scroll or a point in time fails instead of returning a partial page. */
+  private void checkPages(Search search) {
+    int shardCount = search.shards().expectedTotal();
+    PageStatus expected =
+        new PageStatus(new ShardCounts(shardCount, shardCount, shardCount, 0, Set.of()), false);
+    if (!search.pages().stream().allMatch(expected::equals)) {
+      violations.add(
+          Violation.createViolation(
+              Rule.SHARD_ACCOUNTING, "a page lacks a shard or has timed out", search));
+    }
+  }
+
+  private void checkOrder(Search search) {
+    List<Double> writeIds = search.hits().stream().map(hit -> (double) hit.writeId()).toList();
+    boolean isSortedByWriteId = search.kind() != null && search.kind().isSortedByWriteId();
+    if (search.sortValues().contains(Search.MISSING_SORT_VALUE)
+        || (isSortedByWriteId && !search.sortValues().equals(writeIds))) {
+      violations.add(
+          Violation.createViolation(
+              Rule.WRONG_CONTENT, "sortValues are not those of the requested sort", search));
+    }
+    if (!search.sortValues().equals(search.sortValues().stream().sorted().toList().reversed())) {
+      violations.add(
+          Violation.createViolation(
+              Rule.WRONG_CONTENT, "sortValues are not in descending order", search));
+    }
   }
 
   /** {@code isCovered} selects the keys whose absence from {@code hits} needs an explanation. */

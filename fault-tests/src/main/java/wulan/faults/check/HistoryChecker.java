@@ -26,6 +26,12 @@ public final class HistoryChecker {
                 Rule.INCOMPLETE_HISTORY, "no " + type.getSimpleName() + " succeeded"));
       }
     }
+    for (Event.SearchKind kind : history.findMissingSearchKinds()) {
+      violations.add(
+          Violation.createViolation(
+              Rule.INCOMPLETE_HISTORY,
+              "no search of the kind " + kind + " succeeded with several hits"));
+    }
     return violations;
   }
 

@@ -101,11 +101,33 @@ public sealed interface Event {
   /** The documents that a terms facet on the key counted, and the sum of their write IDs. */
   record Facets(long documentCount, long writeIdSum) {}
 
+  /** What a {@link Search} has requested. */
+  enum SearchKind {
+    SCORED,
+    SORTED,
+    SCROLL,
+    POINT_IN_TIME;
+
+    public boolean isSortedByWriteId() {
+      return this == SORTED || this == POINT_IN_TIME;
+    }
+
+    public boolean isPaged() {
+      return this == SCROLL || this == POINT_IN_TIME;
+    }
+  }
+
+  /** The {@code _shards} and {@code timed_out} of one page. */
+  record PageStatus(ShardCounts shards, boolean timedOut) {}
+
   /**
    * A search, or all pages of a scroll or a point in time, for all documents of {@code group}.
    *
-   * @param sortValues the value by which each hit is in descending order: its score or its write ID
+   * @param sortValues each hit's {@code sort} value if the request had a sort, or else its score;
+   *     {@link #MISSING_SORT_VALUE} if the hit has none
    * @param facets null unless the request had aggregations
+   * @param kind null in a history that an earlier release has stored
+   * @param pages one for each page of a scroll or a point in time; otherwise empty
    */
   record Search(
       Call call,
@@ -115,8 +137,12 @@ public sealed interface Event {
       long totalHits,
       List<Document> hits,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<Double> sortValues,
-      @Nullable Facets facets)
+      @Nullable Facets facets,
+      @Nullable SearchKind kind,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<PageStatus> pages)
       implements Event {
+    public static final double MISSING_SORT_VALUE = -1;
+
     @Override
     public boolean succeeded() {
       return call.status() == 200 && shards.failed() == 0 && !timedOut;

@@ -6,8 +6,12 @@ import com.fasterxml.jackson.databind.SequenceWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import wulan.faults.history.Event.Search;
+import wulan.faults.history.Event.SearchKind;
 
 /** The events of a recording, sorted by start time. The file format is one JSON object a line. */
 public record History(List<Event> events) {
@@ -36,6 +40,17 @@ public record History(List<Event> events) {
 
   public <T extends Event> List<T> selectEvents(Class<T> type) {
     return events.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  /** Returns the kinds of search that never succeeded with enough hits to show their order. */
+  public Set<SearchKind> findMissingSearchKinds() {
+    Set<SearchKind> kinds = EnumSet.allOf(SearchKind.class);
+    for (Search search : selectEvents(Search.class)) {
+      if (search.succeeded() && search.hits().size() > 1) {
+        kinds.removeIf(kind -> search.kind() == null || search.kind() == kind);
+      }
+    }
+    return kinds;
   }
 
   /** Returns the events that were sent to one of the base URLs {@code nodes}. */

@@ -4,11 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import wulan.faults.history.Event.CopyScan;
 import wulan.faults.history.Event.Get;
+import wulan.faults.history.Event.SearchKind;
 import wulan.faults.history.Event.Write;
 import wulan.faults.history.Key;
 import wulan.faults.load.HttpSession.Response;
@@ -17,6 +22,7 @@ import wulan.faults.load.IndexClient.Edit;
 /** Reads every key and every copy once the load has stopped, repeating the requests that fail. */
 final class FinalReader {
   private static final int BATCH_SIZE = 500;
+  private static final int SEARCHED_GROUP = OperationMix.MOST_WRITTEN_GROUP;
 
   /** A write whose client timed out can still apply between the scans of two copies. */
   private static final int MAX_SCAN_COUNT = 3;
@@ -50,6 +56,30 @@ final class FinalReader {
         .gather(Gatherers.windowFixed(BATCH_SIZE))
         .forEach(batch -> client.sendBulk(batch, "false"));
     recordScans();
+  }
+
+  /**
+   * Repeats every kind of search until it succeeds, because a fault can have ended each earlier
+   * one. The final edits have created all documents of {@link #SEARCHED_GROUP}.
+   */
+  void runSearches(IndexClient pageClient) throws TimeoutException {
+    long startMicros = session.recording.getTimeMicros();
+    Supplier<Set<SearchKind>> missingKinds =
+        () ->
+            session
+                .recording
+                .getHistory()
+                .sliceHistory(startMicros, Long.MAX_VALUE)
+                .findMissingSearchKinds();
+    RandomGenerator random = new SplittableRandom(options.seed);
+    deadline.waitUntil(
+        () -> {
+          client.sendSearch(SEARCHED_GROUP, random);
+          client.sendScroll(SEARCHED_GROUP);
+          client.searchPointInTime(SEARCHED_GROUP, pageClient);
+          return missingKinds.get().isEmpty();
+        },
+        () -> "the final searches of the kinds " + missingKinds.get());
   }
 
   private void recordScans() throws TimeoutException {

@@ -15,8 +15,10 @@ import wulan.faults.history.Event.CopyScan;
 import wulan.faults.history.Event.Facets;
 import wulan.faults.history.Event.Get;
 import wulan.faults.history.Event.Outcome;
+import wulan.faults.history.Event.PageStatus;
 import wulan.faults.history.Event.Refresh;
 import wulan.faults.history.Event.Search;
+import wulan.faults.history.Event.SearchKind;
 import wulan.faults.history.Event.ShardCounts;
 import wulan.faults.history.Event.Write;
 import wulan.faults.history.Event.WriteKind;
@@ -142,6 +144,9 @@ final class IndexClient {
    * differently.
    */
   void sendSearch(int group, RandomGenerator random) {
+    String filter = sources.chooseGroupFilter(group, random);
+    boolean hasScoringClause = !random.nextBoolean();
+    SearchKind kind = random.nextBoolean() ? SearchKind.SCORED : SearchKind.SORTED;
     Response response =
         session.sendRequest(
             "POST",
@@ -150,11 +155,11 @@ final class IndexClient {
         {"size": 100, "version": true, "seq_no_primary_term": true,
          "query": {"bool": {"filter": %s%s}}%s%s}"""
                 .formatted(
-                    sources.chooseGroupFilter(group, random),
-                    random.nextBoolean() ? "" : ", \"must\": {\"match\": {\"title\": \"motor\"}}",
-                    random.nextBoolean() ? "" : ", \"sort\": [{\"write_id\": \"desc\"}]",
+                    filter,
+                    hasScoringClause ? ", \"must\": {\"match\": {\"title\": \"motor\"}}" : "",
+                    kind == SearchKind.SCORED ? "" : ", \"sort\": [{\"write_id\": \"desc\"}]",
                     random.nextBoolean() ? "" : ", \"aggs\": " + AGGREGATIONS));
-    recordSearch(group, response.call(), List.of(response));
+    recordSearch(kind, group, response.call(), List.of(response));
   }
 
   /**
@@ -175,7 +180,7 @@ final class IndexClient {
       String body = "{\"scroll_id\": " + page.json().path("_scroll_id") + "}";
       pages.add(page);
       if (page.json().at("/hits/hits").isEmpty()) {
-        recordSearch(group, first.call(), pages);
+        recordSearch(SearchKind.SCROLL, group, first.call(), pages);
         session.sendRequest("DELETE", "/_search/scroll", body);
         return;
       }
@@ -213,7 +218,7 @@ final class IndexClient {
       pages.add(page);
       JsonNode hits = page.json().at("/hits/hits");
       if (hits.isEmpty()) {
-        recordSearch(group, creation.call(), pages);
+        recordSearch(SearchKind.POINT_IN_TIME, group, creation.call(), pages);
         session.sendRequest("DELETE", "/_search/point_in_time", "{\"pit_id\": [" + id + "]}");
         return;
       }
@@ -224,36 +229,48 @@ final class IndexClient {
   /** A fault may end a point in time, but not with a 400 or a 500. */
   private void recordContextDefect(int group, Response failure) {
     if (failure.call().status() == 400 || failure.call().status() == 500) {
-      recordSearch(group, failure.call(), List.of(failure));
+      recordSearch(SearchKind.POINT_IN_TIME, group, failure.call(), List.of(failure));
     }
   }
 
-  private void recordSearch(int group, Call call, List<Response> pages) {
+  private void recordSearch(SearchKind kind, int group, Call call, List<Response> pages) {
     Response response = pages.getFirst();
-    JsonNode shards = response.json().path("_shards");
+    String sortValuePointer = kind.isSortedByWriteId() ? "/sort/0" : "/_score";
     session.recording.addEvent(
         new Search(
             call,
             group,
-            new ShardCounts(
-                shardCount,
-                shards.path("total").asInt(),
-                shards.path("successful").asInt(),
-                shards.path("failed").asInt(),
-                shards
-                    .path("failures")
-                    .valueStream()
-                    .filter(failure -> failure.has("reason"))
-                    .map(failure -> failure.path("shard").asInt())
-                    .collect(Collectors.toSet())),
+            parseShardCounts(response),
             response.json().path("timed_out").asBoolean(),
             response.json().at("/hits/total/value").asLong(),
             pages.stream().flatMap(page -> parseHits(page).stream()).toList(),
             pages.stream()
                 .flatMap(page -> page.json().at("/hits/hits").valueStream())
-                .map(hit -> hit.at(hit.has("sort") ? "/_source/write_id" : "/_score").asDouble())
+                .map(hit -> hit.at(sortValuePointer))
+                .map(value -> value.isNumber() ? value.asDouble() : Search.MISSING_SORT_VALUE)
                 .toList(),
-            parseFacets(response.json().path("aggregations"))));
+            parseFacets(response.json().path("aggregations")),
+            kind,
+            kind.isPaged() ? pages.stream().map(this::parsePageStatus).toList() : List.of()));
+  }
+
+  private PageStatus parsePageStatus(Response page) {
+    return new PageStatus(parseShardCounts(page), page.json().path("timed_out").asBoolean());
+  }
+
+  private ShardCounts parseShardCounts(Response response) {
+    JsonNode shards = response.json().path("_shards");
+    return new ShardCounts(
+        shardCount,
+        shards.path("total").asInt(),
+        shards.path("successful").asInt(),
+        shards.path("failed").asInt(),
+        shards
+            .path("failures")
+            .valueStream()
+            .filter(failure -> failure.has("reason"))
+            .map(failure -> failure.path("shard").asInt())
+            .collect(Collectors.toSet()));
   }
 
   /** Commits the stores, so that faults meet trimmed logs and file copies. Not recorded. */

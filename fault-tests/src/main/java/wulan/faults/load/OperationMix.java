@@ -21,6 +21,7 @@ import wulan.faults.load.IndexClient.Edit;
  */
 final class OperationMix {
   private static final int CONTENDED_GROUP_COUNT = 8;
+  static final int MOST_WRITTEN_GROUP = CONTENDED_GROUP_COUNT - 1;
   private static final int GROUP_SIZE = 16;
   private static final int FIRST_LISTING_GROUP = 1_000_000_000;
   private static final int BULK_SIZE = 8;

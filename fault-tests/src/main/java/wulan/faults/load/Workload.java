@@ -125,8 +125,10 @@ public final class Workload implements AutoCloseable {
     try {
       Deadline deadline = createDeadline();
       waitUntilGreen(deadline);
-      new FinalReader(new HttpSession(recording, nodes.getLast()), options, deadline)
-          .readAll(mix.createFinalEdits());
+      FinalReader reader =
+          new FinalReader(new HttpSession(recording, nodes.getLast()), options, deadline);
+      reader.readAll(mix.createFinalEdits());
+      reader.runSearches(new IndexClient(new HttpSession(recording, nodes.getFirst()), options));
       for (String node : nodes) {
         deadline.waitUntil(
             () -> metadataClient.readMetadata(new HttpSession(recording, node)).succeeded(),

@@ -17,11 +17,15 @@ import static wulan.faults.history.Event.WriteKind.SELL;
 import static wulan.faults.history.Event.WriteKind.UPDATE;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import wulan.faults.check.Violation.Rule;
 import wulan.faults.history.Call;
 import wulan.faults.history.Document;
@@ -32,9 +36,11 @@ import wulan.faults.history.Event.Get;
 import wulan.faults.history.Event.MetadataChange;
 import wulan.faults.history.Event.MetadataRead;
 import wulan.faults.history.Event.Outcome;
+import wulan.faults.history.Event.PageStatus;
 import wulan.faults.history.Event.Recovery;
 import wulan.faults.history.Event.Refresh;
 import wulan.faults.history.Event.Search;
+import wulan.faults.history.Event.SearchKind;
 import wulan.faults.history.Event.ShardCounts;
 import wulan.faults.history.Event.StatePoll;
 import wulan.faults.history.Event.Write;
@@ -52,6 +58,21 @@ class HistoryCheckerTest {
   private static final ShardCounts COMPLETE = new ShardCounts(2, 2, 2, 0, Set.of());
   private static final Write FIRST = createWrite(1, 101, INDEX, APPLIED_TO_ABSENT, 1);
   private static final Write SECOND = createWrite(2, 102, INDEX, APPLIED_TO_EXISTING, 2);
+  private static final Document OTHER_DOCUMENT =
+      new Document(new Key(KEY.group(), 1), new Revision(1, 2, 1), 102, 102, true);
+  private static final Write OTHER_WRITE =
+      new Write(
+          createCall(1, 200),
+          OTHER_DOCUMENT.key(),
+          102,
+          INDEX,
+          0,
+          0,
+          APPLIED_TO_ABSENT,
+          false,
+          OTHER_DOCUMENT.revision());
+  private static final List<Document> SORTED_HITS = List.of(OTHER_DOCUMENT, createDocument(101, 1));
+  private static final List<Double> SORT_VALUES = List.of(102.0, 101.0);
 
   @Test
   void detectsAStaleGet() {
@@ -170,7 +191,9 @@ class HistoryCheckerTest {
             1,
             hits,
             List.of(),
-            new Facets(1, 101)));
+            new Facets(1, 101),
+            SearchKind.SCORED,
+            List.of()));
     assertViolates(
         Rule.WRONG_CONTENT,
         FIRST,
@@ -182,36 +205,95 @@ class HistoryCheckerTest {
             1,
             hits,
             List.of(),
-            new Facets(2, 101)));
+            new Facets(2, 101),
+            SearchKind.SCORED,
+            List.of()));
   }
 
-  @Test
-  void detectsHitsInTheWrongOrder() {
-    Key otherKey = new Key(KEY.group(), 1);
-    Revision revision = new Revision(1, 2, 1);
-    Write otherWrite =
-        new Write(
-            createCall(1, 200), otherKey, 102, INDEX, 0, 0, APPLIED_TO_ABSENT, false, revision);
-    List<Document> hits =
-        List.of(new Document(otherKey, revision, 102, 102, true), createDocument(101, 1));
-    List<Double> sortValues = List.of(102.0, 101.0);
-    assertValid(
-        FIRST,
-        otherWrite,
-        new Search(createCall(2, 200), KEY.group(), COMPLETE, false, 2, hits, sortValues, null));
+  @ParameterizedTest
+  @EnumSource
+  void detectsHitsInTheWrongOrder(SearchKind kind) {
+    assertValid(FIRST, OTHER_WRITE, createOrderedSearch(kind, SORTED_HITS, SORT_VALUES));
     assertViolates(
         Rule.WRONG_CONTENT,
         FIRST,
-        otherWrite,
-        new Search(
-            createCall(2, 200),
-            KEY.group(),
-            COMPLETE,
-            false,
-            2,
-            hits.reversed(),
-            sortValues.reversed(),
-            null));
+        OTHER_WRITE,
+        createOrderedSearch(kind, SORTED_HITS.reversed(), SORT_VALUES.reversed()));
+    List<Double> missingValues = List.of(Search.MISSING_SORT_VALUE, Search.MISSING_SORT_VALUE);
+    assertViolates(
+        Rule.WRONG_CONTENT,
+        FIRST,
+        OTHER_WRITE,
+        createOrderedSearch(kind, SORTED_HITS, missingValues));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SORTED", "POINT_IN_TIME"})
+  void detectsAnIgnoredSort(SearchKind kind) {
+    for (List<Double> sortValues : List.of(List.of(1.0, 1.0), SORT_VALUES)) {
+      assertViolates(
+          Rule.WRONG_CONTENT,
+          FIRST,
+          OTHER_WRITE,
+          createOrderedSearch(kind, SORTED_HITS.reversed(), sortValues));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SCROLL", "POINT_IN_TIME"})
+  void detectsAnIncompleteLaterPage(SearchKind kind) {
+    PageStatus completePage = new PageStatus(COMPLETE, false);
+    assertValid(
+        FIRST,
+        OTHER_WRITE,
+        createOrderedSearch(kind, SORTED_HITS, SORT_VALUES, completePage, completePage));
+    for (PageStatus page :
+        List.of(
+            new PageStatus(createPartialCounts(0), false),
+            new PageStatus(new ShardCounts(2, 1, 1, 0, Set.of()), false),
+            new PageStatus(COMPLETE, true))) {
+      assertViolates(
+          Rule.SHARD_ACCOUNTING,
+          FIRST,
+          OTHER_WRITE,
+          createOrderedSearch(kind, SORTED_HITS, SORT_VALUES, completePage, page));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void rejectsARecordingInWhichOneKindOfSearchNeverHadTwoHits(SearchKind missingKind) {
+    List<Event> events = new ArrayList<>();
+    for (SearchKind kind : SearchKind.values()) {
+      int hitCount = kind == missingKind ? 1 : 2;
+      events.add(
+          createOrderedSearch(
+              kind, SORTED_HITS.subList(0, hitCount), SORT_VALUES.subList(0, hitCount)));
+    }
+    assertThat(HistoryChecker.findViolations(new History(events)))
+        .filteredOn(violation -> violation.evidence().startsWith("no search"))
+        .containsExactly(
+            new Violation(
+                Rule.INCOMPLETE_HISTORY,
+                "no search of the kind " + missingKind + " succeeded with several hits"));
+  }
+
+  @Test
+  void checksAStoredHistoryWithoutSearchKinds(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("history.jsonl");
+    new History(
+            List.of(
+                FIRST,
+                OTHER_WRITE,
+                createOrderedSearch(SearchKind.SORTED, SORTED_HITS, SORT_VALUES)))
+        .writeHistory(file);
+    Files.writeString(
+        file, Files.readString(file).replace(",\"kind\":\"SORTED\",\"pages\":[]", ""));
+
+    History history = History.readHistory(file);
+
+    assertThat(HistoryChecker.findContradictions(history)).isEmpty();
+    assertThat(history.findMissingSearchKinds()).isEmpty();
   }
 
   @Test
@@ -374,11 +456,30 @@ class HistoryCheckerTest {
   void detectsATimeoutWithoutAFailedShardAndAWrongTotal() {
     assertViolates(
         Rule.SHARD_ACCOUNTING,
-        new Search(createCall(1, 200), 0, COMPLETE, true, 0, List.of(), List.of(), null));
+        new Search(
+            createCall(1, 200),
+            0,
+            COMPLETE,
+            true,
+            0,
+            List.of(),
+            List.of(),
+            null,
+            SearchKind.SCORED,
+            List.of()));
     assertViolates(
         Rule.WRONG_CONTENT,
         new Search(
-            createCall(1, 200), 0, createPartialCounts(0), false, 1, List.of(), List.of(), null));
+            createCall(1, 200),
+            0,
+            createPartialCounts(0),
+            false,
+            1,
+            List.of(),
+            List.of(),
+            null,
+            SearchKind.SCORED,
+            List.of()));
   }
 
   @Test
@@ -604,7 +705,24 @@ class HistoryCheckerTest {
         hits.length,
         List.of(hits),
         List.of(),
-        null);
+        null,
+        SearchKind.SCORED,
+        List.of());
+  }
+
+  private static Search createOrderedSearch(
+      SearchKind kind, List<Document> hits, List<Double> sortValues, PageStatus... pages) {
+    return new Search(
+        createCall(2, 200),
+        KEY.group(),
+        COMPLETE,
+        false,
+        hits.size(),
+        hits,
+        sortValues,
+        null,
+        kind,
+        List.of(pages));
   }
 
   private static CopyScan createScan(String nodeName, Document... documents) {
