@@ -17,4 +17,4 @@ A replica answers its primary only after that fsync. The record type is that of 
 
 **Open.** A copy that release 0.2.0 restored or recovered, and that got no write and no checkpoint there, gets its record at the first start of this release.
 If that very start lacks the store's directory, a sole copy serves as empty. Refusing every missing directory would make a new shard red after a crash
-before its first open. No test shows this, because it needs a WAL of 0.2.0.
+before its first open. `DataDirectoryFixtureTest.detectsTheMissingStoreOfARestoredIndexAtTheFirstStart` is expected to fail.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Json;
 import wulan.server.formats.FixtureCluster;
 
@@ -99,6 +101,35 @@ class DataDirectoryFixtureTest {
       cluster.sendOk("POST", "/listings/_forcemerge?max_num_segments=1", null);
       cluster.sendExpecting(409, "PUT", formatExternalPath("3", 8), "{}");
       cluster.sendExpecting(409, "PUT", formatExternalPath("4", 8), "{}");
+    }
+  }
+
+  @Test
+  void opensARestoredIndexThatHadNoWrite() throws IOException {
+    extractRestoredIndex();
+
+    assertThat(getRestoredListingStatus()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Release 0.2.0 left no WAL record of a restored commit, so the shard seems new.",
+      withExceptions = AssertionError.class)
+  void detectsTheMissingStoreOfARestoredIndexAtTheFirstStart() throws IOException {
+    Files.move(extractRestoredIndex().resolve("shards"), directory.resolve("unmounted"));
+
+    assertThat(getRestoredListingStatus()).isEqualTo(503);
+  }
+
+  private Path extractRestoredIndex() throws IOException {
+    Path dataDirectory = directory.resolve("node-0");
+    FixtureCluster.extractArchive(FIXTURE_DIRECTORY.resolve("0.2.0-restored.zip"), dataDirectory);
+    return dataDirectory;
+  }
+
+  private int getRestoredListingStatus() throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      return cluster.sendRequest("GET", "/listings/_doc/1", null).status();
     }
   }
 
