@@ -2,6 +2,7 @@ package wulan.coordinator.search;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import wulan.api.search.ShardFailure;
 import wulan.runtime.Failure;
 import wulan.runtime.Rpc;
@@ -14,6 +15,10 @@ final class SearchFailures {
 
   private static final String CONTEXT_MISSING = "search_context_missing_exception";
   private static final int MAX_REASON_LENGTH = 2_048;
+
+  /** The refusals of an unmapped field by a sort, a collapse, and a nested or geo query. */
+  private static final Pattern UNMAPPED_FIELD_REASON =
+      Pattern.compile("[Nn]o mapping found for |failed to find (nested object|geo_point field) ");
 
   private SearchFailures() {}
 
@@ -67,11 +72,20 @@ final class SearchFailures {
         failure.cause() == null ? null : truncateReasons(failure.cause()));
   }
 
-  /** Returns the error of a search that cannot be answered because of {@code failures}. */
+  private static boolean isUnmappedField(ShardFailure failure) {
+    return UNMAPPED_FIELD_REASON.matcher(failure.reason().reason()).find();
+  }
+
+  /**
+   * Returns the error of a search that cannot be answered because of {@code failures}. An unmapped
+   * field ranks last, because a write to a shard that failed otherwise can have added it.
+   */
   static WulanException createSearchFailure(List<ShardFailure> failures, int shardCount) {
     ShardFailure first =
         failures.stream()
-            .min(Comparator.comparingInt(failure -> failure.reason().status()))
+            .min(
+                Comparator.comparing(SearchFailures::isUnmappedField)
+                    .thenComparingInt(failure -> failure.reason().status()))
             .orElseThrow();
     String reason =
         failures.size() == shardCount

@@ -13,9 +13,11 @@ import wulan.api.query.Query;
 import wulan.api.search.Rescore;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
+import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
 import wulan.state.IndexOptions;
 
 /** One response describes one set of documents, under a mapping that has all their fields. */
@@ -88,6 +90,33 @@ class SearchConsistencyTest {
     // Each shard is searched with the other ones of its node, and then by itself.
     assertThat(cluster.nodes.stream().mapToInt(node -> node.mappingVersions.size()).sum())
         .isEqualTo(2 * SHARD_COUNT);
+  }
+
+  @Test
+  void reportsAnUnavailableShardInsteadOfAFieldThatItsWriteMayHaveAdded() {
+    cluster.addField("title");
+    cluster.nodes.forEach(node -> node.sortField = "color");
+    cluster.listHolders(0).forEach(node -> node.machine.killProcess());
+
+    assertThatThrownBy(() -> cluster.getClientNode().searchShards(createPageRequest(5)))
+        .isInstanceOfSatisfying(
+            WulanException.class,
+            failure -> assertThat(failure.getFailure().status()).isEqualTo(503));
+  }
+
+  @Test
+  void reportsAnInvalidValueInsteadOfAnUnavailableShard() {
+    List<ShardFailure> failures =
+        List.of(
+            new ShardFailure("listings", 0, null, SearchFailures.createNoCopy("no copy")),
+            new ShardFailure(
+                "listings",
+                1,
+                null,
+                WulanException.createIllegalArgument("invalid value [x]").getFailure()));
+
+    assertThat(SearchFailures.createSearchFailure(failures, 2).getFailure().status())
+        .isEqualTo(400);
   }
 
   @Test
