@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
@@ -209,6 +210,49 @@ class JobScenarioTest {
         .hasMessageContaining("the credential is deleted");
 
     assertThat(listLiveIds()).isEqualTo(IDS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A job is not planned again if its alias leaves an index that is then deleted.",
+      withExceptions = AssertionError.class)
+  void writeByQueryFollowsItsAliasIfItsIndexIsDeletedDuringItsPlanning() {
+    waitForOutcome(startJob(createCopy("new"), Double.POSITIVE_INFINITY));
+    // The plan waits for this node to acknowledge the first change.
+    dropAllButGetResponses(findFollower());
+    moveAlias(new AliasAction.Remove(List.of("old"), List.of("listings"), null), "new");
+    JobParameters parameters =
+        createParameters(new JobAction.Delete(), List.of(), 2, Long.MAX_VALUE, Long.MAX_VALUE);
+    List<Job> outcomes = new ArrayList<>();
+    JobService jobs = getClient().services().getJobService();
+    getClient()
+        .executeTask(
+            () ->
+                jobs.startJob(
+                    parameters,
+                    Double.POSITIVE_INFINITY,
+                    false,
+                    Callback.createCallback(outcomes::add, _ -> {})));
+    simulation.runFor(Nanos.ofSeconds(1));
+
+    moveAlias(new AliasAction.RemoveIndex(List.of("new")), "old");
+
+    simulation.runUntil(() -> !outcomes.isEmpty(), TIMEOUT_NANOS);
+    assertThat(new JobService.JobStatus(outcomes.getFirst(), null).findSummary().abortCause())
+        .isNull();
+  }
+
+  private void moveAlias(AliasAction removal, String index) {
+    Alias alias = new Alias("listings", null, null, null, null, null);
+    MasterRequest move =
+        new MetadataRequest.UpdateAliases(
+            getState().version(), List.of(removal, new AliasAction.Add(List.of(index), alias)));
+    this.<ClusterState>awaitResult(
+        getClient(),
+        done ->
+            getClient()
+                .getMasterClient()
+                .submitRequest(move, MasterClient.Completion.APPLIED_LOCALLY, TIMEOUT_NANOS, done));
   }
 
   private NodeProcess findFollower() {

@@ -6,9 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
@@ -364,6 +367,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     boolean deleted = failure.type().equals(IndexResolver.INDEX_NOT_FOUND);
     // The source of a live reindex can be deleted as soon as its documents are in the destination.
     boolean replaced = deleted && IndexSwap.retainsTombstones(batch.index);
+    // An index of the same name can be the restore of a snapshot that has the write.
+    boolean restored = context.clusterView().getState().getIndex(batch.index.name()) != null;
     Failure unknown =
         ShardFailures.createUnknownOutcome(batch.shardId, batch.lastProblem)
             .withDetail("index", batch.index.name())
@@ -374,7 +379,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       int itemIndex = batch.itemIndices.get(i);
       // Any reindex can have copied an executed item to the alias's new index.
       boolean moved = hasSuccessor(writes.get(itemIndex).index(), failure);
-      if (batch.possiblyExecuted && (!deleted || replaced || moved)) {
+      if (batch.possiblyExecuted && (!deleted || replaced || restored || moved)) {
         recordResult(batch, i, new WriteResult.Failed(unknown));
       } else {
         recordResult(batch, i, new WriteResult.Failed(refusal));
@@ -391,8 +396,29 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         new WriteOutcome(batch.index.name(), batch.items.get(batchIndex).id(), result);
   }
 
+  /** Leaves an item its 404 if a later item has addressed its ID in the alias's new index. */
+  private void excludeOvertakenItems() {
+    ClusterState state = context.clusterView().getState();
+    Map<String, Set<String>> laterIdsByIndex = new HashMap<>();
+    for (int i = outcomes.length - 1; i >= 0 && !reroutedItems.isEmpty(); i--) {
+      String id = writes.get(i).id();
+      if (id == null) {
+        continue;
+      }
+      if (!reroutedItems.get(i)) {
+        laterIdsByIndex.computeIfAbsent(outcomes[i].index(), _ -> new HashSet<>()).add(id);
+      } else if (state.getAliasedIndices(writes.get(i).index()).stream()
+          .anyMatch(
+              index ->
+                  laterIdsByIndex.getOrDefault(index.metadata().name(), Set.of()).contains(id))) {
+        reroutedItems.clear(i);
+      }
+    }
+  }
+
   @Override
   protected void completeRequest() {
+    excludeOvertakenItems();
     List<Integer> replacedItems = new ArrayList<>(0);
     long swapVersion = -1;
     for (int i = 0; i < outcomes.length; i++) {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -740,21 +741,55 @@ class DocumentCoordinatorTest {
     assertThat(refreshedShards).singleElement().isNotEqualTo(SHARD_ID);
   }
 
-  /** Deletes the index, after a successor has got its aliases. */
-  private void replaceIndex() {
+  @Test
+  void reroutesNoItemThatALaterItemOfItsDocumentHasOvertaken() {
+    coordinator =
+        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    putSuccessor("successor");
+    putAliases(new Alias("cars", null, null, null, null, null));
+    coordinator.writeDocuments(
+        Stream.of("cars", "successor")
+            .map(
+                name ->
+                    new DocumentWrite(
+                        name, "a", null, new WriteItem.Delete(), WriteItem.Condition.NONE, false))
+            .toList(),
+        OPTIONS,
+        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+
+    replaceIndex();
+
+    assertThat(attempts).hasSize(1);
+    assertThat(((WriteResult.Failed) outcomes.getFirst().result()).failure().status())
+        .isEqualTo(404);
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfARestoreHasReplacedTheIndex() {
+    promoteCopy(0, 1);
+    submitWrite();
+
+    view.builder.applyChange(new StateChange.RemoveIndex(SHARD_ID.index()));
+    putSuccessor("listings");
+
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
+  }
+
+  private void putSuccessor(String name, Alias... aliases) {
     IndexUuid uuid = new IndexUuid(2);
+    TreeMap<String, Alias> aliasesByName = new TreeMap<>();
+    List.of(aliases).forEach(alias -> aliasesByName.put(alias.name(), alias));
     view.applyChange(
         new StateChange.PutIndex(
-            new IndexMetadata(
-                uuid,
-                "successor",
-                1,
-                1,
-                Settings.EMPTY,
-                Mapping.EMPTY,
-                view.getState().getIndex(SHARD_ID.index()).metadata().aliases())));
+            new IndexMetadata(uuid, name, 1, 1, Settings.EMPTY, Mapping.EMPTY, aliasesByName)));
     view.applyChange(
         new StateChange.PutShard(new ShardId(uuid, 0), new ShardRouting(1, 0, 1, copies)));
+  }
+
+  /** Deletes the index, after a successor has got its aliases. */
+  private void replaceIndex() {
+    putSuccessor("successor", new Alias("cars", null, null, null, null, null));
     view.applyChange(new StateChange.RemoveIndex(SHARD_ID.index()));
     simulation.runFor(Nanos.ofMillis(5));
   }
