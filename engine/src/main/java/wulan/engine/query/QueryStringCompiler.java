@@ -254,10 +254,15 @@ final class QueryStringCompiler extends QueryParser {
         : Compilation.fixPureNegative(new BooleanQuery.Builder().add(clauses).build());
   }
 
-  /** As in OpenSearch, {@code >a} is plain text in a clause that searches a list of fields. */
+  /**
+   * As in OpenSearch, {@code >a} is plain text in a clause that searches a list of fields. In an
+   * index of an earlier analysis version, it is text in every clause without a field name.
+   */
   private boolean supportsComparison(String field) {
     return field.equals(DEFAULT_FIELD)
-        ? query.hasDefaultField() || (query.match().fields().isEmpty() && match.searchesAllFields())
+        ? compilation.schema.getAnalyzers().getSettings().analysisVersion() >= 3
+            && (query.hasDefaultField()
+                || (query.match().fields().isEmpty() && match.searchesAllFields()))
         : field.equals(MetaFields.SEQ_NO) || !MetaFieldQueries.isMetaField(field);
   }
 

@@ -8,6 +8,9 @@ import static wulan.engine.document.TestSchemas.listIndexedTerms;
 import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.engine.query.QueryCompiler;
+import wulan.rest.query.QueryParser;
 import wulan.state.IndexMetadata;
 
 /** A new index gets the rules of version 3, and an index of version 2 keeps its own. */
@@ -72,6 +75,22 @@ class AnalysisVersionTest {
     SchemaField earlierField = SCHEMAS.getSchema(toVersion2(index)).findField("title");
     assertThat(earlierField.getSearchAnalyzer().name()).isEqualTo("simple");
     assertThat(earlierField.getSearchQuoteAnalyzer().name()).isEqualTo("simple");
+  }
+
+  /** A stored alias filter must not select other documents after an upgrade. */
+  @ParameterizedTest
+  @ValueSource(strings = {"{'query':'<none>','default_field':'tenant'}", "{'query':'<none>'}"})
+  void readsAComparisonOnTheDefaultField(String options) {
+    IndexMetadata index = createIndex("{'properties':{'tenant':{'type':'keyword'}}}", "{}");
+    assertThat(formatQueryString(index, options)).contains("* TO none>}");
+    assertThat(formatQueryString(toVersion2(index), options)).contains("tenant:<none>");
+  }
+
+  private static String formatQueryString(IndexMetadata index, String options) {
+    return new QueryCompiler(index, SCHEMAS.getSchema(index), 0)
+        .compileQuery(
+            QueryParser.parseQuery(TestSchemas.toJson("{'query_string':" + options + "}")))
+        .toString();
   }
 
   private static void assertTerms(
