@@ -106,7 +106,7 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
 
   /** Returns whether a restore must wait until the log has been joined to the store's commit. */
   private boolean needsInspection(StoreLifecycle.@Nullable Files files) {
-    return files == null && mayHaveLostChanges();
+    return (files == null || files.mismatched()) && mayHaveLostChanges();
   }
 
   private boolean mayHaveLostChanges() {

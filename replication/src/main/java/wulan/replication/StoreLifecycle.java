@@ -146,7 +146,7 @@ final class StoreLifecycle {
     completedTransfers = lastRecovery;
   }
 
-  /** Returns the commit for which the last {@link #openStore} has refused the store, or null. */
+  /** Returns the commit that the last opening or inspection did not join to the log, or null. */
   @Nullable CommitPosition getMismatchedCommit() {
     return mismatchedCommit;
   }
@@ -201,10 +201,12 @@ final class StoreLifecycle {
     runInBackground(
         () -> describeFiles(damaged),
         inspected -> {
+          mismatchedCommit = null;
           if (inspected.position != null) {
             if (preservesLog
                 && log.getLastSeqNo() > log.getFlushedSeqNo()
                 && isMismatched(inspected.position)) {
+              mismatchedCommit = inspected.position;
               enterClosed(new Files(true, inspected.files.sizeBytes, true));
               return;
             }

@@ -77,13 +77,7 @@ final class FileRetentionTest {
 
   @Test
   void retainedLogSurvivesOneStartWithoutItsStore() throws IOException {
-    fixture.createIndex(OTHER_SHARD, List.of(first));
-    fixture.flushCopy(first);
-    recovery.rollOverWal(OTHER_SHARD);
-    loseWriteToAnOldDisk(false);
-    fixture.addCopy(third, null);
-    fixture.assertConverges(List.of(second, third));
-    moveStore("stores", "unmounted");
+    removeRetainedStore();
     first.startNode();
     fixture.runForMillis(10_000);
     first.crashNode();
@@ -92,6 +86,19 @@ final class FileRetentionTest {
     first.startNode();
 
     assertFirstIsRetainedAndCanBeChosen();
+  }
+
+  /** The refusal of {@code accept-data-loss} for a node without operations uses these stats. */
+  @Test
+  void retainedLogWithoutItsStoreReportsNoOperation() throws IOException {
+    removeRetainedStore();
+
+    first.startNode();
+    fixture.runForMillis(10_000);
+
+    assertThat(recovery.listFiles(first).getFirst())
+        .returns(SHARD, CopyStats::shardId)
+        .returns(-1L, CopyStats::lastSeqNo);
   }
 
   @Test
@@ -249,6 +256,19 @@ final class FileRetentionTest {
 
     assertThat(fixture.findPrimary()).isSameAs(first);
     assertThat(fixture.getDocument("a")).isEqualTo("2");
+  }
+
+  /**
+   * Leaves node 0 stopped, with an unflushed entry that the primary lacks and without its store.
+   */
+  private void removeRetainedStore() throws IOException {
+    fixture.createIndex(OTHER_SHARD, List.of(first));
+    fixture.flushCopy(first);
+    recovery.rollOverWal(OTHER_SHARD);
+    loseWriteToAnOldDisk(false);
+    fixture.addCopy(third, null);
+    fixture.assertConverges(List.of(second, third));
+    moveStore("stores", "unmounted");
   }
 
   private void moveStore(String sourceName, String targetName) throws IOException {
