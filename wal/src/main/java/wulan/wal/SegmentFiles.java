@@ -115,7 +115,7 @@ final class SegmentFiles {
     disk.renameFile(UNFINISHED_SPARE_NAME, SPARE_NAME);
   }
 
-  private boolean hasSpare() throws IOException {
+  boolean hasSpare() throws IOException {
     return hasFile(SPARE_NAME);
   }
 

@@ -79,6 +79,10 @@ public final class WriteAheadLog {
   private boolean sealDue;
   private long sealTimerNanos;
   private long firstRetainedSegment;
+
+  /** Whether a spare has been allocated for the first segment of this process. */
+  private boolean firstSpareAllocated;
+
   private boolean frozen;
   private boolean recycling;
   private boolean recyclingRequested;
@@ -102,6 +106,7 @@ public final class WriteAheadLog {
     nextGroupPosition =
         Positions.encodePosition(segments.isEmpty() ? 1 : segments.lastKey() + 1, 0);
     firstRetainedSegment = segments.isEmpty() ? 1 : segments.firstKey();
+    firstSpareAllocated = files.hasSpare();
     scheduler.executeTask(this::recycleSegments);
   }
 
@@ -137,10 +142,12 @@ public final class WriteAheadLog {
 
   /**
    * Appends a group without records, unless the log has no segment or this process has appended a
-   * group. Once that is durable, no later process replays what this one took for a torn tail.
+   * group. Once that is durable, no later process replays what this one took for a torn tail. It
+   * has no effect without a spare, because a write to a full disk would stall {@link
+   * #awaitDurable}.
    */
   public void recordReplayedEnd() {
-    if (lastRecordPosition == 0 && !files.getSegments().isEmpty()) {
+    if (lastRecordPosition == 0 && firstSpareAllocated && !files.getSegments().isEmpty()) {
       openGroup = new Group(nextGroupPosition, sealedEndPosition, null);
       lastRecordPosition = nextGroupPosition;
       sealDue = true;
@@ -432,7 +439,10 @@ public final class WriteAheadLog {
           return Unit.INSTANCE;
         },
         Callback.createCallback(
-            _ -> finishRecycling(),
+            _ -> {
+              firstSpareAllocated = true;
+              finishRecycling();
+            },
             failure -> {
               LOG.warn("cannot prepare the next WAL segment: {}", failure.getMessage());
               finishRecycling();

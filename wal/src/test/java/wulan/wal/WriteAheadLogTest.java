@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Disk;
@@ -152,6 +153,40 @@ class WriteAheadLogTest {
     openLog();
 
     assertThat(replayed).containsOnlyKeys(first);
+  }
+
+  @Test
+  void idleRestartsOnAFullDiskLeaveNoPendingWrite() throws IOException {
+    appendDurably(openLog(), new byte[] {1});
+    simulation.runFor(TIMEOUT_NANOS);
+    machine.getDisk().setFull(true);
+    for (int restartCount = 1; restartCount <= 3; restartCount++) {
+      machine.killProcess();
+      WriteAheadLog log = openLog();
+      AtomicBoolean durable = new AtomicBoolean();
+
+      log.recordReplayedEnd();
+      log.awaitDurable(() -> durable.set(true));
+      simulation.runFor(TIMEOUT_NANOS);
+
+      assertThat(durable).as("restart %d", restartCount).isTrue();
+      assertThat(log.getOldestPendingSyncNanos()).isZero();
+    }
+  }
+
+  @Test
+  void recordsTheReplayedEndOnceAMissingSpareIsAllocated() throws IOException {
+    appendDurably(openLog(), new byte[] {1});
+    simulation.runFor(TIMEOUT_NANOS);
+    machine.killProcess();
+    machine.getDisk().getRoot().openDirectory("wal").deleteFile("spare");
+    WriteAheadLog log = openLog();
+    simulation.runFor(TIMEOUT_NANOS);
+
+    log.recordReplayedEnd();
+    simulation.runFor(TIMEOUT_NANOS);
+
+    assertThat(Positions.getSegment(log.getDurablePosition())).isEqualTo(2);
   }
 
   @Test
