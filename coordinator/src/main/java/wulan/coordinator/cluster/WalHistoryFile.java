@@ -25,7 +25,7 @@ final class WalHistoryFile {
   /** The ID of a WAL without an ID file. */
   private static final long ORIGINAL_WAL_ID = 0;
 
-  /** The ID during a start without the data role. */
+  /** The ID during a start without the data role, and of a process whose history is corrupt. */
   private static final long NO_WAL_ID = -1;
 
   /** The boot ID of the process that found the WAL empty. */
@@ -36,22 +36,35 @@ final class WalHistoryFile {
   /**
    * The stored record.
    *
-   * @param walId the WAL of the latest start, and of every process that {@code boots} lacks
+   * @param walId the WAL of the process {@code bootId}
+   * @param boots the processes before that one
+   * @param bootId the process that wrote this record
    */
-  record Content(long walId, List<Boot> boots) {}
+  record Content(long walId, List<Boot> boots, long bootId) {}
 
   private final NodeRuntime runtime;
   private final boolean dataNode;
   private final RecordFile<Content> file;
   private final Content content;
+  private final boolean fileCorrupt;
+  private final boolean fileExists;
 
   WalHistoryFile(NodeRuntime runtime, boolean dataNode) throws IOException {
     this.runtime = runtime;
     this.dataNode = dataNode;
     file =
         new RecordFile<>(runtime.getDisk().openDirectory("cluster"), "wal-history", Content.class);
-    content =
-        Objects.requireNonNullElse(file.readRecord(), new Content(ORIGINAL_WAL_ID, List.of()));
+    Content stored = null;
+    boolean corrupt = false;
+    try {
+      stored = file.readRecord();
+    } catch (CorruptDataException exception) {
+      LOG.error("any WAL of this node counts as an old disk, because {}", exception.getMessage());
+      corrupt = true;
+    }
+    fileCorrupt = corrupt;
+    fileExists = corrupt || stored != null;
+    content = Objects.requireNonNullElse(stored, new Content(ORIGINAL_WAL_ID, List.of(), 0));
   }
 
   /**
@@ -64,7 +77,7 @@ final class WalHistoryFile {
       return limitPositions(
           earlierBoots, dataNode ? identifyWal(mayBeReplaced) : NO_WAL_ID, walPosition);
     } catch (IOException exception) {
-      if (walPosition > 0 || file.readRecord() != null) {
+      if (walPosition > 0 || fileExists) {
         throw exception;
       }
       // A node that has never written to its WAL must restart on a full disk too.
@@ -105,7 +118,9 @@ final class WalHistoryFile {
     for (BootSummary summary : earlierBoots) {
       long bootId = summary.bootId();
       Boot boot =
-          storedBoots.getOrDefault(bootId, new Boot(bootId, content.walId, summary.walPosition()));
+          storedBoots.getOrDefault(
+              bootId,
+              new Boot(bootId, inferWalId(bootId, walId, walPosition), summary.walPosition()));
       if (boot.walId == walId && boot.walPosition > walPosition) {
         // A WAL that has lost its end has lost it for every process that wrote there.
         boot = new Boot(bootId, walId, walPosition);
@@ -116,11 +131,31 @@ final class WalHistoryFile {
           new BootSummary(
               bootId, boot.walId == walId ? boot.walPosition : 0, summary.shutdownToken()));
     }
-    if (changed) {
-      file.writeRecord(new Content(walId, boots));
-      file.reserveNextWrite();
+    if (changed || fileExists) {
+      try {
+        file.writeRecord(new Content(walId, boots, runtime.getIdentity().bootId()));
+        file.reserveNextWrite();
+      } catch (IOException exception) {
+        if (changed || fileCorrupt) {
+          throw exception;
+        }
+        LOG.warn("cannot record that this start has the same WAL: {}", exception.toString());
+      }
     }
     return summaries;
+  }
+
+  /** Returns the WAL of the process {@code bootId}, which {@link Content#boots} lacks. */
+  private long inferWalId(long bootId, long currentWalId, long walPosition) {
+    if (fileCorrupt) {
+      return NO_WAL_ID;
+    } else if (!fileExists || bootId == content.bootId) {
+      return content.walId;
+    } else if (walPosition > 0) {
+      // Release 0.2.0 does not record its WAL, and assumes that the next start has the same one.
+      return currentWalId;
+    }
+    return content.walId == NO_WAL_ID ? ORIGINAL_WAL_ID : content.walId;
   }
 
   private Disk openWalDirectory() throws IOException {

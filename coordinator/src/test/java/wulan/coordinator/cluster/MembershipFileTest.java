@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Disk;
+import wulan.runtime.RecordFile;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
@@ -78,6 +81,61 @@ final class MembershipFileTest {
     SimulatedDisk.corruptByte(machine.getDisk().getRoot().openDirectory("wal").openFile("id"), 8);
 
     assertThat(recordBoot(4096)).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void countsAProcessThatGotTheDataRoleAfterARollback() throws IOException {
+    recordBoot(0, false);
+    recordBootWithoutHistory();
+
+    assertThat(recordBoot(8192)).containsExactly(8192L, 0L, 8192L);
+  }
+
+  @Test
+  void countsAProcessThatGotTheOriginalWalAfterARollback() throws IOException {
+    replaceWal("original", "empty");
+    recordBoot(0);
+    recordBoot(0);
+    replaceWal("empty", "original");
+    recordBootWithoutHistory();
+
+    assertThat(recordBoot(8192)).containsExactly(8192L, 0L, 0L, 8192L);
+  }
+
+  @Test
+  void countsARolledBackProcessAfterAnUpgradeWithoutItsWal() throws IOException {
+    recordBoot(0, false);
+    recordBootWithoutHistory();
+    replaceWal("original", "empty");
+    assertThat(recordBoot(0)).containsOnly(0L);
+
+    replaceWal("empty", "original");
+
+    assertThat(recordBoot(8192)).containsExactly(8192L, 0L, 8192L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWithACorruptHistoryStartsWithNoEarlierPosition(boolean dataNode) throws IOException {
+    recordBoot(0, dataNode);
+    SimulatedDisk.corruptByte(openClusterDirectory().openFile("wal-history"), 8);
+
+    assertThat(recordBoot(dataNode ? 4096 : 0, dataNode)).containsExactly(0L, 0L);
+    assertThat(recordBoot(8192)).containsExactly(0L, 0L, dataNode ? 8192L : 0L);
+  }
+
+  /** Adds a process of release 0.2.0, which updates only the membership file. */
+  private void recordBootWithoutHistory() throws IOException {
+    RecordFile<MembershipFile.Content> file =
+        new RecordFile<>(openClusterDirectory(), "membership", MembershipFile.Content.class);
+    MembershipFile.Content stored = file.readRecord();
+    List<Long> bootIds = List.of(stored.bootIds().getFirst(), 42L);
+    file.writeRecord(
+        new MembershipFile.Content(stored.clusterUuid(), bootIds, stored.endedBoots()));
+  }
+
+  private Disk openClusterDirectory() throws IOException {
+    return machine.getDisk().getRoot().openDirectory("cluster");
   }
 
   /** Hides the files of the current WAL under a prefix, and uncovers those of {@code nextName}. */
