@@ -6,7 +6,8 @@ after the upgrade, also for a confined credential. Before the finalization, a co
 **Cause.** The new rule applied to every index. Its flag was dropped from messages of format version 2, so only local shards saw it.
 
 **Fix.** The rule applies only to an index of analysis version 3, which only a finalized cluster creates.
+So does the new rule that a field and its alias are two clauses, which widened a filter with `minimum_should_match` in the same test.
 
 **Cost.** An earlier index reads such a clause as text until it is reindexed. A filter that moves to the new index does become a range, unless its term is quoted.
 
-**Test.** `AnalysisVersionTest.readsAComparisonOnTheDefaultField`.
+**Tests.** `AnalysisVersionTest.readsAComparisonOnTheDefaultField` and `searchesAFieldOnceMoreForItsAlias`.

@@ -61,6 +61,7 @@ final class MultiFieldMatch {
    */
   List<BoostedField> resolveFields(@Nullable String pattern, @Nullable String suffix) {
     Set<String> requestedPatterns = pattern == null ? match.fields().keySet() : Set.of(pattern);
+    boolean mergesAliases = compilation.schema.getAnalyzers().getSettings().analysisVersion() < 3;
     Map<String, BoostedField> fieldsByName = new LinkedHashMap<>();
     for (Map.Entry<String, Float> entry :
         (pattern == null ? defaultPatterns : Map.of(pattern, 1f)).entrySet()) {
@@ -69,8 +70,9 @@ final class MultiFieldMatch {
               (name, field) -> {
                 SchemaField suffixed =
                     suffix == null ? null : compilation.findLeafField(field.getPath() + suffix);
+                String key = mergesAliases ? field.getPath() : name;
                 fieldsByName.merge(
-                    suffixed == null ? name : name + suffix,
+                    suffixed == null ? key : key + suffix,
                     new BoostedField(
                         suffixed == null ? field : suffixed, entry.getValue(), requestedPatterns),
                     (left, right) ->

@@ -6,6 +6,7 @@ import static wulan.engine.document.TestSchemas.createIndex;
 import static wulan.engine.document.TestSchemas.listIndexedTerms;
 
 import java.time.Instant;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +85,17 @@ class AnalysisVersionTest {
     IndexMetadata index = createIndex("{'properties':{'tenant':{'type':'keyword'}}}", "{}");
     assertThat(formatQueryString(index, options)).contains("* TO none>}");
     assertThat(formatQueryString(toVersion2(index), options)).contains("tenant:<none>");
+  }
+
+  @Test
+  void searchesAFieldOnceMoreForItsAlias() {
+    IndexMetadata index =
+        createIndex(
+            "{'properties':{'title':{'type':'text'},'name':{'type':'alias','path':'title'}}}",
+            "{}");
+    String options = "{'query':'motor','fields':['title','name']}";
+    assertThat(formatQueryString(index, options)).isEqualTo("(title:motor | title:motor)");
+    assertThat(formatQueryString(toVersion2(index), options)).isEqualTo("title:motor");
   }
 
   private static String formatQueryString(IndexMetadata index, String options) {
