@@ -16,9 +16,14 @@ final class SearchFailures {
   private static final String CONTEXT_MISSING = "search_context_missing_exception";
   private static final int MAX_REASON_LENGTH = 2_048;
 
-  /** The refusals of an unmapped field by a sort, a collapse, and a nested or geo query. */
+  /**
+   * The refusals of an unmapped field by a sort, a collapse, a score function, and a nested or geo
+   * query.
+   */
   private static final Pattern UNMAPPED_FIELD_REASON =
-      Pattern.compile("[Nn]o mapping found for |failed to find (nested object|geo_point field) ");
+      Pattern.compile(
+          "[Nn]o mapping found for |failed to find (nested object|geo_point field) "
+              + "|needs a geo_point field with doc values|a score function needs a mapped");
 
   private SearchFailures() {}
 

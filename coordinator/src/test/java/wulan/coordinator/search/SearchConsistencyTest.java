@@ -9,6 +9,8 @@ import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.api.query.Query;
 import wulan.api.search.Rescore;
 import wulan.api.search.SearchBody;
@@ -104,19 +106,22 @@ class SearchConsistencyTest {
             failure -> assertThat(failure.getFailure().status()).isEqualTo(503));
   }
 
-  @Test
-  void reportsAnInvalidValueInsteadOfAnUnavailableShard() {
+  @ParameterizedTest
+  @CsvSource({
+    "invalid value [x], 400",
+    "[_geo_distance] needs a geo_point field with doc values, 503",
+    "a score function needs a mapped field, 503"
+  })
+  void ranksAnUnavailableShardBetweenAnInvalidValueAndAnUnmappedField(
+      String reason, int expectedStatus) {
     List<ShardFailure> failures =
         List.of(
             new ShardFailure("listings", 0, null, SearchFailures.createNoCopy("no copy")),
             new ShardFailure(
-                "listings",
-                1,
-                null,
-                WulanException.createIllegalArgument("invalid value [x]").getFailure()));
+                "listings", 1, null, WulanException.createIllegalArgument(reason).getFailure()));
 
     assertThat(SearchFailures.createSearchFailure(failures, 2).getFailure().status())
-        .isEqualTo(400);
+        .isEqualTo(expectedStatus);
   }
 
   @Test
