@@ -44,6 +44,10 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
   /** Bounds the memory and the time that parsing takes on the data loop. */
   private static final int MAX_VALUE_COUNT = 1 << 18;
 
+  /** Below these keys, {@code wrapper} is a field name or the client's data instead of a query. */
+  private static final Set<String> DATA_KEYS =
+      Set.of("match", "match_phrase", "match_phrase_prefix", "match_bool_prefix", "doc", "meta");
+
   /** {@code filler} copies from the source into the body, and returns how many values it copied. */
   private record Lookup(DocumentRead read, ToLongFunction<JsonNode> filler) {}
 
@@ -120,7 +124,7 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
       RestRequest request, List<Search> searches, Supplier<RestHandler.Action> preparer) {
     boolean hasLookups = false;
     for (Search search : searches) {
-      extractLookups(search.body, search);
+      extractLookups(search.body, search, true);
       hasLookups |= !search.lookups.isEmpty() || !search.itemsWithoutIndex.isEmpty();
     }
     RestHandler.Action action = preparer.get();
@@ -244,7 +248,10 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
     }
   }
 
-  private static void extractLookups(JsonNode node, Search search) {
+  private static void extractLookups(JsonNode node, Search search, boolean decodesWrappers) {
+    if (!node.isContainerNode()) {
+      return;
+    }
     if (node.get("terms") instanceof ObjectNode terms) {
       for (Map.Entry<String, JsonNode> entry : terms.properties()) {
         if (entry.getValue().has("index") && entry.getValue().has("path")) {
@@ -282,15 +289,20 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
         }
       }
     }
-    for (JsonNode child : node) {
-      if (child.isContainerNode()) {
-        extractLookups(child, search);
+    if (node.isArray()) {
+      for (JsonNode element : node) {
+        extractLookups(element, search, decodesWrappers);
       }
     }
-    if (node.get("wrapper") instanceof ObjectNode wrapper
+    for (Map.Entry<String, JsonNode> child : node.properties()) {
+      extractLookups(
+          child.getValue(), search, decodesWrappers && !DATA_KEYS.contains(child.getKey()));
+    }
+    if (decodesWrappers
+        && node.get("wrapper") instanceof ObjectNode wrapper
         && WrappedQueries.findQuery(wrapper) instanceof ObjectNode query) {
       long lookupCount = search.countLookups();
-      extractLookups(query, search);
+      extractLookups(query, search, true);
       if (search.countLookups() > lookupCount) {
         wrapper.putPOJO("query", query);
       }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -152,6 +154,29 @@ class MultiSearchLookupTest {
           .containsExactly("1 hits", "1 hits", "1 hits", "2 hits");
     } finally {
       sendJson("DELETE", "/shops", "");
+    }
+  }
+
+  @Test
+  void readsNoLookupFromAFieldOrMetaKeyNamedWrapper() {
+    String lookup = "{'terms':{'title':{'index':'listings','id':'1','path':'title'}}}";
+    String text =
+        Base64.getEncoder()
+            .encodeToString(lookup.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    String wrapper = "{'wrapper':{'query':'" + text + "'}}";
+    sendJson("PUT", "/packages/_doc/1?refresh", "{'wrapper':'" + text + "'}");
+    try {
+      JsonNode response =
+          sendJson(
+              "POST",
+              "/packages/_search",
+              "{'query':{'match':%s},'aggs':{'all':{'global':{},'meta':%s}}}"
+                  .formatted(wrapper, wrapper));
+
+      assertThat(response.at("/hits/total/value").asInt()).isOne();
+      assertThat(response.at("/aggregations/all/meta/wrapper/query").asText()).isEqualTo(text);
+    } finally {
+      sendJson("DELETE", "/packages", "");
     }
   }
 
