@@ -18,8 +18,18 @@ public final class HistoryChecker {
   /** Checks a whole recording, which must have a successful event of every type. */
   public static List<Violation> findViolations(History history) {
     List<Violation> violations = findContradictions(history);
+    long loadEndMicros =
+        history.selectEvents(Recovery.class).stream()
+            .mapToLong(recovery -> recovery.call().startMicros())
+            .min()
+            .orElse(Long.MAX_VALUE);
     for (Class<?> type : Event.class.getPermittedSubclasses()) {
-      if (history.events().stream()
+      // The final searches do not show that any search was served under the load.
+      History candidates =
+          type == Event.Search.class
+              ? history.sliceHistory(Long.MIN_VALUE, loadEndMicros)
+              : history;
+      if (candidates.events().stream()
           .noneMatch(event -> type.isInstance(event) && event.succeeded())) {
         violations.add(
             Violation.createViolation(

@@ -74,7 +74,7 @@ final class FinalReader {
     RandomGenerator random = new SplittableRandom(options.seed);
     deadline.waitUntil(
         () -> {
-          client.sendSearch(SEARCHED_GROUP, random);
+          client.sendSearchesOfBothKinds(SEARCHED_GROUP, random);
           client.sendScroll(SEARCHED_GROUP);
           client.searchPointInTime(SEARCHED_GROUP, pageClient);
           return missingKinds.get().isEmpty();

@@ -147,6 +147,22 @@ final class IndexClient {
     String filter = sources.chooseGroupFilter(group, random);
     boolean hasScoringClause = !random.nextBoolean();
     SearchKind kind = random.nextBoolean() ? SearchKind.SCORED : SearchKind.SORTED;
+    sendSearch(kind, group, filter, hasScoringClause, !random.nextBoolean());
+  }
+
+  /** Sends one scored and one sorted search. */
+  void sendSearchesOfBothKinds(int group, RandomGenerator random) {
+    for (SearchKind kind : List.of(SearchKind.SCORED, SearchKind.SORTED)) {
+      sendSearch(kind, group, sources.chooseGroupFilter(group, random), true, true);
+    }
+  }
+
+  private void sendSearch(
+      SearchKind kind,
+      int group,
+      String filter,
+      boolean hasScoringClause,
+      boolean hasAggregations) {
     Response response =
         session.sendRequest(
             "POST",
@@ -158,7 +174,7 @@ final class IndexClient {
                     filter,
                     hasScoringClause ? ", \"must\": {\"match\": {\"title\": \"motor\"}}" : "",
                     kind == SearchKind.SCORED ? "" : ", \"sort\": [{\"write_id\": \"desc\"}]",
-                    random.nextBoolean() ? "" : ", \"aggs\": " + AGGREGATIONS));
+                    hasAggregations ? ", \"aggs\": " + AGGREGATIONS : ""));
     recordSearch(kind, group, response.call(), List.of(response));
   }
 

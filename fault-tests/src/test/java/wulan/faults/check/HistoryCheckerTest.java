@@ -578,6 +578,20 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void rejectsARecordingInWhichOnlyAFinalSearchSucceeded() {
+    Violation expected = new Violation(Rule.INCOMPLETE_HISTORY, "no Search succeeded");
+    Recovery recovery = new Recovery(createCall(3, 200), "");
+    assertThat(
+            HistoryChecker.findViolations(
+                new History(List.of(recovery, createSearch(4, COMPLETE)))))
+        .contains(expected);
+    assertThat(
+            HistoryChecker.findViolations(
+                new History(List.of(recovery, createSearch(2, COMPLETE)))))
+        .doesNotContain(expected);
+  }
+
+  @Test
   void readsTheHistoryThatItWrote(@TempDir Path directory) throws IOException {
     History history =
         new History(
