@@ -9,7 +9,7 @@ After the directory was back, the files were no longer retained, and their unflu
 The [earlier fix](start-without-the-store.md) covered only in-sync copies.
 
 **Fix.** The inspection joins them only after the primary has given the evidence for deleting that log. A copy that the master assigns to the node before it
-has reported the files is still rebuilt.
+has reported the files needed [another fix](retained-log-of-an-assigned-copy.md).
 
 **Tests.** `FileRetentionTest.retainedLogSurvivesOneStartWithoutItsStore`, and `MismatchedStoreTest.unassignedStoreIsDeletedIfThePrimaryHasItsLog`.
 

@@ -373,7 +373,10 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
       }
     } else if (index == null && state.isIndexDeleted(shardId.index())) {
       lifecycle.deleteStore(true, this::removeIfUnassigned);
-    } else if (index != null && copy != null && !failures.needsReplacement(copy)) {
+    } else if (index != null
+        && copy != null
+        && !failures.needsReplacement(copy)
+        && !mustPreserveLog(copy, files)) {
       if (failures.isAbandonedByOperator(routing, copy, hasCorruptCommit())) {
         deleteStore("they are corrupt, and an operator has accepted their loss");
       } else if (!failures.mustStayClosed(state, routing, copy)) {
@@ -399,6 +402,19 @@ final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
         deleteStore("other nodes hold all copies of the shard");
       }
     }
+  }
+
+  /**
+   * Returns whether opening the store for a recovery could discard unflushed entries of an earlier
+   * history, which the primary can lack.
+   */
+  private boolean mustPreserveLog(ShardCopy copy, StoreLifecycle.@Nullable Files files) {
+    return !copy.isInSync()
+        && (files == null
+            ? !lifecycle.hasOpenedStore() && !failures.isFailing()
+            : files.mismatched())
+        && log.getLastSeqNo() > log.getFlushedSeqNo()
+        && !routing.isInOneHistory(log.getLastTerm(), routing.primaryTerm());
   }
 
   private void deleteStore(String reason) {

@@ -103,6 +103,8 @@ final class StoreLifecycle {
 
   private int failedCatchUpCount;
 
+  private boolean storeWasOpen;
+
   private @Nullable CommitPosition mismatchedCommit;
 
   /** Whether an unfinished file copy, also of an earlier process, can have left files. */
@@ -127,6 +129,11 @@ final class StoreLifecycle {
 
   @Nullable StoreDriver findDriver() {
     return state instanceof Open(StoreDriver driver) ? driver : null;
+  }
+
+  /** Returns whether the store has been {@link Open} at any time. */
+  boolean hasOpenedStore() {
+    return storeWasOpen;
   }
 
   /** Returns the sum of the transfers of the running or the latest recovery, or null. */
@@ -363,6 +370,7 @@ final class StoreLifecycle {
     log.attachCommit(opened.position.seqNo, opened.position.terms);
     StoreDriver driver = new StoreDriver(context, shardId, log, opened.store, index, listener);
     state = new Open(driver);
+    storeWasOpen = true;
     driver.advanceStore();
     listener.onStableState();
   }

@@ -88,6 +88,29 @@ final class FileRetentionTest {
     assertFirstIsRetainedAndCanBeChosen();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retainedLogSurvivesAnAssignmentWithoutItsStore(boolean storeReturns) throws IOException {
+    removeRetainedStore();
+    first.startNode();
+    fixture.addCopy(first, null);
+
+    fixture.runForMillis(10_000);
+
+    assertThat(fixture.getRouting().findRetainedFiles(first.getId())).isNotNull();
+    if (storeReturns) {
+      first.crashNode();
+      moveStore("unmounted", "stores");
+      first.startNode();
+      assertFirstIsRetainedAndCanBeChosen();
+    } else {
+      fixture.acceptDataLoss(second);
+      fixture.addCopy(first, null);
+      fixture.assertConverges(List.of(first, second));
+      assertThat(first.searchDocument("a")).isEqualTo("1");
+    }
+  }
+
   /** The refusal of {@code accept-data-loss} for a node without operations uses these stats. */
   @Test
   void retainedLogWithoutItsStoreReportsNoOperation() throws IOException {

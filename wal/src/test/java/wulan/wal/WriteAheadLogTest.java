@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.CorruptDataException;
 import wulan.runtime.Disk;
 import wulan.runtime.Nanos;
@@ -153,6 +154,27 @@ class WriteAheadLogTest {
     openLog();
 
     assertThat(replayed).containsOnlyKeys(first);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/corrupt-empty-wal-group.md",
+      withExceptions = AssertionError.class)
+  void zeroedGroupWithoutRecordsIsNotReportedAsCorruption() throws IOException {
+    appendDurably(openLog(), new byte[] {1});
+    simulation.runFor(TIMEOUT_NANOS);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      machine.killProcess();
+      openLog().recordReplayedEnd();
+      simulation.runFor(TIMEOUT_NANOS);
+    }
+    machine.killProcess();
+    Disk directory = machine.getDisk().getRoot().openDirectory("wal");
+    directory.openFile("segment-0000000002").writeBytes(0, ByteBuffer.allocate(Group.BLOCK_BYTES));
+
+    openLog();
+
+    assertThat(corruptionCount).isZero();
   }
 
   @Test

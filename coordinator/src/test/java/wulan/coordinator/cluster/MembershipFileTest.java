@@ -8,6 +8,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Disk;
 import wulan.runtime.RecordFile;
 import wulan.simulation.SimulatedDisk;
@@ -73,6 +74,19 @@ final class MembershipFileTest {
     machine.getDisk().setFull(false);
 
     assertThat(recordBoot(4096)).containsExactly(0L, 4096L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/unwritable-empty-wal.md", withExceptions = AssertionError.class)
+  void reportsThePositionAfterOneStartWithAnUnwritableEmptyWal() throws IOException {
+    replaceWal("original", "empty");
+    machine.getDisk().setFull(true);
+    recordBoot(0);
+    machine.getDisk().setFull(false);
+
+    replaceWal("empty", "original");
+
+    assertThat(recordBoot(8192).getFirst()).isEqualTo(8192L);
   }
 
   @Test
