@@ -8,6 +8,6 @@ after the upgrade, also for a confined credential. Before the finalization, a co
 **Fix.** The rule applies only to an index of analysis version 3, which only a finalized cluster creates.
 So does the new rule that a field and its alias are two clauses, which widened a filter with `minimum_should_match` in the same test.
 
-**Cost.** An earlier index reads such a clause as text until it is reindexed. A filter that moves to the new index does become a range, unless its term is quoted.
+**Cost.** An earlier index reads such a clause as text until it is reindexed. A code review found that a live reindex would then widen the filter, so that job is refused until the filter is changed.
 
-**Tests.** `AnalysisVersionTest.readsAComparisonOnTheDefaultField` and `searchesAFieldOnceMoreForItsAlias`.
+**Tests.** `AnalysisVersionTest.readsAComparisonOnTheDefaultField` and `searchesAFieldOnceMoreForItsAlias`, and `DataDirectoryFixtureTest.refusesASwapThatWouldReadAnAliasFilterByNewRules`.

@@ -121,6 +121,44 @@ class DataDirectoryFixtureTest {
     assertThat(getRestoredListingStatus()).isEqualTo(503);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'query_string':{'query':'<none>'}}",
+        "{'query_string':{'query':'<none>','default_field':'tenant'}}",
+        "{'multi_match':{'query':'acme','type':'most_fields','fields':['tenant','owner','city'],'minimum_should_match':2}}",
+        "{'query_string':{'query':'acme','type':'most_fields','fields':['tenant','owner','city'],'minimum_should_match':2}}"
+      })
+  void refusesASwapThatWouldReadAnAliasFilterByNewRules(String filter) throws IOException {
+    extractRestoredIndex();
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.sendOk("POST", "/_cluster/upgrade/_finalize", null);
+      cluster.sendOk("PUT", "/listings-2", null);
+      cluster.sendOk("PUT", "/listings-3", null);
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/listings*/_mapping",
+          "{'properties':{'tenant':{'type':'keyword'},'city':{'type':'keyword'},'owner':{'type':'alias','path':'tenant'}}}");
+      String swap = "{'source':{'index':'shop'},'dest':{'index':'listings-2'},'swap_alias':'shop'}";
+      cluster.sendOk("PUT", "/listings/_alias/shop", null);
+      cluster.sendExpecting(200, "PUT", "/listings/_alias/confined", "{'filter':" + filter + "}");
+
+      assertThat(cluster.sendExpecting(400, "POST", "/_reindex", swap).toString())
+          .contains("alias [confined]", "other documents");
+
+      cluster.sendExpecting(
+          200,
+          "PUT",
+          "/listings/_alias/confined",
+          "{'filter':{'query_string':{'query':'acme tenant:<b'}}}");
+      cluster.sendExpecting(200, "POST", "/_reindex", swap);
+      // Between two new indices, the filter keeps its meaning.
+      cluster.sendExpecting(200, "PUT", "/listings-2/_alias/confined", "{'filter':" + filter + "}");
+      cluster.sendExpecting(200, "POST", "/_reindex", swap.replace("-2", "-3"));
+    }
+  }
+
   private Path extractRestoredIndex() throws IOException {
     Path dataDirectory = directory.resolve("node-0");
     FixtureCluster.extractArchive(FIXTURE_DIRECTORY.resolve("0.2.0-restored.zip"), dataDirectory);

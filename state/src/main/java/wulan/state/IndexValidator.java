@@ -16,6 +16,15 @@ public interface IndexValidator {
   }
 
   /**
+   * Returns how {@code destination} would read a valid {@code filter} by other rules than {@code
+   * source}, or null.
+   */
+  default @Nullable String findFilterChange(
+      IndexMetadata source, IndexMetadata destination, JsonNode filter) {
+    return null;
+  }
+
+  /**
    * Returns the slow part of {@link #validateIndex}, or null if it has none. That part is not
    * repeated while its result is reachable. Both it and this method can throw a 400.
    *

@@ -66,6 +66,15 @@ public final class SchemaValidator implements IndexValidator {
   }
 
   @Override
+  public @Nullable String findFilterChange(
+      IndexMetadata source, IndexMetadata destination, JsonNode filter) {
+    return source.analysisVersion() >= 3
+        ? null
+        : new QueryCompiler(destination, schemas.getSchema(destination), 0)
+            .findVersion3Syntax(filterParser.apply(filter));
+  }
+
+  @Override
   public @Nullable Supplier<?> findPreparation(IndexMetadata index, boolean newAnalysis) {
     AnalysisSettings settings =
         AnalysisSettings.parseSettings(index.settings(), index.analysisVersion());

@@ -83,6 +83,9 @@ final class Compilation {
   private int leafCount;
   boolean hasMinScore;
 
+  /** Describes a part of the query that analysis versions before 3 read differently, or is null. */
+  @Nullable String version3Syntax;
+
   Compilation(QueryCompiler compiler, @Nullable String nestedPath) {
     this.compiler = compiler;
     this.schema = compiler.getSchema();

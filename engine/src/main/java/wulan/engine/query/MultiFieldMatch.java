@@ -80,6 +80,15 @@ final class MultiFieldMatch {
                             left.field(), left.boost() * right.boost(), requestedPatterns));
               });
     }
+    if (match.options().minimumShouldMatch() != null
+        && fieldsByName.values().stream()
+                .map(boosted -> boosted.field().getPath())
+                .distinct()
+                .count()
+            < fieldsByName.size()) {
+      compilation.version3Syntax =
+          "a field and its alias are two clauses for [minimum_should_match]";
+    }
     return List.copyOf(fieldsByName.values());
   }
 

@@ -95,6 +95,13 @@ public final class QueryCompiler {
     return new FetchClauses(compilation.namedQueries, compilation.innerHitsQueries);
   }
 
+  /** Describes a part of a valid query that analysis versions before 3 read differently, if any. */
+  public @Nullable String findVersion3Syntax(wulan.api.query.Query query) {
+    Compilation compilation = new Compilation(this, null);
+    compilation.compileQuery(query);
+    return compilation.version3Syntax;
+  }
+
   /**
    * Converts the exceptions with which Lucene refuses to build or rewrite an oversized query into a
    * 400, and returns any other exception unchanged.

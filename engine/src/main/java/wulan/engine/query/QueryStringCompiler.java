@@ -102,6 +102,9 @@ final class QueryStringCompiler extends QueryParser {
     } else if (supportsComparison(field)
         && text.length() > 1
         && "<>".indexOf(text.charAt(0)) >= 0) {
+      if (field.equals(DEFAULT_FIELD)) {
+        compilation.version3Syntax = "the unquoted term [" + text + "] is a range";
+      }
       boolean inclusive = text.length() > 2 && text.charAt(1) == '=';
       String bound = text.substring(inclusive ? 2 : 1);
       return text.charAt(0) == '>'

@@ -212,6 +212,13 @@ final class SwapTransitions {
           "the filter of alias [%s] does not fit the mapping of [%s]; change or remove that alias first: %s"
               .formatted(alias.name(), destination.name(), problem));
     }
+    String change =
+        problem == null ? validator.findFilterChange(source, destination, filter) : null;
+    if (change != null) {
+      throw WulanException.createIllegalArgument(
+          "the filter of alias [%s] could select other documents in [%s], where %s; change or remove that alias first"
+              .formatted(alias.name(), destination.name(), change));
+    }
   }
 
   private static void changePhase(StateBuilder builder, IndexMetadata index, Phase phase) {
