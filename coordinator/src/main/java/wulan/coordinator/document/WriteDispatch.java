@@ -40,6 +40,7 @@ import wulan.state.IndexResolver;
 import wulan.state.IndexState;
 import wulan.state.ShardRouting;
 import wulan.state.job.IndexSwap;
+import wulan.state.job.JobRequest;
 
 /**
  * Delivers the writes of one request. Every attempt carries the same request ID and the same items,
@@ -367,8 +368,10 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     boolean deleted = failure.type().equals(IndexResolver.INDEX_NOT_FOUND);
     // The source of a live reindex can be deleted as soon as its documents are in the destination.
     boolean replaced = deleted && IndexSwap.retainsTombstones(batch.index);
-    // An index of the same name can be the restore of a snapshot that has the write.
-    boolean restored = context.clusterView().getState().getIndex(batch.index.name()) != null;
+    // A snapshot that has the write can be restored later, or can be the index of the same name.
+    ClusterState state = context.clusterView().getState();
+    boolean restorable =
+        !state.backups().repositories().isEmpty() || state.getIndex(batch.index.name()) != null;
     Failure unknown =
         ShardFailures.createUnknownOutcome(batch.shardId, batch.lastProblem)
             .withDetail("index", batch.index.name())
@@ -379,7 +382,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       int itemIndex = batch.itemIndices.get(i);
       // Any reindex can have copied an executed item to the alias's new index.
       boolean moved = hasSuccessor(writes.get(itemIndex).index(), failure);
-      if (batch.possiblyExecuted && (!deleted || replaced || restored || moved)) {
+      if (batch.possiblyExecuted && (!deleted || replaced || restorable || moved)) {
         recordResult(batch, i, new WriteResult.Failed(unknown));
       } else {
         recordResult(batch, i, new WriteResult.Failed(refusal));
@@ -396,34 +399,71 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         new WriteOutcome(batch.index.name(), batch.items.get(batchIndex).id(), result);
   }
 
-  /** Leaves an item its 404 if a later item has addressed its ID in the alias's new index. */
-  private void excludeOvertakenItems() {
+  /**
+   * Removes from {@code itemIndices} each item whose ID a later item has addressed in the alias's
+   * new index, and leaves it a status that is not retryable. If this node has not applied {@code
+   * swapVersion}, any index can be the new one.
+   */
+  private void excludeOvertakenItems(List<Integer> itemIndices, long swapVersion) {
     ClusterState state = context.clusterView().getState();
-    Map<String, Set<String>> laterIdsByIndex = new HashMap<>();
-    for (int i = outcomes.length - 1; i >= 0 && !reroutedItems.isEmpty(); i--) {
+    Map<String, Set<String>> laterIndicesById = new HashMap<>();
+    for (int i = outcomes.length - 1; i >= 0; i--) {
       String id = writes.get(i).id();
       if (id == null) {
         continue;
       }
-      if (!reroutedItems.get(i)) {
-        laterIdsByIndex.computeIfAbsent(outcomes[i].index(), _ -> new HashSet<>()).add(id);
-      } else if (state.getAliasedIndices(writes.get(i).index()).stream()
-          .anyMatch(
-              index ->
-                  laterIdsByIndex.getOrDefault(index.metadata().name(), Set.of()).contains(id))) {
-        reroutedItems.clear(i);
+      Set<String> laterIndices = laterIndicesById.get(id);
+      if (!needsRerouting(i)) {
+        if (dependsOnItemOrder(outcomes[i].result())) {
+          laterIndicesById.computeIfAbsent(id, _ -> new HashSet<>()).add(outcomes[i].index());
+        }
+      } else if (laterIndices != null
+          && (state.version() < swapVersion
+              || state.getAliasedIndices(writes.get(i).index()).stream()
+                  .anyMatch(index -> laterIndices.contains(index.metadata().name())))) {
+        failOvertakenItem(i);
       }
     }
+    itemIndices.removeIf(i -> !needsRerouting(i));
+  }
+
+  /** Returns whether an item with {@code result} can have read or written its document. */
+  private static boolean dependsOnItemOrder(WriteResult result) {
+    return !(result instanceof WriteResult.Failed(Failure failure))
+        || failure.status() == 404
+        || failure.status() == 409
+        || failure.type().equals(ShardFailures.UNKNOWN_OUTCOME);
+  }
+
+  /** Keeps the 404 of a deleted index, and turns the 503 of a replaced one into a 409. */
+  private void failOvertakenItem(int itemIndex) {
+    reroutedItems.clear(itemIndex);
+    if (needsRerouting(itemIndex)) {
+      WriteOutcome outcome = outcomes[itemIndex];
+      Failure conflict =
+          new Failure(
+              409,
+              JobRequest.INDEX_REPLACED,
+              "a live reindex has replaced index ["
+                  + outcome.index()
+                  + "], and a later item with this ID ran first; nothing was written");
+      outcomes[itemIndex] =
+          new WriteOutcome(outcome.index(), outcome.id(), new WriteResult.Failed(conflict));
+    }
+  }
+
+  private boolean needsRerouting(int itemIndex) {
+    return outcomes[itemIndex].result() instanceof WriteResult.Failed(Failure failure)
+        && (reroutedItems.get(itemIndex) || IndexSwap.findReplacedVersion(failure) >= 0);
   }
 
   @Override
   protected void completeRequest() {
-    excludeOvertakenItems();
     List<Integer> replacedItems = new ArrayList<>(0);
     long swapVersion = -1;
     for (int i = 0; i < outcomes.length; i++) {
       if (outcomes[i].result() instanceof WriteResult.Failed(Failure failure)
-          && (reroutedItems.get(i) || IndexSwap.findReplacedVersion(failure) >= 0)) {
+          && needsRerouting(i)) {
         replacedItems.add(i);
         swapVersion = Math.max(swapVersion, IndexSwap.findReplacedVersion(failure));
       }
@@ -489,6 +529,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
               reportOutcomes();
             },
             exception -> {
+              excludeOvertakenItems(itemIndices, swapVersion);
               WriteResult refusal = new WriteResult.Failed(exception.getFailure());
               reroutedItems.stream()
                   .forEach(
@@ -499,16 +540,18 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
             });
     Callback<Unit> dispatch =
         merge.onResult(
-            _ ->
-                new WriteDispatch(
-                        context,
-                        deadlineNanos,
-                        options,
-                        imported,
-                        authorizedState,
-                        authorization,
-                        merge)
-                    .startWrites(itemIndices.stream().map(writes::get).toList(), Map.of()));
+            _ -> {
+              excludeOvertakenItems(itemIndices, swapVersion);
+              new WriteDispatch(
+                      context,
+                      deadlineNanos,
+                      options,
+                      imported,
+                      authorizedState,
+                      authorization,
+                      merge)
+                  .startWrites(itemIndices.stream().map(writes::get).toList(), Map.of());
+            });
     context
         .clusterView()
         .awaitState(

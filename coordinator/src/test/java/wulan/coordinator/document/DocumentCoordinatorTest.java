@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
@@ -61,6 +62,9 @@ import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
 import wulan.state.StateSnapshot;
+import wulan.state.backup.BackupChange;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.state.job.IndexSwap;
 import wulan.state.mapping.Mapping;
 
 /** Drives the coordinator against primaries whose answers the test scripts. */
@@ -774,6 +778,95 @@ class DocumentCoordinatorTest {
     putSuccessor("listings");
 
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a,false,false", "a,true,true", "b,false,true"})
+  void resendsAnItemAfterASwapUnlessALaterItemHasOvertakenIt(
+      String laterId, boolean refusesLaterItem, boolean expectsResend) {
+    coordinator =
+        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    Alias alias = new Alias("cars", null, null, null, null, null);
+    putSuccessor("successor");
+    putAliases(alias);
+    promoteCopy(0, 1);
+    WriteItem.Delete delete = new WriteItem.Delete();
+    coordinator.writeDocuments(
+        List.of(
+            new DocumentWrite("cars", "a", null, delete, WriteItem.Condition.NONE, false),
+            new DocumentWrite("successor", laterId, null, delete, WriteItem.Condition.NONE, false)),
+        OPTIONS,
+        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
+    Attempt attempt = awaitAttempt(0);
+    putAliases();
+    putSuccessor("successor", alias);
+    Failure replaced =
+        new IndexSwap(1, IndexSwap.Phase.REPLACED, view.getState().version(), 1)
+            .createReplacedFailure(view.getState().getIndex("listings").metadata());
+    WriteResponse.Outcome laterOutcome =
+        refusesLaterItem
+            ? new WriteResponse.NotExecuted(new Failure(403, "cluster_block_exception", "blocked"))
+            : new WriteResponse.Completed(List.of(CREATED));
+
+    attempt
+        .reply()
+        .onSuccess(
+            new WriteResponse(List.of(new WriteResponse.NotExecuted(replaced), laterOutcome)));
+    simulation.runFor(Nanos.ofMillis(5));
+
+    assertThat(attempts).hasSize(expectsResend ? 2 : 1);
+    if (!expectsResend) {
+      assertThat(((WriteResult.Failed) outcomes.getFirst().result()).failure().status())
+          .isEqualTo(409);
+    }
+  }
+
+  @Test
+  void sendsAGetToTheRestoredIndexOfItsName() {
+    List<ReadOutcome> reads = new ArrayList<>();
+    coordinator.readDocuments(
+        List.of(new DocumentRead("listings", "1", null, SourceFilter.ALL, false)),
+        Callback.createCallback(reads::addAll, failure -> refusals.add(failure.getFailure())));
+
+    restoreIndex();
+
+    assertThat(reads).singleElement().extracting(ReadOutcome::document).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A coordinator cannot distinguish a restored index from one that was created again.",
+      withExceptions = AssertionError.class)
+  void reportsNo404ForAnUnexecutedWriteIfARestoreHasReplacedTheIndex() {
+    submitWrite();
+
+    restoreIndex();
+
+    assertThat(outcomes)
+        .noneMatch(
+            outcome ->
+                outcome.result() instanceof WriteResult.Failed(Failure failure)
+                    && failure.status() == 404);
+  }
+
+  @Test
+  void reportsAnUnknownOutcomeIfASnapshotCanRestoreTheDeletedIndex() {
+    RepositoryDefinition repository = new RepositoryDefinition("backups", "fs", Settings.EMPTY);
+    view.applyChange(
+        new StateChange.ChangeBackups(
+            new BackupChange.PutRepository(repository.name(), repository, false)));
+    promoteCopy(0, 1);
+    submitWrite();
+
+    view.applyChange(new StateChange.RemoveIndex(SHARD_ID.index()));
+
+    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
+  }
+
+  private void restoreIndex() {
+    view.builder.applyChange(new StateChange.RemoveIndex(SHARD_ID.index()));
+    putSuccessor("listings");
+    simulation.runFor(Nanos.ofMillis(5));
   }
 
   private void putSuccessor(String name, Alias... aliases) {

@@ -1,0 +1,13 @@
+# A bulk item overwrote a later one after the swap of a live reindex
+
+**Found by** an independent test of rerouted requests. A bulk request wrote one ID through an alias, and then by the destination's name.
+It was delayed from before a live reindex until after the swap. Both items succeeded, and the document had the value of the first.
+
+**Cause.** The coordinator sent again every item that the old primary had refused. It checked the order only for the items of a deleted index.
+
+**Fix.** The check covers both kinds, and runs just before the items are sent again. An overtaken item gets a 409 `index_replaced_exception`, because the retry of a 503 would undo the later item.
+A later item that was refused without access to its document overtakes nothing.
+
+**Cost.** The overtaken item is not applied. A node that times out before it applies the swap does not know the destination, so it counts a later item with the same ID in any index.
+
+**Test.** `DocumentCoordinatorTest.resendsAnItemAfterASwapUnlessALaterItemHasOvertakenIt`.
