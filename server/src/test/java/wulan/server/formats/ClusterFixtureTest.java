@@ -27,7 +27,14 @@ class ClusterFixtureTest {
   }
 
   @ParameterizedTest(name = "release {0}, {1}")
-  @CsvSource({"0.1.0, stopped", "0.1.0, killed", "0.2.0, stopped", "0.2.0, killed"})
+  @CsvSource({
+    "0.1.0, stopped",
+    "0.1.0, killed",
+    "0.2.0, stopped",
+    "0.2.0, killed",
+    "0.3.0, stopped",
+    "0.3.0, killed"
+  })
   void opensClusterOfRelease(String release, String ending) throws Exception {
     FixtureCluster.extractArchive(getArchivePath(release, ending), directory);
     JsonNode expected = Json.parseJson(Files.readAllBytes(directory.resolve("expected.json")));

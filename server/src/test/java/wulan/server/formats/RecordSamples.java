@@ -38,7 +38,7 @@ final class RecordSamples {
 
   /** Returns lines of the name, the bytes and the content of samples, one for each variant. */
   @SuppressWarnings("unchecked")
-  static List<String> createSampleLines(String name, Class<?> type) {
+  static List<String> createSampleLines(String name, Class<?> type, int version) {
     RecordSamples samples = new RecordSamples();
     return IntStream.range(0, type.isEnum() || type.isSealed() ? listVariants(type).length : 1)
         .mapToObj(_ -> samples.createValue(type))
@@ -47,7 +47,8 @@ final class RecordSamples {
                 name
                     + " "
                     + HexFormat.of()
-                        .formatHex(RecordCodec.getCodec((Class<Object>) type).encodeValue(value))
+                        .formatHex(
+                            RecordCodec.getCodec((Class<Object>) type).encodeValue(value, version))
                     + " "
                     + describeValue(value, _ -> true))
         .toList();

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HexFormat;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Unit;
@@ -21,7 +24,7 @@ class RecordSamplesTest {
   private static final Path DIRECTORY = Path.of("src/test/resources/formats");
 
   @ParameterizedTest(name = "format version {0}")
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   @SuppressWarnings("unchecked")
   void decodesSamplesOfEveryStoredType(int version) throws IOException {
     MessageTypes.registerTypes(Unit.class);
@@ -48,8 +51,29 @@ class RecordSamplesTest {
             .isEqualTo(RecordSamples.describeValue(value, _ -> true));
       }
     }
-    assertThat(listNames(lines))
-        .isEqualTo(listNames(Files.readAllLines(DIRECTORY.resolve("version-" + version + ".txt"))));
+    assertThat(listNames(lines)).isEqualTo(listTypeNames(version));
+  }
+
+  /** Lets a released build write its samples; see docs/formats.md. */
+  @Test
+  @EnabledIfSystemProperty(named = "wulan.fixture.release", matches = ".+")
+  void generateSamples() throws IOException {
+    MessageTypes.registerTypes(Unit.class);
+    int version = FormatVersions.getLatest();
+    Files.write(
+        DIRECTORY.resolve("samples-" + version + ".txt"),
+        listTypeNames(version).stream()
+            .flatMap(
+                name ->
+                    RecordSamples.createSampleLines(
+                        name, EncodedTypes.TYPES_BY_NAME.get(name), version)
+                        .stream())
+            .toList(),
+        StandardOpenOption.CREATE_NEW);
+  }
+
+  private static List<String> listTypeNames(int version) throws IOException {
+    return listNames(Files.readAllLines(DIRECTORY.resolve("version-" + version + ".txt")));
   }
 
   private static List<String> listNames(List<String> lines) {

@@ -32,7 +32,7 @@ class SnapshotFixtureTest {
   }
 
   @ParameterizedTest(name = "release {0}")
-  @ValueSource(strings = "0.2.0")
+  @ValueSource(strings = {"0.2.0", "0.3.0"})
   void opensRepositoryOfRelease(String release) throws IOException {
     FixtureCluster.extractArchive(getArchivePath(release), directory);
     JsonNode expected = Json.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
