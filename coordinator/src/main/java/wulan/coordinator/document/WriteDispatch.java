@@ -7,11 +7,9 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
@@ -401,30 +399,40 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
 
   /**
    * Removes from {@code itemIndices} each item whose ID a later item has addressed in the alias's
-   * new index, and leaves it a status that is not retryable. If this node has not applied {@code
-   * swapVersion}, any index can be the new one.
+   * new index, and leaves it a status that is not retryable. An item whose external version is
+   * above that of every such later item stays, because it prevails in either order.
    */
-  private void excludeOvertakenItems(List<Integer> itemIndices, long swapVersion) {
+  private void excludeOvertakenItems(List<Integer> itemIndices) {
     ClusterState state = context.clusterView().getState();
-    Map<String, Set<String>> laterIndicesById = new HashMap<>();
+    Map<String, Map<String, Long>> laterVersionsById = new HashMap<>();
     for (int i = outcomes.length - 1; i >= 0; i--) {
       String id = writes.get(i).id();
       if (id == null) {
         continue;
       }
-      Set<String> laterIndices = laterIndicesById.get(id);
+      Map<String, Long> laterVersionsByIndex = laterVersionsById.get(id);
+      long version = getExternalVersion(i, 0);
       if (!needsRerouting(i)) {
         if (dependsOnItemOrder(outcomes[i].result())) {
-          laterIndicesById.computeIfAbsent(id, _ -> new HashSet<>()).add(outcomes[i].index());
+          laterVersionsById
+              .computeIfAbsent(id, _ -> new HashMap<>())
+              .merge(outcomes[i].index(), getExternalVersion(i, Long.MAX_VALUE), Math::max);
         }
-      } else if (laterIndices != null
-          && (state.version() < swapVersion
-              || state.getAliasedIndices(writes.get(i).index()).stream()
-                  .anyMatch(index -> laterIndices.contains(index.metadata().name())))) {
+      } else if (laterVersionsByIndex != null
+          && state.getAliasedIndices(writes.get(i).index()).stream()
+              .anyMatch(
+                  index ->
+                      laterVersionsByIndex.getOrDefault(index.metadata().name(), -1L) >= version)) {
         failOvertakenItem(i);
       }
     }
     itemIndices.removeIf(i -> !needsRerouting(i));
+  }
+
+  private long getExternalVersion(int itemIndex, long defaultVersion) {
+    return writes.get(itemIndex).condition() instanceof WriteItem.ExternalVersion external
+        ? external.version()
+        : defaultVersion;
   }
 
   /** Returns whether an item with {@code result} can have read or written its document. */
@@ -529,7 +537,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
               reportOutcomes();
             },
             exception -> {
-              excludeOvertakenItems(itemIndices, swapVersion);
+              excludeOvertakenItems(itemIndices);
               WriteResult refusal = new WriteResult.Failed(exception.getFailure());
               reroutedItems.stream()
                   .forEach(
@@ -541,7 +549,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     Callback<Unit> dispatch =
         merge.onResult(
             _ -> {
-              excludeOvertakenItems(itemIndices, swapVersion);
+              excludeOvertakenItems(itemIndices);
               new WriteDispatch(
                       context,
                       deadlineNanos,

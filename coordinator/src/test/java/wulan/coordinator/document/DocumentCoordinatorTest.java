@@ -91,6 +91,7 @@ class DocumentCoordinatorTest {
   }
 
   private static final class FixedView implements ClusterView {
+    boolean isPartitioned;
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     final List<Listener> listeners = new ArrayList<>();
     final List<Callback<ClusterState>> leaseWaiters = new ArrayList<>();
@@ -109,6 +110,10 @@ class DocumentCoordinatorTest {
     @Override
     public void awaitState(
         Predicate<ClusterState> condition, long timeoutNanos, Callback<ClusterState> callback) {
+      if (isPartitioned) {
+        callback.onFailure(new WulanException(new Failure(503, "timeout", "no later state")));
+        return;
+      }
       assertThat(condition).accepts(getState());
       callback.onSuccess(getState());
     }
@@ -781,23 +786,23 @@ class DocumentCoordinatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"a,false,false", "a,true,true", "b,false,true"})
+  @CsvSource({
+    "a,false,false,0,0",
+    "a,true,true,0,0",
+    "b,false,true,0,0",
+    "a,false,true,6,5",
+    "a,false,false,5,5",
+    "a,false,false,6,0",
+    "a,false,false,0,5"
+  })
   void resendsAnItemAfterASwapUnlessALaterItemHasOvertakenIt(
-      String laterId, boolean refusesLaterItem, boolean expectsResend) {
-    coordinator =
-        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
-    Alias alias = new Alias("cars", null, null, null, null, null);
-    putSuccessor("successor");
-    putAliases(alias);
-    promoteCopy(0, 1);
-    WriteItem.Delete delete = new WriteItem.Delete();
-    coordinator.writeDocuments(
-        List.of(
-            new DocumentWrite("cars", "a", null, delete, WriteItem.Condition.NONE, false),
-            new DocumentWrite("successor", laterId, null, delete, WriteItem.Condition.NONE, false)),
-        OPTIONS,
-        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
-    Attempt attempt = awaitAttempt(0);
+      String laterId,
+      boolean refusesLaterItem,
+      boolean expectsResend,
+      long version,
+      long laterVersion) {
+    Attempt attempt = submitAliasAndSuccessorDeletes(laterId, version, laterVersion);
+    Alias alias = view.getState().getIndex("listings").metadata().aliases().get("cars");
     putAliases();
     putSuccessor("successor", alias);
     Failure replaced =
@@ -819,6 +824,51 @@ class DocumentCoordinatorTest {
       assertThat(((WriteResult.Failed) outcomes.getFirst().result()).failure().status())
           .isEqualTo(409);
     }
+  }
+
+  @Test
+  void keepsAnItemRetryableIfTheSwapIsNotAppliedWithinTheTimeout() {
+    Attempt attempt = submitAliasAndSuccessorDeletes("a", 0, 0);
+    view.isPartitioned = true;
+    Failure replaced =
+        new IndexSwap(1, IndexSwap.Phase.REPLACED, view.getState().version() + 1, 1)
+            .createReplacedFailure(view.getState().getIndex("listings").metadata());
+
+    attempt
+        .reply()
+        .onSuccess(
+            new WriteResponse(
+                List.of(
+                    new WriteResponse.NotExecuted(replaced),
+                    new WriteResponse.Completed(List.of(CREATED)))));
+    simulation.runFor(Nanos.ofSeconds(120));
+
+    assertThat(((WriteResult.Failed) outcomes.getFirst().result()).failure().status())
+        .isEqualTo(503);
+  }
+
+  private static WriteItem.Condition createCondition(long externalVersion) {
+    return externalVersion == 0
+        ? WriteItem.Condition.NONE
+        : new WriteItem.ExternalVersion(externalVersion, true);
+  }
+
+  private Attempt submitAliasAndSuccessorDeletes(String laterId, long version, long laterVersion) {
+    coordinator =
+        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    Alias alias = new Alias("cars", null, null, null, null, null);
+    putSuccessor("successor");
+    putAliases(alias);
+    promoteCopy(0, 1);
+    WriteItem.Delete delete = new WriteItem.Delete();
+    coordinator.writeDocuments(
+        List.of(
+            new DocumentWrite("cars", "a", null, delete, createCondition(version), false),
+            new DocumentWrite(
+                "successor", laterId, null, delete, createCondition(laterVersion), false)),
+        OPTIONS,
+        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
+    return awaitAttempt(0);
   }
 
   @Test
