@@ -254,7 +254,8 @@ final class CheckedCluster {
     documents.takeFailures();
     // The first message to a restarted node resets the connection. For a write, that causes a retry
     // which a request table of fewer entries than the concurrent writes cannot deduplicate.
-    if (cluster.getShape().replication().requestTableSize() < processes.size()) {
+    // A full table evicts an eighth of its entries, which is one at these sizes.
+    if (cluster.getShape().replication().requestTableSize() <= processes.size()) {
       processes.forEach(process -> documents.getDocuments(process, index, ids));
       waitUntilAnswered();
     }
