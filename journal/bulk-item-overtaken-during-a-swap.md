@@ -7,6 +7,7 @@ It was delayed from before a live reindex until after the swap. Both items succe
 
 **Fix.** The check covers both kinds, and runs just before the items are sent again. An overtaken item gets a 409 `index_replaced_exception`, because the retry of a 503 would undo the later item.
 A later item that was refused without access to its document overtakes nothing. Nor does one with a lower external version: an independent test showed that the first version of this fix kept version 5 and refused 6.
+Another showed that it refused an item whose routing selects another shard, so it compares shards instead of indices.
 
 **Cost.** The overtaken item is not applied.
 
@@ -14,4 +15,4 @@ A later item that was refused without access to its document overtakes nothing. 
 An independent test showed that an unwritten item got a 409, which clients with external versions take for success, after a write to an unrelated index. That item keeps its 503 again,
 so its retry can undo a later item that did name the destination. By reading, so can the retry of an unknown outcome. The node cannot tell the destination from an unrelated index, so no test expects another status.
 
-**Tests.** `DocumentCoordinatorTest.resendsAnItemAfterASwapUnlessALaterItemHasOvertakenIt` and `keepsAnItemRetryableIfTheSwapIsNotAppliedWithinTheTimeout`.
+**Tests.** `DocumentCoordinatorTest.resendsAnItemAfterASwapUnlessALaterItemHasOvertakenIt`, `resendsAnItemWhoseRoutingSelectsAnotherShardThanTheLaterItem` and `keepsAnItemRetryableIfTheSwapIsNotAppliedWithinTheTimeout`.

@@ -147,13 +147,17 @@ abstract class PrimaryDispatch<I, R extends Message> {
   }
 
   /** Adds an item to its shard's batch, or throws as {@link #getRoutingValue} does. */
-  protected final void addItem(
+  protected final ShardId addItem(
       IndexResolver.DocumentTarget target, String id, int itemIndex, I item) {
-    IndexMetadata index = target.index().metadata();
-    ShardBatch<I> batch =
-        addShard(index, DocumentRouting.computeShardNumber(index, getRoutingValue(target, id)));
+    ShardBatch<I> batch = addShard(target.index().metadata(), computeShardNumber(target, id));
     batch.items.add(item);
     batch.itemIndices.add(itemIndex);
+    return batch.shardId;
+  }
+
+  protected static int computeShardNumber(IndexResolver.DocumentTarget target, String id) {
+    return DocumentRouting.computeShardNumber(
+        target.index().metadata(), getRoutingValue(target, id));
   }
 
   /** Returns the batch of a shard, which is delivered even if it gets no item. */

@@ -70,6 +70,9 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private List<DocumentWrite> writes = List.of();
   private WriteOutcome[] outcomes = {};
 
+  /** The shard of each item, or null if it was refused without one. */
+  private @Nullable ShardId[] shardIds = {};
+
   /** Counts the sources that updates have returned. */
   private final MemoryPool.Reservation sourceMemory = MemoryPool.RESPONSES.createReservation();
 
@@ -105,14 +108,19 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     writes = newWrites;
     ClusterState state = context.clusterView().getState();
     outcomes = new WriteOutcome[writes.size()];
+    shardIds = new ShardId[writes.size()];
     for (int i = 0; i < outcomes.length; i++) {
       DocumentWrite write = writes.get(i);
       try {
         IndexResolver.DocumentTarget target = resolveTarget(state, write, creationFailures);
         checkAliasFilter(write.index(), target.index());
         String id = write.id() != null ? write.id() : generateId();
-        addItem(
-            target, id, i, new WriteItem(id, target.routing(), write.action(), write.condition()));
+        shardIds[i] =
+            addItem(
+                target,
+                id,
+                i,
+                new WriteItem(id, target.routing(), write.action(), write.condition()));
         if (write.action() instanceof WriteItem.Update update
             && update.returnedSource().enabled()) {
           sourceItems.set(i);
@@ -403,30 +411,39 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
    * above that of every such later item stays, because it prevails in either order.
    */
   private void excludeOvertakenItems(List<Integer> itemIndices) {
-    ClusterState state = context.clusterView().getState();
-    Map<String, Map<String, Long>> laterVersionsById = new HashMap<>();
+    record DocumentKey(@Nullable ShardId shardId, String id) {}
+    Map<DocumentKey, Long> laterVersions = new HashMap<>();
     for (int i = outcomes.length - 1; i >= 0; i--) {
       String id = writes.get(i).id();
-      if (id == null) {
+      if (id == null || shardIds[i] == null) {
         continue;
       }
-      Map<String, Long> laterVersionsByIndex = laterVersionsById.get(id);
-      long version = getExternalVersion(i, 0);
-      if (!needsRerouting(i)) {
-        if (dependsOnItemOrder(outcomes[i].result())) {
-          laterVersionsById
-              .computeIfAbsent(id, _ -> new HashMap<>())
-              .merge(outcomes[i].index(), getExternalVersion(i, Long.MAX_VALUE), Math::max);
+      if (needsRerouting(i)) {
+        Long laterVersion =
+            laterVersions.get(new DocumentKey(findCurrentShard(writes.get(i), id), id));
+        if (laterVersion != null && laterVersion >= getExternalVersion(i, 0)) {
+          failOvertakenItem(i);
         }
-      } else if (laterVersionsByIndex != null
-          && state.getAliasedIndices(writes.get(i).index()).stream()
-              .anyMatch(
-                  index ->
-                      laterVersionsByIndex.getOrDefault(index.metadata().name(), -1L) >= version)) {
-        failOvertakenItem(i);
+      } else if (dependsOnItemOrder(outcomes[i].result())) {
+        laterVersions.merge(
+            new DocumentKey(shardIds[i], id), getExternalVersion(i, Long.MAX_VALUE), Math::max);
       }
     }
     itemIndices.removeIf(i -> !needsRerouting(i));
+  }
+
+  /** Returns the shard to which {@code write} would be sent now, or null if it would be refused. */
+  private @Nullable ShardId findCurrentShard(DocumentWrite write, String id) {
+    try {
+      IndexResolver.DocumentTarget target =
+          IndexResolver.findWriteTarget(
+              context.clusterView().getState(), write.index(), write.routing());
+      return target == null
+          ? null
+          : new ShardId(target.index().metadata().uuid(), computeShardNumber(target, id));
+    } catch (WulanException _) {
+      return null;
+    }
   }
 
   private long getExternalVersion(int itemIndex, long defaultVersion) {

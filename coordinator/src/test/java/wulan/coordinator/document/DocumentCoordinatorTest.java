@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +52,7 @@ import wulan.simulation.Simulation;
 import wulan.state.Alias;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
+import wulan.state.DocumentRouting;
 import wulan.state.IndexMetadata;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
@@ -203,6 +205,7 @@ class DocumentCoordinatorTest {
   private final List<Failure> refusals = new ArrayList<>();
   private final List<ShardId> refreshedShards = new ArrayList<>();
   private DocumentCoordinator coordinator;
+  private int successorShardCount = 1;
 
   @BeforeEach
   void startNodes() {
@@ -827,11 +830,41 @@ class DocumentCoordinatorTest {
   }
 
   @Test
+  void resendsAnItemWhoseRoutingSelectsAnotherShardThanTheLaterItem() {
+    successorShardCount = 2;
+    Attempt attempt = submitAliasAndSuccessorDeletes("a", 0, 0);
+    IndexMetadata successor = view.getState().getIndex("successor").metadata();
+    String routing =
+        IntStream.range(0, 100)
+            .mapToObj(Integer::toString)
+            .filter(
+                value ->
+                    DocumentRouting.computeShardNumber(successor, value)
+                        != DocumentRouting.computeShardNumber(successor, "a"))
+            .findFirst()
+            .orElseThrow();
+    putAliases();
+    putSuccessor("successor", new Alias("cars", null, routing, routing, null, null));
+
+    refuseFirstItemAsReplaced(attempt, view.getState().version());
+
+    assertThat(attempts).hasSize(2);
+  }
+
+  @Test
   void keepsAnItemRetryableIfTheSwapIsNotAppliedWithinTheTimeout() {
     Attempt attempt = submitAliasAndSuccessorDeletes("a", 0, 0);
     view.isPartitioned = true;
+
+    refuseFirstItemAsReplaced(attempt, view.getState().version() + 1);
+
+    assertThat(((WriteResult.Failed) outcomes.getFirst().result()).failure().status())
+        .isEqualTo(503);
+  }
+
+  private void refuseFirstItemAsReplaced(Attempt attempt, long swapVersion) {
     Failure replaced =
-        new IndexSwap(1, IndexSwap.Phase.REPLACED, view.getState().version() + 1, 1)
+        new IndexSwap(1, IndexSwap.Phase.REPLACED, swapVersion, 1)
             .createReplacedFailure(view.getState().getIndex("listings").metadata());
 
     attempt
@@ -841,10 +874,7 @@ class DocumentCoordinatorTest {
                 List.of(
                     new WriteResponse.NotExecuted(replaced),
                     new WriteResponse.Completed(List.of(CREATED)))));
-    simulation.runFor(Nanos.ofSeconds(120));
-
-    assertThat(((WriteResult.Failed) outcomes.getFirst().result()).failure().status())
-        .isEqualTo(503);
+    simulation.runFor(Nanos.ofMillis(5));
   }
 
   private static WriteItem.Condition createCondition(long externalVersion) {
@@ -925,9 +955,12 @@ class DocumentCoordinatorTest {
     List.of(aliases).forEach(alias -> aliasesByName.put(alias.name(), alias));
     view.applyChange(
         new StateChange.PutIndex(
-            new IndexMetadata(uuid, name, 1, 1, Settings.EMPTY, Mapping.EMPTY, aliasesByName)));
-    view.applyChange(
-        new StateChange.PutShard(new ShardId(uuid, 0), new ShardRouting(1, 0, 1, copies)));
+            new IndexMetadata(
+                uuid, name, successorShardCount, 1, Settings.EMPTY, Mapping.EMPTY, aliasesByName)));
+    for (int number = 0; number < successorShardCount; number++) {
+      view.applyChange(
+          new StateChange.PutShard(new ShardId(uuid, number), new ShardRouting(1, 0, 1, copies)));
+    }
   }
 
   /** Deletes the index, after a successor has got its aliases. */
