@@ -18,3 +18,4 @@ A process now appends a group without records when it joins, before any copy ans
 **Cost.** A start reads the first group of each segment twice, and begins a segment even if the node stays idle.
 
 **Limit.** A node at the flood stage appends the group only once that stage ends, because a stalled WAL would keep its copies from rejoining.
+`DiscardedWalGroupTest.unacknowledgedWriteStaysDiscardedAfterAProcessOnAFullDisk` is expected to fail.

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Disk;
 import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
@@ -27,12 +28,25 @@ final class DiscardedWalGroupTest {
 
   @Test
   void unacknowledgedWriteStaysDiscardedAfterAnIdleProcess() throws IOException {
+    assertWriteStaysDiscarded(false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A process on a full disk appends no group that records the discard.",
+      withExceptions = AssertionError.class)
+  void unacknowledgedWriteStaysDiscardedAfterAProcessOnAFullDisk() throws IOException {
+    assertWriteStaysDiscarded(true);
+  }
+
+  private void assertWriteStaysDiscarded(boolean isDiskFull) throws IOException {
     fixture.putDocument("a", "active");
     fixture.partitionNodes(first, second);
     fixture.startWrite(first, createIndexItem("a", "unacknowledged"));
     fixture.runForMillis(100);
     second.machine.losePower();
     crashWithCorruptGroup();
+    first.machine.getDisk().setFull(isDiskFull);
     fixture.simulation.getNetwork().healPartitions();
     second.startNode();
     first.startNode();
@@ -41,6 +55,7 @@ final class DiscardedWalGroupTest {
 
     second.machine.losePower();
     crashWithIntactGroup();
+    first.machine.getDisk().setFull(false);
     first.startNode();
     second.startNode();
 
