@@ -13,11 +13,16 @@
     <module>simulated-runtime</module>
     <module>state</module>
     <module>api</module>
+    <module>engine-api</module>
+    <module>query-dsl</module>
     <module>consensus</module>
     <module>wal</module>
     <module>master</module>
     <module>replication</module>
     <module>coordinator</module>
+    <module>snapshot</module>
+    <module>jobs</module>
+    <module>node</module>
     <module>engine</module>
     <module>transport</module>
     <module>repository</module>

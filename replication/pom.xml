@@ -13,12 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>wulan</groupId>
-      <artifactId>wulan-state</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>wulan</groupId>
-      <artifactId>wulan-api</artifactId>
+      <artifactId>wulan-engine-api</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

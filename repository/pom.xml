@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>wulan</groupId>
-      <artifactId>wulan-coordinator</artifactId>
+      <artifactId>wulan-snapshot</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

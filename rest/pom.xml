@@ -13,7 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>wulan</groupId>
-      <artifactId>wulan-coordinator</artifactId>
+      <artifactId>wulan-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>wulan</groupId>
+      <artifactId>wulan-query-dsl</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

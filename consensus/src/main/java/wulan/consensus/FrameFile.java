@@ -13,11 +13,11 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
 
 /**
  * An append-only file of records, at one fsync a record. Every method blocks; one caller at a time.

@@ -2,9 +2,9 @@ package wulan.consensus;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Message;
-import wulan.runtime.Request;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
 
 /**
  * What a restarted voter needs to make its log equal to another voter's.

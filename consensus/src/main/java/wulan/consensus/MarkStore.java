@@ -11,20 +11,20 @@ import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Request;
-import wulan.runtime.Rpc;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Request;
+import wulan.runtime.network.Rpc;
+import wulan.runtime.task.BlockingExecutor;
 
 /**
  * Stores the witness marks of the voters. Runs on every node, on the control loop.

@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 
 /**
  * Stores one witness mark, retrying until it is durable. The mark goes to every witness, and also

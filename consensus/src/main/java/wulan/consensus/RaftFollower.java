@@ -3,9 +3,9 @@ package wulan.consensus;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import wulan.runtime.Invariants;
-import wulan.runtime.Network;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.network.Network;
+import wulan.runtime.network.NodeAddress;
 
 /** The follower's side of log replication, for one leader and term. Control loop only. */
 final class RaftFollower {

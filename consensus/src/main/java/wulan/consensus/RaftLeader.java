@@ -15,10 +15,10 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 
 /** The leader's side of log replication, for one term. Control loop only. */
 final class RaftLeader {

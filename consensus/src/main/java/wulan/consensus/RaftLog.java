@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 
 /** The in-memory log: a snapshot and the entries after it. Not thread-safe. */
 final class RaftLog {

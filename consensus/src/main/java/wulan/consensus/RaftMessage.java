@@ -1,9 +1,9 @@
 package wulan.consensus;
 
 import java.util.List;
-import wulan.runtime.Message;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.NodeAddress;
 
 /** The messages of elections and log replication. */
 sealed interface RaftMessage extends Message {

@@ -15,12 +15,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import wulan.runtime.Invariants;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 
 /**
  * One member of a Raft group over opaque entries: elections with pre-vote, check-quorum and

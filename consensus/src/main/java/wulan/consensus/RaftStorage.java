@@ -5,14 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.Disk;
-import wulan.runtime.Lane;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.runtime.task.Scheduler;
 
 /**
  * A voter's persistent state. A change takes effect in memory at once, and is <em>durable</em>

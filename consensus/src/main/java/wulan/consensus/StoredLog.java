@@ -2,7 +2,7 @@ package wulan.consensus;
 
 import java.io.IOException;
 import java.util.List;
-import wulan.runtime.Disk;
+import wulan.runtime.disk.Disk;
 
 /** The content of a stopped voter's log file. Its last entries need not be committed. */
 public record StoredLog(Snapshot snapshot, List<LogEntry> entries) {

@@ -2,8 +2,8 @@ package wulan.consensus;
 
 import java.io.IOException;
 import java.util.List;
-import wulan.runtime.Disk;
 import wulan.runtime.NodeId;
+import wulan.runtime.disk.Disk;
 
 /** Restores a group whose quorum of disks is gone for good, at the risk of losing entries. */
 public final class UnsafeRecovery {

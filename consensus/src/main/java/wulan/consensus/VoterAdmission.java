@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Request;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Request;
 
 /**
  * Decides when a master-eligible process may take part in Raft, and bootstraps the group.

@@ -4,8 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
+import wulan.runtime.network.NodeAddress;
 
 /**
  * Tells a voter that has moved from a process on a copy of a voter's data directory. Both have the

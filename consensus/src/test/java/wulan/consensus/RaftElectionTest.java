@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import wulan.consensus.RaftGroup.Voter;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulation.SimulatedDisk;
 
 class RaftElectionTest {

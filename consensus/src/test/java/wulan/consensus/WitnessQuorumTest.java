@@ -15,11 +15,11 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import wulan.consensus.RaftGroup.Voter;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
 

@@ -3,12 +3,12 @@ package wulan.master;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Message;
 import wulan.runtime.NodeId;
-import wulan.runtime.Request;
-import wulan.runtime.Rpc;
-import wulan.runtime.Scheduler;
-import wulan.state.NodeReport;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
+import wulan.runtime.network.Rpc;
+import wulan.runtime.task.Scheduler;
+import wulan.state.node.NodeReport;
 
 /** What a {@link MasterComponent} knows beyond the cluster state. State loop only. */
 public interface MasterContext {

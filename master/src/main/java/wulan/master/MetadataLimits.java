@@ -4,24 +4,24 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import wulan.runtime.Json;
-import wulan.runtime.Message;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
-import wulan.state.ClusterSettings;
+import wulan.runtime.network.Message;
 import wulan.state.ClusterState;
-import wulan.state.CreateIndexRequest;
-import wulan.state.IndexSettings;
 import wulan.state.MasterRequest;
-import wulan.state.MetadataSize;
-import wulan.state.PutCredentialRequest;
-import wulan.state.PutMappingRequest;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
-import wulan.state.StateEncoding;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.admin.PutCredentialRequest;
 import wulan.state.backup.BackupRequest;
+import wulan.state.encoding.MetadataSize;
+import wulan.state.encoding.StateEncoding;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.PutMappingRequest;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.ClusterSettings;
 
 /**
  * Bounds a client's request, its Raft entry and the whole metadata by {@link

@@ -1,64 +1,78 @@
 package wulan.replication;
 
 import java.io.IOException;
+import wulan.engineapi.document.DocumentProcessor;
+import wulan.engineapi.document.FilterCompiler;
+import wulan.engineapi.store.ShardStoreProvider;
+import wulan.replication.group.PeerProber;
+import wulan.replication.group.RemovalAcknowledgements;
+import wulan.replication.group.WalMarkWriter;
 import wulan.replication.log.NodeLog;
-import wulan.runtime.BlockingExecutor;
-import wulan.runtime.Disk;
-import wulan.runtime.Lane;
+import wulan.replication.recovery.FileCopyAdmission;
+import wulan.replication.recovery.RecoveryThrottle;
+import wulan.replication.shard.AlignedTimer;
+import wulan.replication.shard.BatchingExecutor;
+import wulan.replication.shard.DiskMonitor;
+import wulan.replication.write.AttemptTable;
+import wulan.replication.write.ImportWindow;
+import wulan.replication.write.WritePacer;
 import wulan.runtime.Nanos;
-import wulan.runtime.Network;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Network;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 
 /** What all shard copies of a node share. Data loop only. */
-final class ReplicationContext {
+public final class ReplicationContext {
   /** The period of the one timer that drives retransmissions and timeouts of all copies. */
-  static final long TICK_NANOS = Nanos.ofMillis(100);
+  public static final long TICK_NANOS = Nanos.ofMillis(100);
 
-  final NodeIdentity identity;
-  final int processorCount;
-  final Scheduler scheduler;
-  final Network network;
-  final Lane dataLane;
-  final Lane recoveryLane;
-  final ClusterView clusterView;
-  final MasterClient masterClient;
-  final Disk disk;
-  final ShardStoreProvider stores;
-  final DocumentProcessor documents;
-  final FilterCompiler filters;
-  final ReplicationOptions options;
-  final NodeLog nodeLog;
-  final BlockingExecutor writeExecutor;
-  final BlockingExecutor backgroundExecutor;
-  final BlockingExecutor copyExecutor;
+  public final NodeIdentity identity;
+  public final int processorCount;
+  public final Scheduler scheduler;
+  public final Network network;
+  public final Lane dataLane;
+  public final Lane recoveryLane;
+  public final ClusterView clusterView;
+  public final MasterClient masterClient;
+  public final Disk disk;
+  public final ShardStoreProvider stores;
+  public final DocumentProcessor documents;
+  public final FilterCompiler filters;
+  public final ReplicationOptions options;
+  public final NodeLog nodeLog;
+  public final BlockingExecutor writeExecutor;
+  public final BlockingExecutor backgroundExecutor;
+  public final BlockingExecutor copyExecutor;
 
   /** Runs the short tasks of all shards together in the write pool. */
-  final BlockingExecutor batchingExecutor;
+  public final BlockingExecutor batchingExecutor;
 
   /** Like {@link #batchingExecutor}, in the refresh pool. */
-  final BlockingExecutor refreshExecutor;
+  public final BlockingExecutor refreshExecutor;
 
-  final BlockingExecutor importExecutor;
-  final ImportWindow importWindow;
+  public final BlockingExecutor importExecutor;
+  public final ImportWindow importWindow;
 
-  final AttemptTable attempts;
-  final WritePacer pacer;
-  final RemovalAcknowledgements removalAcknowledgements;
-  final AlignedTimer refreshTimer;
-  final RecoveryThrottle throttle;
-  final FileCopyAdmission fileCopies;
-  final DiskMonitor diskMonitor;
-  final PeerProber peerProber;
-  final WalMarkWriter walMarks;
+  public final AttemptTable attempts;
+  public final WritePacer pacer;
+  public final RemovalAcknowledgements removalAcknowledgements;
+  public final AlignedTimer refreshTimer;
+  public final RecoveryThrottle throttle;
+  public final FileCopyAdmission fileCopies;
+  public final DiskMonitor diskMonitor;
+  public final PeerProber peerProber;
+  public final WalMarkWriter walMarks;
 
-  long inFlightWriteBytes;
-  long inFlightImportBytes;
-  long writtenOperationCount;
-  long rejectedWriteCount;
+  public long inFlightWriteBytes;
+  public long inFlightImportBytes;
+  public long writtenOperationCount;
+  public long rejectedWriteCount;
 
   ReplicationContext(
       NodeRuntime runtime,
@@ -110,7 +124,7 @@ final class ReplicationContext {
             options.segmentBytes());
   }
 
-  boolean isBacklogFull() {
+  public boolean isBacklogFull() {
     return nodeLog.getCachedBytes() > options.maxBacklogBytes();
   }
 }

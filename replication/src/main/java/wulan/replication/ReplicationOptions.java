@@ -1,6 +1,7 @@
 package wulan.replication;
 
-import wulan.runtime.NodeMemory;
+import wulan.replication.write.AttemptTable;
+import wulan.runtime.memory.NodeMemory;
 import wulan.wal.WriteAheadLog;
 
 /**

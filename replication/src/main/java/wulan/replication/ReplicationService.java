@@ -1,16 +1,26 @@
 package wulan.replication;
 
 import java.io.IOException;
+import wulan.engineapi.document.DocumentProcessor;
+import wulan.engineapi.document.FilterCompiler;
+import wulan.engineapi.store.ShardStoreProvider;
 import wulan.replication.backup.BackupAccess;
+import wulan.replication.backup.LocalBackupAccess;
 import wulan.replication.protocol.ConversionLeaseRequest;
-import wulan.runtime.Lane;
+import wulan.replication.shard.LocalCopies;
+import wulan.replication.shard.LocalCopy;
+import wulan.replication.shard.ReplayReporter;
+import wulan.replication.shard.ShardRequestHandlers;
+import wulan.replication.store.StoreConversions;
+import wulan.replication.store.StoreDriver;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
+import wulan.runtime.network.Lane;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
-import wulan.state.NodeReport;
-import wulan.state.ShardCopy;
+import wulan.state.node.NodeReport;
+import wulan.state.shard.ShardCopy;
 import wulan.wal.WriteAheadLog;
 
 /** Keeps the shard copies of a data node: their logs, stores, roles and recoveries (P1, P2, P4). */

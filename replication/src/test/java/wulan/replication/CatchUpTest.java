@@ -14,11 +14,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.write.WriteItem;
+import wulan.engineapi.store.Operation;
+import wulan.replication.group.StreamMessage;
 import wulan.replication.log.ShardLog;
+import wulan.replication.recovery.RecoveryMessages;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.Nanos;
-import wulan.runtime.Rpc;
-import wulan.state.ShardCopy;
+import wulan.runtime.network.Rpc;
+import wulan.state.shard.ShardCopy;
 
 /** A copy that is behind the primary's WAL receives the changes from the primary's store. */
 final class CatchUpTest {

@@ -7,18 +7,18 @@ import wulan.replication.testing.MemoryStore;
 import wulan.replication.testing.MemoryStoreProvider;
 import wulan.replication.testing.StoreModel;
 import wulan.replication.testing.TermFilterCompiler;
-import wulan.runtime.Lane;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulation.SimulatedMachine;
-import wulan.state.NodeInfo;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.node.NodeInfo;
 import wulan.state.witness.WalMark;
 
 /** A simulated machine that runs the replication service. */
-final class DataNode {
+public final class DataNode {
   static final ReplicationOptions OPTIONS =
       new ReplicationOptions(64 << 10, 4, 4 << 20, 4 << 20, 128 << 20, 16_384);
 
@@ -28,7 +28,7 @@ final class DataNode {
   NodeRuntime runtime;
   ScriptedMasterLink link;
   MemoryStoreProvider stores;
-  ReplicationService service;
+  public ReplicationService service;
 
   DataNode(SimulatedMachine machine, ScriptedMaster master) {
     this.machine = machine;

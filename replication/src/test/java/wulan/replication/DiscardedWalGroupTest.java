@@ -10,10 +10,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
 import wulan.wal.Positions;
 
 /** The last group of a WAL fails its checksum during one start only. */

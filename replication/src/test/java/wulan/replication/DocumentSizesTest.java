@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wulan.replication.write.DocumentSizes;
 
 final class DocumentSizesTest {
   private static final long MAX_BYTES = 10_000_000;

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
-import wulan.state.PutMappingRequest;
+import wulan.state.index.PutMappingRequest;
 
 /** The fields that the items of one request add to the mapping. */
 final class DynamicMappingTest {

@@ -19,10 +19,10 @@ import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.state.MasterRequest;
-import wulan.state.ShardRouting;
 import wulan.state.StateChange;
 import wulan.state.shard.AnnounceRemovalRequest;
 import wulan.state.shard.ChangeInSyncRequest;
+import wulan.state.shard.ShardRouting;
 
 /** Terms, the in-sync set and retries (P1, P2). */
 final class FailoverTest {

@@ -14,15 +14,16 @@ import wulan.api.write.WriteItem;
 import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.MaintenanceResponse;
+import wulan.replication.recovery.RecoveryMessages;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.StateChange;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** File copies of stores that have a size and a read rate, onto disks that have a capacity. */
 final class FileCopyTest {

@@ -16,8 +16,8 @@ import wulan.replication.testing.StoreModel;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeRuntime;
 import wulan.simulation.SimulatedDisk;
-import wulan.state.ShardRouting;
 import wulan.state.StateChange;
+import wulan.state.shard.ShardRouting;
 
 /** A full disk refuses writes, and affects nothing else. */
 final class FullDiskTest {

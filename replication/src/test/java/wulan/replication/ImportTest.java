@@ -16,10 +16,11 @@ import wulan.api.write.WriteItem;
 import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteResponse;
+import wulan.replication.write.WriteQueue;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import wulan.state.Settings;
 import wulan.state.StateChange;
+import wulan.state.settings.Settings;
 
 /** Imports yield to small writes and searches, and only overload rejects them. In virtual time. */
 final class ImportTest extends WriteTestBase {

@@ -15,23 +15,28 @@ import wulan.api.job.JobPosition;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.engineapi.store.Operation;
 import wulan.replication.job.CursorRecord;
 import wulan.replication.job.JobBatchResolver;
 import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.testing.FlatDocumentProcessor;
+import wulan.replication.write.AttemptTable;
+import wulan.replication.write.PendingWrite;
+import wulan.replication.write.WriteCall;
+import wulan.replication.write.WriteResolver;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.MemoryPool;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.memory.MemoryPool;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.index.IndexMetadata;
 import wulan.state.job.Job;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** A new primary resumes the batch of a job of which a failover has kept only a part. */
 class JobResumptionTest {

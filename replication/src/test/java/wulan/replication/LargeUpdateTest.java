@@ -13,9 +13,9 @@ import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Limit;
-import wulan.runtime.MemoryPool;
 import wulan.runtime.ShardId;
-import wulan.state.IndexBlock;
+import wulan.runtime.memory.MemoryPool;
+import wulan.state.index.IndexBlock;
 
 /** A node that serves nothing else executes a request that exceeds its memory bounds. */
 final class LargeUpdateTest extends WriteTestBase {

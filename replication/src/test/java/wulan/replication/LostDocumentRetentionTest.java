@@ -8,7 +8,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.replication.ShardStore.Fault;
+import wulan.engineapi.store.ShardStore.Fault;
+import wulan.replication.recovery.RecoveryMessages;
 
 /** The files of a former replica have the last intact version of a document. */
 final class LostDocumentRetentionTest {

@@ -1,6 +1,7 @@
 package wulan.replication;
 
 import java.io.IOException;
+import wulan.engineapi.store.ShardStoreProvider;
 import wulan.replication.testing.MemoryStoreProvider;
 import wulan.replication.testing.ShardStoreContract;
 import wulan.replication.testing.StoreModel;

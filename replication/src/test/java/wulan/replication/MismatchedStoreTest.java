@@ -10,10 +10,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
 
 /** A node starts with its current WAL, and with an older store or none. */
 final class MismatchedStoreTest {

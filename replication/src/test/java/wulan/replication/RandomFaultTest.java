@@ -13,12 +13,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedNetwork;
-import wulan.state.ShardCopy;
+import wulan.state.shard.ShardCopy;
 
 /** Writes and reads one shard under random faults; {@code -Dwulan.seedCount} runs more seeds. */
 final class RandomFaultTest {

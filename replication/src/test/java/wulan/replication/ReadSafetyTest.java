@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
 import wulan.replication.ShardFixture.Reply;
+import wulan.replication.group.StreamMessage;
 import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.MaintenanceResponse;

@@ -1,10 +1,11 @@
 package wulan.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static wulan.replication.RecoveryBackpressure.BURST_OPERATION_COUNT;
-import static wulan.replication.RecoveryBackpressure.MAX_IDLE_TICKS;
+import static wulan.replication.recovery.RecoveryBackpressure.BURST_OPERATION_COUNT;
+import static wulan.replication.recovery.RecoveryBackpressure.MAX_IDLE_TICKS;
 
 import org.junit.jupiter.api.Test;
+import wulan.replication.recovery.RecoveryBackpressure;
 
 final class RecoveryBackpressureTest {
   private static final long LAST_SEQ_NO = 1_000_000;

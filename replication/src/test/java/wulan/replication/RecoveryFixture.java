@@ -12,22 +12,24 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
+import wulan.engineapi.store.Operation;
 import wulan.master.shard.ShardSupervisor;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.CopyStatsRequest;
 import wulan.replication.protocol.CopyStatsResponse;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.WriteRequest;
+import wulan.replication.recovery.RecoveryMessages;
 import wulan.replication.testing.StoreModel;
-import wulan.runtime.ByteChunk;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
-import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
-import wulan.state.Settings;
+import wulan.runtime.network.ByteChunk;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Rpc;
 import wulan.state.StateChange;
+import wulan.state.settings.Settings;
 
 /** Steps and measurements that the tests of recoveries and of retained files share. */
 final class RecoveryFixture {

@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.RefreshPolicy;
+import wulan.engineapi.store.StoreFile;
 import wulan.master.shard.ShardDescriptions;
 import wulan.master.shard.ShardSupervisor;
 import wulan.replication.ShardFixture.Reply;
@@ -24,18 +25,18 @@ import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
-import wulan.runtime.ByteChunk;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
-import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
+import wulan.runtime.network.ByteChunk;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Rpc;
 import wulan.simulation.SimulatedDisk;
-import wulan.state.Settings;
 import wulan.state.StateChange;
 import wulan.state.admin.CapacityReport;
+import wulan.state.settings.Settings;
 
 /** Restarts, catch-up, and damaged, full, empty and old disks. */
 final class RecoveryTest {

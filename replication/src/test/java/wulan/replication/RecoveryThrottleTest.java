@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
-import wulan.runtime.Lane;
+import wulan.replication.recovery.RateController;
+import wulan.replication.recovery.RecoveryThrottle;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
 import wulan.simulation.Simulation;
 
 /** The pauses tell latency that a recovery causes from latency that only coincides with it. */

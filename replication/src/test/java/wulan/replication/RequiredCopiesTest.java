@@ -13,7 +13,7 @@ import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.WriteResponse;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexSettings;
 
 /** No answer confirms a write that fewer copies hold than the client requires. */
 final class RequiredCopiesTest extends WriteTestBase {

@@ -7,29 +7,29 @@ import wulan.master.MasterContext;
 import wulan.master.shard.ShardSupervisor;
 import wulan.master.shard.WalWitnessAssigner;
 import wulan.master.shard.WalWitnessComponent;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
-import wulan.runtime.Request;
-import wulan.runtime.Rpc;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
+import wulan.runtime.network.Rpc;
+import wulan.runtime.task.Scheduler;
 import wulan.simulation.Simulation;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
 import wulan.state.MasterRequest;
-import wulan.state.NodeReport;
-import wulan.state.PutMappingRequest;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.PutMappingRequest;
+import wulan.state.node.NodeReport;
 
 /**
  * A master with the real {@link ShardSupervisor}, but no consensus, allocator or failure detector:
  * the test decides when nodes go offline and when states reach them.
  */
-final class ScriptedMaster implements MasterContext {
+public final class ScriptedMaster implements MasterContext {
   private final Scheduler scheduler;
   private final ShardSupervisor supervisor = new ShardSupervisor(this);
   private final WalWitnessAssigner witnessAssigner = new WalWitnessAssigner();
@@ -72,7 +72,7 @@ final class ScriptedMaster implements MasterContext {
   }
 
   /** Commits one batch. */
-  void commitBatch(Consumer<StateBuilder> batch) {
+  public void commitBatch(Consumer<StateBuilder> batch) {
     ClusterState state = getState();
     StateBuilder builder = new StateBuilder(state);
     batch.accept(builder);

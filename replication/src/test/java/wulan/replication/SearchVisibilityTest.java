@@ -12,15 +12,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.write.WriteItem;
 import wulan.replication.ShardFixture.Reply;
+import wulan.replication.group.StreamMessage;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
 import wulan.simulation.SimulatedNetwork;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexSettings;
 
 /** A search sees every acknowledged write, and no write that a failover discards. */
 final class SearchVisibilityTest {

@@ -14,6 +14,7 @@ import wulan.api.document.WriteOptions;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.CopyStatsRequest;
 import wulan.replication.protocol.GetRequest;
@@ -25,40 +26,40 @@ import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Request;
-import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
+import wulan.runtime.network.Rpc;
 import wulan.simulation.Simulation;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.StateChange;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** One shard on simulated data nodes, with a client that sends single attempts. */
-final class ShardFixture {
-  static final ShardId SHARD = new ShardId(new IndexUuid(7), 0);
+public final class ShardFixture {
+  public static final ShardId SHARD = new ShardId(new IndexUuid(7), 0);
   static final long TIMEOUT_NANOS = Nanos.ofSeconds(60);
 
   /** A request of this many items is sent as an import. */
   static final int IMPORT_ITEM_COUNT = 64;
 
   /** The outcome of a call, null until it arrives or if the transport fails. */
-  static final class Reply<T> {
+  public static final class Reply<T> {
     T value;
-    boolean done;
+    public boolean done;
   }
 
-  final Simulation simulation;
-  final ScriptedMaster master;
-  final List<DataNode> nodes = new ArrayList<>();
+  public final Simulation simulation;
+  public final ScriptedMaster master;
+  public final List<DataNode> nodes = new ArrayList<>();
   private final Rpc client;
   private long nextId = 1;
 
@@ -68,7 +69,7 @@ final class ShardFixture {
   /**
    * Starts three nodes, and a shard with copies on the first {@code copyCount}; node 0 is primary.
    */
-  ShardFixture(long seed, int copyCount) {
+  public ShardFixture(long seed, int copyCount) {
     simulation = new Simulation(seed);
     master = new ScriptedMaster(simulation);
     client = simulation.addMachine("client").startProcess().getLane(Lane.Kind.DATA).rpc();
@@ -80,7 +81,7 @@ final class ShardFixture {
     runForMillis(50);
   }
 
-  void createIndex(ShardId shardId, List<DataNode> holders) {
+  public void createIndex(ShardId shardId, List<DataNode> holders) {
     Mapping mapping =
         Mapping.EMPTY.mergePatch(
             Json.parseJson(toBytes("{'properties':{'value':{'type':'keyword'}}}")));
@@ -163,11 +164,11 @@ final class ShardFixture {
         : nodes.stream().filter(node -> node.getId().equals(copy.nodeId())).findAny().orElse(null);
   }
 
-  void waitUntil(BooleanSupplier condition) {
+  public void waitUntil(BooleanSupplier condition) {
     simulation.runUntil(condition, 2 * TIMEOUT_NANOS);
   }
 
-  void runForMillis(long millis) {
+  public void runForMillis(long millis) {
     simulation.runFor(Nanos.ofMillis(millis));
   }
 
@@ -186,7 +187,7 @@ final class ShardFixture {
     return nextId++;
   }
 
-  Reply<WriteResponse.Outcome> startWrite(DataNode node, WriteItem... items) {
+  public Reply<WriteResponse.Outcome> startWrite(DataNode node, WriteItem... items) {
     return startWrite(
         node, createRequestId(), RefreshPolicy.NONE, createAttempt(node, 1, -1, items));
   }
@@ -219,7 +220,8 @@ final class ShardFixture {
   }
 
   /** Sends one request with {@code item} for each of {@code shardIds}. */
-  Reply<WriteResponse> startWriteToShards(DataNode node, List<ShardId> shardIds, WriteItem item) {
+  public Reply<WriteResponse> startWriteToShards(
+      DataNode node, List<ShardId> shardIds, WriteItem item) {
     ClusterState state = getKnownState(node);
     List<WriteRequest.Shard> shards =
         shardIds.stream()
@@ -241,7 +243,7 @@ final class ShardFixture {
         response -> response);
   }
 
-  List<WriteResult> writeItems(WriteItem... items) {
+  public List<WriteResult> writeItems(WriteItem... items) {
     waitUntil(() -> findPrimary() != null);
     return getResults(awaitReply(startWrite(findPrimary(), items)));
   }
@@ -328,7 +330,7 @@ final class ShardFixture {
     return ((WriteResponse.Completed) outcome).results();
   }
 
-  static WriteItem createIndexItem(String id, String value) {
+  public static WriteItem createIndexItem(String id, String value) {
     return createItem(id, new WriteItem.Index(toSource(value)));
   }
 

@@ -12,20 +12,21 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import wulan.replication.ShardStore.Fault;
+import wulan.engineapi.store.ShardStore.Fault;
+import wulan.engineapi.store.StoreRefusedException;
 import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.testing.MemoryStore;
 import wulan.replication.testing.MemoryStore.InjectedFailure;
 import wulan.replication.testing.StoreModel;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
+import wulan.runtime.disk.CorruptDataException;
 import wulan.simulation.SimulatedDisk;
-import wulan.state.ShardRouting;
+import wulan.state.shard.ShardRouting;
 
 /** What a refusal, a transient failure and corruption each do to a copy and its files. */
 final class StoreFailureTest {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.replication.protocol.MaintenanceRequest;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexSettings;
 
 /** Tombstones age by the shard's elapsed time, and by no other clock. */
 final class TombstoneExpiryTest extends WriteTestBase {

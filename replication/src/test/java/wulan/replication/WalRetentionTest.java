@@ -8,13 +8,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
+import wulan.engineapi.store.ShardStore;
 import wulan.replication.log.ShardLog;
 import wulan.replication.protocol.WriteRequest;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
 
 class WalRetentionTest {
   private final ShardFixture fixture = new ShardFixture(1, 2);

@@ -12,7 +12,7 @@ import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.MaintenanceResponse;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.NodeRuntime;
-import wulan.state.IndexBlock;
+import wulan.state.index.IndexBlock;
 
 /** A primary enforces blocks, and a shard that has drained does not change. */
 final class WriteBlockTest extends WriteTestBase {

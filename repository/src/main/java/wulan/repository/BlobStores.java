@@ -21,12 +21,12 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
-import wulan.coordinator.repository.BlobStore;
 import wulan.runtime.WulanException;
-import wulan.state.Setting;
-import wulan.state.Settings;
+import wulan.snapshot.repository.BlobStore;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.RepositoryDefinition;
+import wulan.state.settings.Setting;
+import wulan.state.settings.Settings;
 
 /** Checks the settings of {@code fs} and {@code s3} repositories, and opens them. Thread-safe. */
 public final class BlobStores implements BlobStore.Factory {

@@ -21,9 +21,9 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.repository.BlobStore;
-import wulan.coordinator.repository.RepositoryFormat;
-import wulan.runtime.CorruptDataException;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.snapshot.repository.BlobStore;
+import wulan.snapshot.repository.RepositoryFormat;
 
 /**
  * A repository in a directory that all nodes share, such as an NFS mount.

@@ -20,7 +20,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import wulan.coordinator.repository.BlobStore;
+import wulan.snapshot.repository.BlobStore;
 
 /**
  * A repository in an S3 bucket. A register is an object, and its tag is the object's ETag.

@@ -24,9 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.coordinator.repository.BlobStore;
-import wulan.state.Settings;
+import wulan.snapshot.repository.BlobStore;
 import wulan.state.backup.RepositoryDefinition;
+import wulan.state.settings.Settings;
 
 /**
  * The contract of {@link BlobStore}. The {@code s3} cases run when {@code bin/test-s3} has started

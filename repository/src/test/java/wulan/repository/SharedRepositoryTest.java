@@ -19,19 +19,19 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import wulan.coordinator.repository.Repository;
-import wulan.coordinator.repository.RepositorySweep;
-import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.NodeId;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
+import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.RepositorySweep;
+import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.ClusterState;
-import wulan.state.Settings;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.ShardOutcome;
+import wulan.state.settings.Settings;
 
 /** Two clusters write to one repository, and delete each other's snapshots. */
 class SharedRepositoryTest {

@@ -10,16 +10,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.coordinator.repository.MountCheck;
-import wulan.coordinator.repository.Repository;
-import wulan.coordinator.repository.RepositoryRoot;
 import wulan.runtime.codec.FormatVersions;
+import wulan.snapshot.repository.MountCheck;
+import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.RepositoryRoot;
 import wulan.state.ClusterState;
-import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.backup.BackupChange;
 import wulan.state.backup.RepositoryDefinition;
+import wulan.state.settings.Settings;
 
 /**
  * A repository that release 0.2.0 has registered, so that it has no marker and no recorded root.

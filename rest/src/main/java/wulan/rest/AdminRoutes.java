@@ -33,8 +33,8 @@ import wulan.rest.indices.PutIndexSettingsHandler;
 import wulan.rest.indices.PutMappingHandler;
 import wulan.rest.indices.TemplateRoutes;
 import wulan.rest.indices.UpdateAliasesHandler;
-import wulan.state.FinalizeUpgradeRequest;
-import wulan.state.Template;
+import wulan.state.admin.FinalizeUpgradeRequest;
+import wulan.state.index.Template;
 
 /** The endpoints that manage indices and the cluster. */
 public final class AdminRoutes {

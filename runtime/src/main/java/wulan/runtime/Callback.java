@@ -1,6 +1,7 @@
 package wulan.runtime;
 
 import java.util.function.Consumer;
+import wulan.runtime.task.Scheduler;
 
 /** Receives the outcome of an asynchronous call. Exactly one method is called, exactly once. */
 public interface Callback<T> {

@@ -1,6 +1,7 @@
 package wulan.runtime;
 
 import java.util.concurrent.TimeUnit;
+import wulan.runtime.task.Scheduler;
 
 /** Durations as {@code long} nanoseconds, the unit of {@link Scheduler}. */
 public final class Nanos {

@@ -1,5 +1,7 @@
 package wulan.runtime;
 
+import wulan.runtime.network.NodeAddress;
+
 /**
  * One run of one node process.
  *

@@ -1,6 +1,12 @@
 package wulan.runtime;
 
 import java.io.UncheckedIOException;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.runtime.task.PriorityExecutor;
+import wulan.runtime.task.Scheduler;
 
 /**
  * Everything that a node's deterministic modules use of the outside world. Components are

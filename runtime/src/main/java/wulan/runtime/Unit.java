@@ -1,6 +1,7 @@
 package wulan.runtime;
 
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
 
 /** The result of a call that returns no value. */
 @TypeId(107)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import wulan.runtime.task.BlockingExecutor;
 
 /** An expected failure of a request, without a stack trace. Any other exception is a defect. */
 public final class WulanException extends RuntimeException {

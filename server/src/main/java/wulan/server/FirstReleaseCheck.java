@@ -13,10 +13,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import wulan.master.service.StoredState;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 import wulan.server.runtime.DataDirectory;
 import wulan.server.runtime.FileDisk;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** Keeps a directory of release 0.1.0 unconverted while its cluster still runs that release. */
 final class FirstReleaseCheck {

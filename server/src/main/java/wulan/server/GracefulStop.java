@@ -14,20 +14,20 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.coordinator.NodeServices;
 import wulan.master.service.MasterService;
+import wulan.node.NodeServices;
 import wulan.rest.http.ActiveRequests;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
-import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterClient;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
+import wulan.state.node.MarkShuttingDownRequest;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
 
 /**
  * The steps between SIGTERM and exit. Each waits a bounded time, and skipping one loses no data.

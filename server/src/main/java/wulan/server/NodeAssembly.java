@@ -7,10 +7,10 @@ import java.io.IOException;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.NodeServices;
 import wulan.coordinator.cluster.ClusterService;
-import wulan.coordinator.job.SearchTaskService;
 import wulan.coordinator.search.SearchCoordinator;
+import wulan.dsl.aggregation.BucketLabels;
+import wulan.dsl.query.QueryParser;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SchemaTextAnalyzer;
 import wulan.engine.document.SchemaValidator;
@@ -19,34 +19,34 @@ import wulan.engine.document.StoredFields;
 import wulan.engine.search.LuceneNodeSearcher;
 import wulan.engine.search.SourceMatcher;
 import wulan.engine.store.LuceneStoreProvider;
+import wulan.jobs.SearchTaskService;
 import wulan.master.service.MasterService;
+import wulan.node.NodeServices;
 import wulan.replication.ReplicationOptions;
 import wulan.replication.ReplicationService;
 import wulan.repository.BlobStores;
 import wulan.rest.AdminRoutes;
 import wulan.rest.admin.AdminContext;
-import wulan.rest.aggregation.AggregationWriter;
 import wulan.rest.cat.CatRoutes;
 import wulan.rest.document.AnalyzeHandler;
 import wulan.rest.document.DocumentRoutes;
 import wulan.rest.http.RestRouter;
 import wulan.rest.job.JobRoutes;
-import wulan.rest.query.QueryParser;
 import wulan.rest.search.SearchRoutes;
 import wulan.rest.security.CredentialRoutes;
 import wulan.rest.snapshot.SnapshotRoutes;
 import wulan.rest.ui.StatusPageRoutes;
-import wulan.runtime.Lane;
 import wulan.runtime.Limit;
-import wulan.runtime.NodeMemory;
+import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.network.Lane;
 import wulan.server.metrics.NodeMetrics;
 import wulan.server.runtime.FileDisk;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.server.security.SecurityDirectory;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
 
 /** Connects a node's deterministic modules to Lucene and to the REST routes. */
 final class NodeAssembly implements Closeable {
@@ -96,7 +96,7 @@ final class NodeAssembly implements Closeable {
                 MasterService.DEFAULT_ENTRIES_PER_SNAPSHOT,
                 new SchemaValidator(schemas, QueryParser::parseQuery),
                 QueryParser::parseQuery,
-                AggregationWriter.KEY_FORMATTER,
+                BucketLabels::formatKey,
                 memory.getCoordinatedWriteBytes(),
                 new BlobStores(options.repositoryPath),
                 storage));

@@ -15,9 +15,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.NodeMemory;
 import wulan.runtime.Units;
+import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.network.NodeAddress;
 import wulan.server.security.SecurityDirectory;
 import wulan.state.ClusterState;
 

@@ -25,9 +25,9 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.LoggerFactory;
 import wulan.rest.security.CredentialGuard;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.NodeMemory;
 import wulan.runtime.Unit;
+import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.network.NodeAddress;
 import wulan.server.security.CertificateAuthority;
 import wulan.server.security.SecurityDirectory;
 

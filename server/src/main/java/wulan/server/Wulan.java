@@ -13,9 +13,9 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 import wulan.bench.BenchCommand;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.Release;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.NodeAddress;
 import wulan.server.admin.AdminCommand;
 import wulan.server.launcher.ClusterCommand;
 

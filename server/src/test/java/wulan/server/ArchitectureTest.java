@@ -18,15 +18,28 @@ class ArchitectureTest {
       List.of(
           List.of("runtime"),
           List.of("state", "api"),
-          List.of("consensus", "wal"),
-          List.of("master", "replication"),
-          List.of("coordinator"),
-          List.of("rest", "transport", "repository", "engine", "bench"),
+          List.of("consensus", "wal", "engineapi", "dsl"),
+          List.of("master", "replication", "engine"),
+          List.of("coordinator", "snapshot"),
+          List.of("jobs"),
+          List.of("node"),
+          List.of("rest", "transport", "repository", "bench"),
           List.of("server"));
 
   private static final String[] DETERMINISTIC_PACKAGES =
       toPackages(
-          Stream.of("state", "api", "consensus", "wal", "master", "replication", "coordinator"));
+          Stream.of(
+              "state",
+              "api",
+              "consensus",
+              "wal",
+              "master",
+              "replication",
+              "coordinator",
+              "engineapi",
+              "snapshot",
+              "jobs",
+              "node"));
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -55,6 +68,16 @@ class ArchitectureTest {
             .check(CLASSES);
       }
     }
+  }
+
+  @Test
+  void onlyTheServerImportsTheEngine() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages("wulan.engine..", "wulan.server..")
+        .should()
+        .dependOnClassesThat(resideInAnyPackage("wulan.engine.."))
+        .check(CLASSES);
   }
 
   @Test

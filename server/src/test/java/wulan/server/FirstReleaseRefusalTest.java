@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 import wulan.server.formats.FixtureCluster;
 
 class FirstReleaseRefusalTest {

@@ -15,10 +15,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.runtime.IndexUuid;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** {@code _reindex} with {@code swap_alias}, through HTTP on three nodes. */
 class LiveReindexTest {

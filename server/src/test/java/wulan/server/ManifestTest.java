@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import wulan.runtime.NodeMemory;
 import wulan.runtime.Units;
+import wulan.runtime.memory.NodeMemory;
 import wulan.server.launcher.ClusterOptions;
 import wulan.server.launcher.Manifest;
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 
 class OptionDefaultsTest {
   @TempDir Path directory;

@@ -37,14 +37,14 @@ import wulan.bench.workload.Zipf;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.ShardSnapshot;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /**
  * Measures shard stores alone, on the load generator's listings. Each update is a lookup, an apply

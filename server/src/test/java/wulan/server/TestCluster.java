@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine;
 import wulan.runtime.Json;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 import wulan.server.launcher.NodeClient;
 import wulan.server.launcher.NodeProcess;
 

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
 
 /** An in-memory disk that tracks what has been synced, and injects faults. */
 public final class SimulatedDisk {

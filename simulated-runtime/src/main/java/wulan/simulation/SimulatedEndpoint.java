@@ -9,12 +9,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
-import wulan.runtime.Network;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Network;
+import wulan.runtime.network.NodeAddress;
 
 /** One lane of one process on the {@link SimulatedNetwork}. */
 final class SimulatedEndpoint implements Network {

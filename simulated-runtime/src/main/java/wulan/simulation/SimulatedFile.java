@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import wulan.runtime.DiskFile;
+import wulan.runtime.disk.DiskFile;
 
 /** A file's cached content, with the durable content of each block that differs from it. */
 final class SimulatedFile implements DiskFile {

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Cancellable;
-import wulan.runtime.Scheduler;
+import wulan.runtime.task.Scheduler;
 
 /**
  * One event loop of a process. Its tasks wait, in order, while it or the process is stalled, and

@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 
 /** A machine with a disk and clocks, on which at most one process runs. */
 public final class SimulatedMachine {

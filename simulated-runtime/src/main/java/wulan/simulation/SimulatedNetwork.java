@@ -5,14 +5,14 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import wulan.runtime.BootRecord;
 import wulan.runtime.Cancellable;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.disk.BootRecord;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.NodeAddress;
 
 /** Carries messages between machines, with partitions, delay, loss, repetition and reordering. */
 public final class SimulatedNetwork {

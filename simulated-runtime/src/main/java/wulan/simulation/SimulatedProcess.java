@@ -8,18 +8,18 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.Disk;
 import wulan.runtime.Ids;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.PriorityExecutor;
-import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.runtime.task.PriorityExecutor;
+import wulan.runtime.task.Scheduler;
 
 /** One run of a node. Its events are dropped when it stops. */
 final class SimulatedProcess implements NodeRuntime {

@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.NodeAddress;
 
 /**
  * Virtual time and one queue of events for any number of machines, on the calling thread. The seed

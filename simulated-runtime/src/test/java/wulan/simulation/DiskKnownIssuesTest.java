@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.runtime.NodeFormat;
+import wulan.runtime.disk.NodeFormat;
 
 class DiskKnownIssuesTest {
   @Test

@@ -8,9 +8,9 @@ import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
-import wulan.runtime.DiskReserve;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
+import wulan.runtime.disk.DiskReserve;
 
 /** A copy-on-write disk is full, and has a reserve of two files. */
 class DiskReserveTest {

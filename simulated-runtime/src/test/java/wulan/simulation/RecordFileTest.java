@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import wulan.runtime.RecordFile;
+import wulan.runtime.disk.RecordFile;
 
 class RecordFileTest {
   record Counter(long value) {}

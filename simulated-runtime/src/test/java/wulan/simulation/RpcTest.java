@@ -6,14 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Request;
-import wulan.runtime.Rpc;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Request;
+import wulan.runtime.network.Rpc;
 
 /** Lost messages and partial partitions, which no disconnect reports. */
 class RpcTest {

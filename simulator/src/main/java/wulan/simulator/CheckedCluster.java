@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.api.document.WriteOptions;
-import wulan.coordinator.search.Preference;
+import wulan.coordinator.search.routing.Preference;
 import wulan.replication.ReplicationService;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
@@ -35,15 +35,15 @@ import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.NodeSupervisor;
 import wulan.simulator.history.ClientHistory;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexState;
-import wulan.state.RetainedFiles;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
+import wulan.state.node.RetainedFiles;
+import wulan.state.settings.ClusterSettings;
 import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * A simulated cluster with its clients and checks. Random runs and scripted scenarios both use it.

@@ -15,7 +15,7 @@ import wulan.master.protocol.Publication;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterHealth;
@@ -24,8 +24,8 @@ import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
 
 /**
  * Takes a large cluster in three zones through its life cycle and its large failures. Each phase

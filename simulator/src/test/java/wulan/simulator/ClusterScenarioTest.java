@@ -12,15 +12,15 @@ import org.junit.jupiter.api.Test;
 import wulan.api.document.WriteOptions;
 import wulan.api.search.SearchResponse;
 import wulan.api.write.RefreshPolicy;
-import wulan.coordinator.search.Preference;
+import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.Cancellable;
-import wulan.runtime.Disk;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedNetwork;
 import wulan.simulation.Simulation;
@@ -32,9 +32,9 @@ import wulan.simulator.fault.MessageKinds;
 import wulan.simulator.history.SearchCall;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
 
 /**
  * Scripted failures that need the whole cluster. Each test ends with all checks of a random run.

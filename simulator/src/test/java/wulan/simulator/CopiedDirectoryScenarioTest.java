@@ -7,18 +7,18 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.document.WriteOptions;
 import wulan.api.write.WriteResult;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
+import wulan.runtime.network.Lane;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
 
 /** A copy of the directory of a shard's only holder starts at another address. */
 class CopiedDirectoryScenarioTest {

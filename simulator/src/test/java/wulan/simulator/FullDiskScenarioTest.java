@@ -12,8 +12,8 @@ import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
 
 /** A whole cluster whose data nodes have no free byte. */
 class FullDiskScenarioTest {

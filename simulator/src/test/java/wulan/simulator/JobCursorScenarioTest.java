@@ -12,9 +12,9 @@ import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.query.Query;
 import wulan.api.write.WriteItem;
-import wulan.coordinator.job.JobAction;
-import wulan.coordinator.job.JobParameters;
 import wulan.coordinator.search.SearchScope;
+import wulan.jobs.JobAction;
+import wulan.jobs.JobParameters;
 import wulan.replication.job.CursorRecord;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
@@ -22,9 +22,9 @@ import wulan.runtime.ShardId;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
 import wulan.state.job.Job;
+import wulan.state.settings.Settings;
 
 /** The size of the records that hold the cursors of jobs. */
 class JobCursorScenarioTest {

@@ -21,15 +21,15 @@ import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.MessageKinds;
 import wulan.simulator.history.WriteCall;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
-import wulan.state.ForgetNodeRequest;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
 import wulan.state.MasterClient;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.node.ForgetNodeRequest;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * A primary crashes while its last replica leaves the in-sync set, and restarts on a disk image

@@ -10,8 +10,8 @@ import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.state.ClusterState;
-import wulan.state.CreateIndexRequest;
-import wulan.state.Settings;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.settings.Settings;
 
 /** The only copy of a new shard is assigned to a process that has died. */
 class NewShardScenarioTest {

@@ -23,12 +23,12 @@ import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
-import wulan.state.ForgetNodeRequest;
-import wulan.state.IndexMetadata;
 import wulan.state.MasterClient;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.node.ForgetNodeRequest;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 import wulan.state.witness.WalWitnesses;
 
 /**

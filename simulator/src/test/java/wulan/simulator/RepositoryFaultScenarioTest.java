@@ -11,10 +11,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.coordinator.repository.Repository;
-import wulan.coordinator.repository.SnapshotEntry;
-import wulan.coordinator.snapshot.RestoreSpec;
-import wulan.coordinator.snapshot.SnapshotService;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Ids;
@@ -29,17 +25,21 @@ import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.SnapshotEntry;
+import wulan.snapshot.service.RestoreSpec;
+import wulan.snapshot.service.SnapshotService;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexState;
 import wulan.state.MasterRequest;
-import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.SnapshotSpec;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexState;
+import wulan.state.settings.Settings;
 
 /** Snapshots and restores while a repository is unavailable or stalled, or a disk is full. */
 class RepositoryFaultScenarioTest {

@@ -11,10 +11,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.WriteOptions;
-import wulan.coordinator.NodeServices;
 import wulan.coordinator.cluster.ClusterService;
 import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.Leases;
+import wulan.node.NodeServices;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -30,10 +30,10 @@ import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.MessageKinds;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
-import wulan.state.ShardRouting;
 import wulan.state.admin.MoveCopyRequest;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardRouting;
 
 /** Planned stops, moves and restarts. Each test ends with all checks of a random run. */
 class RestartScenarioTest {

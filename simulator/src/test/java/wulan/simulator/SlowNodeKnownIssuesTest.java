@@ -8,12 +8,12 @@ import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedNode;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
 
 class SlowNodeKnownIssuesTest {
   private final CheckedCluster checked =

@@ -11,10 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Cancellable;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulation.CpuModel;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.SimulatedNetwork;
@@ -25,9 +25,9 @@ import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.NodeInfo;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
 
 /**
  * Late, slow and failed nodes under steady writes, with 48 shards of two copies on twelve data

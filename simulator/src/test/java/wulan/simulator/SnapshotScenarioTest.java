@@ -13,8 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.coordinator.repository.Repository;
-import wulan.coordinator.repository.SnapshotEntry;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
@@ -24,16 +22,18 @@ import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
-import wulan.state.Settings;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
 
 /** Schedules, retention and the verification of repositories, in a whole cluster. */
 class SnapshotScenarioTest {

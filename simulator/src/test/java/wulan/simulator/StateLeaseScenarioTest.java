@@ -14,7 +14,7 @@ import wulan.api.document.WriteOptions;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchResponse;
 import wulan.api.write.WriteResult;
-import wulan.coordinator.search.Preference;
+import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
@@ -29,12 +29,12 @@ import wulan.simulator.fault.MessageKinds;
 import wulan.simulator.history.SearchCall;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
-import wulan.state.ForgetNodeRequest;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.node.ForgetNodeRequest;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * When a copy answers searches, with one shard of two copies on five data nodes. Each test ends

@@ -10,10 +10,10 @@ import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** Sends writes at a fixed rate to one index, and records their latencies and the evictions. */
 final class SteadyLoad {

@@ -17,10 +17,10 @@ import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Json;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.network.Lane;
 import wulan.simulation.SimulatedNetwork;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
@@ -29,13 +29,13 @@ import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.fault.MessageKinds;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
-import wulan.state.Settings;
-import wulan.state.ShardRouting;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.admin.MoveCopyRequest;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Blocks, relocations and retried bulk items in a whole cluster. Each test ends with all checks of

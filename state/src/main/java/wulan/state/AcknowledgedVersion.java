@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
-import wulan.runtime.Scheduler;
+import wulan.runtime.task.Scheduler;
 
 /**
  * The highest state version that this node knows to be acknowledged: no node serves clients from an

@@ -15,7 +15,14 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.backup.BackupState;
+import wulan.state.encoding.MappingPool;
+import wulan.state.index.IndexState;
+import wulan.state.index.Template;
 import wulan.state.job.JobTable;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardRouting;
 
 /**
  * One immutable version of the cluster state. Versions share their unchanged parts.

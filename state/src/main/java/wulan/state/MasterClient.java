@@ -1,9 +1,9 @@
 package wulan.state;
 
 import wulan.runtime.Callback;
-import wulan.runtime.Message;
 import wulan.runtime.NodeId;
-import wulan.runtime.Request;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
 
 /** Sends requests to whichever master is elected, retrying across elections. Data loop only. */
 public interface MasterClient {

@@ -23,10 +23,17 @@ import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.backup.BackupChange;
 import wulan.state.backup.BackupState;
+import wulan.state.encoding.MappingPool;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
+import wulan.state.index.Template;
 import wulan.state.job.Job;
 import wulan.state.job.JobTable;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardRouting;
 
 /** Applies changes to a state one at a time and records them. Not thread-safe. */
 public final class StateBuilder {

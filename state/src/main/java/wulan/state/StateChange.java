@@ -9,9 +9,14 @@ import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.backup.BackupChange;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.Template;
 import wulan.state.job.Job;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardRouting;
 
 /** One step of a {@link StateDelta}. */
 public sealed interface StateChange {

@@ -9,6 +9,7 @@ import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.UnsupportedFormatException;
+import wulan.state.encoding.StateEncoding;
 
 /**
  * The committed step from {@code version - 1}, whose hash is {@code previousHash}, to {@code

@@ -14,8 +14,15 @@ import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.state.backup.BackupChange;
+import wulan.state.encoding.StateEncoding;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
+import wulan.state.index.Template;
 import wulan.state.job.Job;
 import wulan.state.mapping.Mapping;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardRouting;
 
 /** A whole cluster state in a form that can be encoded. Each distinct mapping is stored once. */
 public record StateSnapshot(

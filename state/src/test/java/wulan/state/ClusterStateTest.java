@@ -22,12 +22,18 @@ import org.junit.jupiter.api.Test;
 import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.network.NodeAddress;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 class ClusterStateTest {
   private static final JsonNode MAPPING =

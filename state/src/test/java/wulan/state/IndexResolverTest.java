@@ -16,7 +16,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.IndexUuid;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 class IndexResolverTest {
   private static final JsonNode CHEAP = TextNode.valueOf("cheap");

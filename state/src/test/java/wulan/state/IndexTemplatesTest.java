@@ -10,7 +10,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexTemplates;
+import wulan.state.index.Template;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** The layers of templates and of a create request are merged as mappings. */
 class IndexTemplatesTest {

@@ -5,8 +5,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.CorruptedFrameException;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.ByteChunk;
-import wulan.runtime.Rpc;
+import wulan.runtime.network.ByteChunk;
+import wulan.runtime.network.Rpc;
 
 /**
  * The frame of a reply that consists of a {@link ByteChunk}, which bypasses the codec and the heap:

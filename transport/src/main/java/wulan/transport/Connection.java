@@ -13,13 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.BootRecord;
-import wulan.runtime.ByteChunk;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
-import wulan.runtime.Rpc;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
@@ -28,6 +23,11 @@ import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.UnsupportedFormatException;
+import wulan.runtime.disk.BootRecord;
+import wulan.runtime.network.ByteChunk;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Rpc;
 
 /** One TCP connection: decodes what arrives, and gathers what is sent into few socket writes. */
 final class Connection extends ByteToMessageDecoder {

@@ -4,11 +4,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import wulan.runtime.Message;
-import wulan.runtime.Network;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Network;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.task.Scheduler;
 
 /**
  * Lets one loop use a lane whose encoding, decoding, TLS and socket calls run on another, so that

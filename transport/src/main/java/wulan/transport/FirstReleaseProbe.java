@@ -6,8 +6,8 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.Lane;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 
 /**
  * Recognizes a running node of release 0.1.0, which cannot form a cluster with later releases. Such

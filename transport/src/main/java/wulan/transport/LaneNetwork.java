@@ -19,16 +19,16 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
-import wulan.runtime.Lane;
 import wulan.runtime.Limit;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
-import wulan.runtime.Network;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Network;
+import wulan.runtime.network.NodeAddress;
 
 /** The connections of one lane. Everything here runs on the lane's event loop. */
 public final class LaneNetwork implements Network {

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
+import wulan.runtime.task.Scheduler;
 
 /** A {@link Scheduler} on the Netty event loop that also serves its lanes' sockets. */
 public final class LoopScheduler implements Scheduler {

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.Lane;
+import wulan.runtime.network.Lane;
 
 /**
  * Reads the first bytes of an accepted connection (magic, 4 bytes; protocol version, 1; lane, 1)

@@ -8,10 +8,10 @@ import io.netty.channel.ChannelInitializer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Function;
-import wulan.runtime.Lane;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.NodeFormat;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 
 /**
  * A node's transport port, and a {@link Network} for each lane.

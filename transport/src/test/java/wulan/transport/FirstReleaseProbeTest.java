@@ -7,7 +7,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import org.junit.jupiter.api.Test;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 
 class FirstReleaseProbeTest {
   @Test

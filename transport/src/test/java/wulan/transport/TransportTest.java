@@ -26,18 +26,18 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import wulan.runtime.ByteChunk;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
-import wulan.runtime.Request;
-import wulan.runtime.Rpc;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.ByteChunk;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Request;
+import wulan.runtime.network.Rpc;
 import wulan.simulation.Simulation;
 
 class TransportTest {

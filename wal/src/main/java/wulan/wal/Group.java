@@ -5,9 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.CorruptDataException;
-import wulan.runtime.DiskFile;
 import wulan.runtime.codec.UnsupportedFormatException;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.disk.DiskFile;
 
 /**
  * The records that share one fsync, in their stored layout (big-endian):

@@ -6,8 +6,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
 
 /**
  * The log's files: segments by sequence number, and a spare with allocated blocks, so that an fsync

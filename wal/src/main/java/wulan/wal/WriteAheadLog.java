@@ -12,16 +12,16 @@ import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
-import wulan.runtime.DiskFile;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.UnsupportedFormatException;
+import wulan.runtime.disk.DiskFile;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.runtime.task.Scheduler;
 
 /**
  * A node's append-only log of opaque records, with group commit. It belongs to the data loop,

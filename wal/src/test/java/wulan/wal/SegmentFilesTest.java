@@ -8,8 +8,8 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
 import wulan.simulation.SimulatedDisk;
 
 class SegmentFilesTest {

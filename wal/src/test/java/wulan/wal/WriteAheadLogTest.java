@@ -13,9 +13,9 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.runtime.CorruptDataException;
-import wulan.runtime.Disk;
 import wulan.runtime.Nanos;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.disk.Disk;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
 

@@ -15,7 +15,7 @@ import wulan.api.aggregation.AggregationResult.TermBuckets;
 import wulan.api.aggregation.AggregationType.Terms;
 import wulan.api.aggregation.HashedCounts.Partition;
 import wulan.runtime.Limit;
-import wulan.runtime.ResponseBudget;
+import wulan.runtime.memory.ResponseBudget;
 
 /**
  * Computes {@code sum_other_doc_count} for a {@code min_doc_count} above 1 if the nodes omit more

@@ -5,8 +5,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.ResultSizes;
-import wulan.runtime.Message;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
 
 /**
  * The answer to a search. Every shard is either fully included or listed in {@code failures}.

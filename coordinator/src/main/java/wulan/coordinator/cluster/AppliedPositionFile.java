@@ -4,14 +4,14 @@ import java.io.IOException;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.CorruptDataException;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.RecordFile;
-import wulan.runtime.Scheduler;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.disk.RecordFile;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.runtime.task.Scheduler;
 import wulan.state.StateLineage;
 
 /**

@@ -10,18 +10,18 @@ import wulan.consensus.MarkStore;
 import wulan.master.protocol.Leases;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
-import wulan.runtime.Lane;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
-import wulan.state.BootSummary;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
-import wulan.state.NodeInfo;
-import wulan.state.NodeReport;
-import wulan.state.Ping;
-import wulan.state.RecordShutdownRequest;
+import wulan.state.node.BootSummary;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.NodeReport;
+import wulan.state.node.Ping;
+import wulan.state.node.RecordShutdownRequest;
 
 /**
  * The part of the control plane that runs on every node, masters included. Heartbeats and leases

@@ -1,7 +1,7 @@
 package wulan.coordinator.cluster;
 
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 
 /**
  * One node's figures about the cluster state. Counters start at 0 with the process.

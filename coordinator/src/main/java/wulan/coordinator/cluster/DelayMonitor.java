@@ -4,12 +4,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import wulan.master.protocol.Leases;
-import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
-import wulan.state.NodeReport;
+import wulan.state.node.NodeReport;
 
 /**
  * Measures how long work waits for this node's data loop and for its disk, for the heartbeats and

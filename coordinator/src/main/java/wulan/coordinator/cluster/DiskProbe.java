@@ -3,14 +3,14 @@ package wulan.coordinator.cluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import wulan.runtime.Callback;
-import wulan.runtime.DiskFile;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
+import wulan.runtime.disk.DiskFile;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterView;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /**
  * Syncs a small file once a second while this node is marked as slow. Such a node loses its copies,

@@ -12,13 +12,13 @@ import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Ids;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /**
  * Finds the master, sends it heartbeats, turns its replies into the state lease, and joins. Control

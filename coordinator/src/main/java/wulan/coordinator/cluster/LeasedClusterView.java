@@ -11,12 +11,12 @@ import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
-import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
-import wulan.state.NodeInfo;
 import wulan.state.StateChange;
+import wulan.state.node.NodeInfo;
 
 /** The applied state and the state lease, as the data loop sees them. */
 final class LeasedClusterView implements ClusterView {

@@ -7,14 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.state.ClusterSettings;
+import wulan.runtime.network.Lane;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.Ping;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.Ping;
+import wulan.state.settings.ClusterSettings;
 
 /**
  * Measures the delay of a data node's own link, as that of retransmissions. A late heartbeat can be

@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /**
  * Tells this node's masters from processes on copies of their data directories, which know the

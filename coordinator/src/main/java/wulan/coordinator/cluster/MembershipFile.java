@@ -9,12 +9,12 @@ import java.util.Queue;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.RecordFile;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.Since;
-import wulan.state.BootSummary;
+import wulan.runtime.disk.RecordFile;
+import wulan.runtime.network.Lane;
+import wulan.state.node.BootSummary;
 
 /**
  * The cluster that this data directory belongs to, and how far each recent process has written to

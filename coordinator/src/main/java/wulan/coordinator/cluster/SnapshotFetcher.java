@@ -7,12 +7,12 @@ import org.slf4j.LoggerFactory;
 import wulan.master.protocol.FetchSnapshot;
 import wulan.master.protocol.Publication;
 import wulan.master.protocol.SnapshotCodec;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.BlockingExecutor;
 import wulan.state.ClusterState;
 
 /** Downloads and decodes one snapshot at a time. State loop only. */

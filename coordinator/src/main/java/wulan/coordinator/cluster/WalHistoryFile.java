@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.runtime.CorruptDataException;
-import wulan.runtime.Disk;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.RecordFile;
-import wulan.state.BootSummary;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.RecordFile;
+import wulan.state.node.BootSummary;
 
 /**
  * Remembers to which WAL each earlier process wrote, once a node has started with more than one, as

@@ -3,18 +3,18 @@ package wulan.coordinator.cluster;
 import java.util.Map;
 import java.util.TreeMap;
 import wulan.master.protocol.Leases;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
 import wulan.state.StateLineage;
+import wulan.state.node.NodeInfo;
 
 /**
  * Renews the state lease without a master, and answers other nodes' polls. Control loop only.

@@ -3,8 +3,8 @@ package wulan.coordinator.document;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
+import wulan.runtime.task.Scheduler;
 
 /**
  * The commit points that this node has recently learned from primaries. Every operation of a write

@@ -1,8 +1,8 @@
 package wulan.coordinator.document;
 
 import java.util.Set;
-import wulan.runtime.Rpc;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.Rpc;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterView;
 
 /** What the dispatches of one node share. {@code activeDispatches} are told of each new state. */

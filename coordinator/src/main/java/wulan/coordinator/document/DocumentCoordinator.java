@@ -14,19 +14,19 @@ import wulan.replication.protocol.MaintenanceRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexResolver;
 import wulan.state.MasterClient;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexResolver;
 
 /**
  * Routes writes and gets to their primaries, and retries them across failovers. Data loop only.

@@ -2,15 +2,15 @@ package wulan.coordinator.document;
 
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
-import wulan.runtime.Message;
 import wulan.runtime.NodeId;
-import wulan.runtime.Request;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.IndexBlock;
 
 /**
  * The master client for clients' metadata changes. A change that blocks writes counts as

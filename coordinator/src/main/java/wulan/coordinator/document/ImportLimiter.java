@@ -9,8 +9,8 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
+import wulan.runtime.task.Scheduler;
 
 /**
  * Limits the concurrent imports into an index whose primaries have reported overload. A primary

@@ -15,16 +15,16 @@ import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.state.ClusterSettings;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.CreateIndexRequest;
-import wulan.state.IndexNames;
-import wulan.state.IndexResolver;
 import wulan.state.MasterClient;
-import wulan.state.Settings;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexNames;
+import wulan.state.index.IndexResolver;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 
 /** Creates the missing indices that writes address, with one master request for each name. */
 final class IndexAutoCreator {

@@ -10,7 +10,7 @@ import wulan.api.job.JobPosition;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /**
  * The writes of one batch of a job's stream. Each takes effect once, however often it is sent.

@@ -11,8 +11,8 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
 
 /** Runs an action that is safe to repeat on the primaries of some shards. */
 final class MaintenanceDispatch extends PrimaryDispatch<DocumentRead, MaintenanceResponse> {

@@ -7,14 +7,14 @@ import java.util.function.Function;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.task.Scheduler;
 import wulan.state.AcknowledgedVersion;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
-import wulan.state.IndexState;
 import wulan.state.MasterClient;
+import wulan.state.index.IndexState;
 
 /**
  * Holds back writes to an index until its creation is acknowledged, and writes through an alias

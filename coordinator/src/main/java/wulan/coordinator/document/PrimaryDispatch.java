@@ -12,19 +12,19 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
-import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
 import wulan.state.ClusterState;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexResolver;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexResolver;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Delivers the items of one client request to their primaries, with one call for each node, until

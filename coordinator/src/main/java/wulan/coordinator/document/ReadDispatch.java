@@ -12,20 +12,20 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.SourceFilter;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.protocol.GetRequest;
 import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
-import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.ResponseBudget;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
 
 /** Delivers the gets of one request. They are safe to repeat. */
 final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {

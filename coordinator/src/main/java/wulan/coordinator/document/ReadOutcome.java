@@ -1,9 +1,9 @@
 package wulan.coordinator.document;
 
 import org.jspecify.annotations.Nullable;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.StoredDocument;
 import wulan.runtime.Failure;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /**
  * The outcome of one {@link DocumentRead}: a document, a failure, or neither if it is missing.

@@ -15,25 +15,25 @@ import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
-import wulan.coordinator.search.Preference;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
-import wulan.replication.StoredDocument;
+import wulan.coordinator.search.routing.Preference;
+import wulan.engineapi.store.StoredDocument;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.ResponseBudget;
-import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.ResponseBudget;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterView;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexOptions;
-import wulan.state.IndexResolver;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
 
 /** Serves gets with {@code realtime=false}, which see what a search sees. Data loop only. */
 public final class RefreshedReader {

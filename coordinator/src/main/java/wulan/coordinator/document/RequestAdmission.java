@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
-import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
+import wulan.runtime.task.Scheduler;
 
 /**
  * Bounds the memory of the requests that a node coordinates. An import that does not fit waits in a

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** The items of one request that belong to one shard, with the state of their delivery. */
 final class ShardBatch<I> {

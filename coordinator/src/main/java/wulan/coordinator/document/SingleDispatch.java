@@ -3,14 +3,14 @@ package wulan.coordinator.document;
 import java.util.List;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
-import wulan.runtime.Message;
-import wulan.runtime.Request;
-import wulan.runtime.Rpc;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
+import wulan.runtime.network.Rpc;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
 
 /** Delivers one request that is safe to repeat to the primary of one shard. */
 final class SingleDispatch<R extends Message> extends PrimaryDispatch<Unit, R> {

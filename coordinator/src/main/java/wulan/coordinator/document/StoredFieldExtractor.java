@@ -2,7 +2,7 @@ package wulan.coordinator.document;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** Serves the {@code stored_fields} of a get. CPU-bound and thread-safe. */
 @FunctionalInterface

@@ -24,21 +24,21 @@ import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
-import wulan.runtime.MemoryPool;
 import wulan.runtime.Nanos;
-import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
+import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.ResponseBudget;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
-import wulan.state.ShardRouting;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.JobRequest;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Delivers the writes of one request. Every attempt carries the same request ID and the same items,

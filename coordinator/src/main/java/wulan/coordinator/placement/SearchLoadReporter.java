@@ -3,10 +3,10 @@ package wulan.coordinator.placement;
 import java.util.Map;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Scheduler;
+import wulan.runtime.task.Scheduler;
 import wulan.state.MasterClient;
-import wulan.state.ShardSearchCounter;
 import wulan.state.admin.SearchLoadReport;
+import wulan.state.shard.ShardSearchCounter;
 
 /** Tells the master how many shard searches this data node ran, for load-sized placement. */
 public final class SearchLoadReporter {

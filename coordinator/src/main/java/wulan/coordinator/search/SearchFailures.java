@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.regex.Pattern;
 import wulan.api.search.ShardFailure;
 import wulan.runtime.Failure;
-import wulan.runtime.Rpc;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Rpc;
 
 /** The failures of the search path. */
-final class SearchFailures {
+public final class SearchFailures {
   private static final String TIMEOUT = "timeout_exception";
   private static final String NO_COPY = "no_shard_available_action_exception";
 
@@ -27,11 +27,11 @@ final class SearchFailures {
 
   private SearchFailures() {}
 
-  static Failure createTimeout() {
+  public static Failure createTimeout() {
     return new Failure(504, TIMEOUT, "the shard did not answer within the [timeout] of the search");
   }
 
-  static boolean isTimeout(Failure failure) {
+  public static boolean isTimeout(Failure failure) {
     return failure.status() == 504 || failure.type().equals(Rpc.TIMEOUT);
   }
 
@@ -41,28 +41,28 @@ final class SearchFailures {
   }
 
   /** Returns the failure of a search that nobody waits for. Only the metrics show its status. */
-  static WulanException createAbandonment() {
+  public static WulanException createAbandonment() {
     return createCancellation(499, "because its caller no longer waits for it");
   }
 
-  static Failure createNoCopy(String reason) {
+  public static Failure createNoCopy(String reason) {
     return new Failure(503, NO_COPY, reason);
   }
 
-  static boolean isNoCopy(Failure failure) {
+  public static boolean isNoCopy(Failure failure) {
     return failure.type().equals(NO_COPY);
   }
 
-  static Failure createContextMissing(String id) {
+  public static Failure createContextMissing(String id) {
     return new Failure(404, CONTEXT_MISSING, "No search context found for id [" + id + "]");
   }
 
-  static boolean isContextMissing(Failure failure) {
+  public static boolean isContextMissing(Failure failure) {
     return failure.type().equals(CONTEXT_MISSING);
   }
 
   /** Returns {@code failure} with its reasons cut off, since each shard of a search repeats it. */
-  static Failure truncateReasons(Failure failure) {
+  public static Failure truncateReasons(Failure failure) {
     String reason = failure.reason();
     int halfLength = MAX_REASON_LENGTH / 2;
     return new Failure(
@@ -85,7 +85,7 @@ final class SearchFailures {
    * Returns the error of a search that cannot be answered because of {@code failures}. An unmapped
    * field ranks last, because a write to a shard that failed otherwise can have added it.
    */
-  static WulanException createSearchFailure(List<ShardFailure> failures, int shardCount) {
+  public static WulanException createSearchFailure(List<ShardFailure> failures, int shardCount) {
     ShardFailure first =
         failures.stream()
             .min(

@@ -2,15 +2,15 @@ package wulan.coordinator.search;
 
 import java.util.function.Consumer;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 
 /** The applied state and the state lease, for the search loop. */
-record SearchLoopView(ClusterView view, Scheduler dataLoop, Scheduler searchLoop) {
-  SearchLoopView(ClusterView view, NodeRuntime runtime) {
+public record SearchLoopView(ClusterView view, Scheduler dataLoop, Scheduler searchLoop) {
+  public SearchLoopView(ClusterView view, NodeRuntime runtime) {
     this(
         view,
         runtime.getLane(Lane.Kind.DATA).scheduler(),
@@ -27,7 +27,7 @@ record SearchLoopView(ClusterView view, Scheduler dataLoop, Scheduler searchLoop
   }
 
   /** As {@link ClusterView#awaitState}, for a state with at least {@code version}. */
-  void awaitVersion(long version, long timeoutNanos, Callback<ClusterState> callback) {
+  public void awaitVersion(long version, long timeoutNanos, Callback<ClusterState> callback) {
     dataLoop.executeTask(
         () ->
             view.awaitState(
@@ -37,7 +37,7 @@ record SearchLoopView(ClusterView view, Scheduler dataLoop, Scheduler searchLoop
   }
 
   /** Passes the latest state to {@code listener} after an index has been created or deleted. */
-  void addIndexListener(Consumer<ClusterState> listener) {
+  public void addIndexListener(Consumer<ClusterState> listener) {
     view.addListener(
         (previous, current, _) -> {
           if (previous.indexNames() != current.indexNames()) {

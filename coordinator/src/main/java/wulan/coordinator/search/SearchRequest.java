@@ -48,11 +48,11 @@ public record SearchRequest(
         SearchScope.createScope(indices), body, DEFAULT_TIMEOUT_NANOS, false, false);
   }
 
-  SearchRequest withoutSource() {
+  public SearchRequest withoutSource() {
     return new SearchRequest(scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics);
   }
 
-  SearchRequest withBody(SearchBody newBody) {
+  public SearchRequest withBody(SearchBody newBody) {
     return new SearchRequest(
         scope, newBody, timeoutNanos, allowPartialResults, useGlobalStatistics, source);
   }

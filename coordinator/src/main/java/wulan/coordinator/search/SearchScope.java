@@ -1,7 +1,8 @@
 package wulan.coordinator.search;
 
 import java.util.List;
-import wulan.state.IndexOptions;
+import wulan.coordinator.search.routing.Preference;
+import wulan.state.index.IndexOptions;
 
 /**
  * Selects the shards of a search and their copies. {@code routingValues} is empty for all shards.

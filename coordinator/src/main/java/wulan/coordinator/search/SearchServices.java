@@ -3,12 +3,17 @@ package wulan.coordinator.search;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import wulan.api.aggregation.KeyFormatter;
-import wulan.runtime.BlockingExecutor;
-import wulan.runtime.Lane;
-import wulan.runtime.NodeFormat;
+import wulan.coordinator.search.admission.SearchAdmission;
+import wulan.coordinator.search.phase.SearchRetries;
+import wulan.coordinator.search.routing.CopyDirectory;
+import wulan.coordinator.search.routing.HedgeDelay;
+import wulan.coordinator.search.routing.OfflinePeers;
+import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.BlockingExecutor;
 
 /** What the searches of one coordinator share. Search loop only. */
-record SearchServices(
+public record SearchServices(
     Lane lane,
     CopyDirectory directory,
     OfflinePeers offlinePeers,

@@ -5,18 +5,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Rpc;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Rpc;
 
 /** The lifetime of one search, and the calls that it has sent. Search loop only. */
-final class SearchTask {
+public final class SearchTask {
   private final Set<Rpc.CallHandle> calls = new LinkedHashSet<>();
   private final Set<Consumer<WulanException>> endListeners = new LinkedHashSet<>();
   private @Nullable WulanException cancellation;
   private boolean ended;
 
   /** Returns whether the search is cancelled or answered, so that it needs no further call. */
-  boolean isEnded() {
+  public boolean isEnded() {
     return ended;
   }
 
@@ -26,11 +26,11 @@ final class SearchTask {
   }
 
   /** Aborts {@code call} when the search ends, unless it has been answered by then. */
-  void addCall(Rpc.CallHandle call) {
+  public void addCall(Rpc.CallHandle call) {
     calls.add(call);
   }
 
-  void removeCall(Rpc.@Nullable CallHandle call) {
+  public void removeCall(Rpc.@Nullable CallHandle call) {
     calls.remove(call);
   }
 
@@ -38,7 +38,7 @@ final class SearchTask {
    * Passes a failure to {@code listener} when the search is cancelled or answered; inline if it has
    * been. The search of a group can outlast the search that it belongs to.
    */
-  void addEndListener(Consumer<WulanException> listener) {
+  public void addEndListener(Consumer<WulanException> listener) {
     if (ended) {
       notifyListener(listener);
     } else {
@@ -46,18 +46,18 @@ final class SearchTask {
     }
   }
 
-  void removeEndListener(Consumer<WulanException> listener) {
+  public void removeEndListener(Consumer<WulanException> listener) {
     endListeners.remove(listener);
   }
 
-  void cancelSearch(WulanException failure) {
+  public void cancelSearch(WulanException failure) {
     if (!ended) {
       cancellation = failure;
       endSearch();
     }
   }
 
-  void endSearch() {
+  public void endSearch() {
     if (!ended) {
       ended = true;
       List.copyOf(calls).forEach(Rpc.CallHandle::abortCall);

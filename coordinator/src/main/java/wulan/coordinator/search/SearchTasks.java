@@ -10,13 +10,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
+import wulan.runtime.task.Scheduler;
 
 /**
  * The searches that this node coordinates. Cancels those whose callers no longer wait. Search loop
  * only.
  */
-final class SearchTasks {
+public final class SearchTasks {
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(25);
 
   /** Keeps an ID at 18 decimal digits, however many searches follow. */
@@ -47,7 +47,7 @@ final class SearchTasks {
    * @param indexExpression null for a task that is not listed
    * @param isAbandoned whether the caller has disconnected or aborted its call
    */
-  <T> Callback<T> trackTask(
+  public <T> Callback<T> trackTask(
       SearchTask task,
       @Nullable Supplier<String> indexExpression,
       BooleanSupplier isAbandoned,

@@ -10,15 +10,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 import wulan.api.search.SearchResponse;
+import wulan.coordinator.search.routing.SearchTargets;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
-import wulan.state.Setting;
-import wulan.state.Settings;
+import wulan.runtime.task.Scheduler;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Setting;
+import wulan.state.settings.Settings;
 
 /**
  * Logs each search that takes longer than a threshold of one of its indices, on the coordinating

@@ -8,7 +8,7 @@ import wulan.runtime.Callback;
 import wulan.state.ClusterState;
 
 /** Reads the latest committed state for searches, with one request at a time. Search loop only. */
-final class StateConfirmer {
+public final class StateConfirmer {
   private final SearchLoopView clusterView;
   private final Consumer<Callback<ClusterState>> stateReader;
   private final List<Consumer<@Nullable ClusterState>> queuedListeners = new ArrayList<>();
@@ -21,7 +21,7 @@ final class StateConfirmer {
     this.stateReader = stateReader;
   }
 
-  boolean hasLastReadFailed() {
+  public boolean hasLastReadFailed() {
     return lastReadFailed;
   }
 
@@ -29,7 +29,7 @@ final class StateConfirmer {
    * Passes to {@code listener} a state with every change that was committed before this call, or
    * null if no master answers. A read that is already in flight can be older, so it is not shared.
    */
-  void confirmState(Consumer<@Nullable ClusterState> listener) {
+  public void confirmState(Consumer<@Nullable ClusterState> listener) {
     queuedListeners.add(listener);
     sendRead();
   }

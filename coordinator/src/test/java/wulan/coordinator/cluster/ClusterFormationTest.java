@@ -8,10 +8,10 @@ import org.junit.jupiter.api.Test;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedDisk;
-import wulan.state.ForgetNodeRequest;
-import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterClient;
-import wulan.state.NodeInfo;
+import wulan.state.node.ForgetNodeRequest;
+import wulan.state.node.MarkShuttingDownRequest;
+import wulan.state.node.NodeInfo;
 
 class ClusterFormationTest {
   @Test

@@ -14,10 +14,10 @@ import wulan.consensus.Snapshot;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.codec.FormatVersions;
-import wulan.state.FinalizeUpgradeRequest;
 import wulan.state.MasterClient.Completion;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
+import wulan.state.admin.FinalizeUpgradeRequest;
 
 /** A copy of an upgraded cluster's only master runs while a witness restarts. */
 class CopiedMasterTest {

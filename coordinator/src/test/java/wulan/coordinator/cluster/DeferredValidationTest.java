@@ -19,24 +19,24 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
 import wulan.state.ClusterState;
-import wulan.state.CreateIndexRequest;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexValidator;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
-import wulan.state.PutMappingRequest;
-import wulan.state.Settings;
 import wulan.state.StateChange;
-import wulan.state.Template;
 import wulan.state.admin.AliasAction;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.ShardOutcome;
+import wulan.state.index.Alias;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexValidator;
+import wulan.state.index.PutMappingRequest;
+import wulan.state.index.Template;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** The master commits other changes while the slow part of a validation runs. */
 class DeferredValidationTest {

@@ -13,7 +13,7 @@ import wulan.runtime.NodeId;
 import wulan.simulation.SimulatedDisk;
 import wulan.state.ClusterState;
 import wulan.state.MasterClient;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 class FailureDetectionTest {
   private final ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 6);

@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Test;
 import wulan.consensus.UnsafeRecovery;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.master.service.RollbackConsent;
-import wulan.runtime.Disk;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
+import wulan.runtime.disk.Disk;
 import wulan.simulation.SimulatedDisk;
 import wulan.state.MasterClient;
 

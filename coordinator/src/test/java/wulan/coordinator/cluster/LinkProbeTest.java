@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 class LinkProbeTest {
   @Test

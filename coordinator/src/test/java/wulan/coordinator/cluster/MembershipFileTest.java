@@ -9,12 +9,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.runtime.Disk;
-import wulan.runtime.RecordFile;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.RecordFile;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
-import wulan.state.BootSummary;
+import wulan.state.node.BootSummary;
 
 final class MembershipFileTest {
   private final SimulatedMachine machine = new Simulation(1).addMachine("node");

@@ -19,25 +19,25 @@ import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.master.MetadataLimits;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
-import wulan.runtime.Message;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.TypeId;
-import wulan.state.ClusterSettings;
+import wulan.runtime.network.Message;
 import wulan.state.ClusterState;
-import wulan.state.CreateIndexRequest;
-import wulan.state.IndexMetadata;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
-import wulan.state.PutMappingRequest;
-import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.StateSnapshot;
-import wulan.state.Template;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.PutMappingRequest;
+import wulan.state.index.Template;
 import wulan.state.job.Job;
 import wulan.state.job.JobRequest;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 
 /** The master commits only what every node can decode and hold. */
 class MetadataLimitsTest {

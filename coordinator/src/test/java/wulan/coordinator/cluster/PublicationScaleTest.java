@@ -22,9 +22,9 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.MessageTypes;
 import wulan.state.MasterClient;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.StateChange;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** S1 at Wulan Market's counts: 3 masters, 400 data nodes and 24,000 shard copies. */
 class PublicationScaleTest {

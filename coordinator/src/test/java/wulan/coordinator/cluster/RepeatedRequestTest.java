@@ -17,9 +17,9 @@ import wulan.master.protocol.MasterCalls;
 import wulan.master.service.MasterService;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
-import wulan.runtime.Rpc;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Rpc;
 import wulan.state.MasterClient;
 
 /** Late attempts and lost replies of requests to the master. {@code -Dwulan.seeds} adds runs. */

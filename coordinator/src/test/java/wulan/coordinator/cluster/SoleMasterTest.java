@@ -8,11 +8,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedDisk;
-import wulan.state.BootSummary;
 import wulan.state.ClusterState;
-import wulan.state.ForgetNodeRequest;
 import wulan.state.MasterClient.Completion;
-import wulan.state.RecordShutdownRequest;
+import wulan.state.node.BootSummary;
+import wulan.state.node.ForgetNodeRequest;
+import wulan.state.node.RecordShutdownRequest;
 
 /** The witnesses of a cluster's only master, which detect that its disk is old. */
 class SoleMasterTest {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.Request;
-import wulan.runtime.Rpc;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Request;
+import wulan.runtime.network.Rpc;
 import wulan.state.witness.WalMark;
 
 class WalMarkStoreTest {

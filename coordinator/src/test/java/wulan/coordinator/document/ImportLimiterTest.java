@@ -11,10 +11,10 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
 import wulan.simulation.Simulation;
 
 class ImportLimiterTest {

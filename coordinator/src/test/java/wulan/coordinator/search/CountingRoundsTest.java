@@ -21,11 +21,11 @@ import wulan.api.aggregation.Bucket;
 import wulan.api.aggregation.HashedCounts;
 import wulan.api.aggregation.ValueFormat;
 import wulan.api.search.SearchResponse;
-import wulan.coordinator.search.NodeSearcher.Shard;
+import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeMemory;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.NodeMemory;
 
 /**
  * A {@code sum_other_doc_count} that takes several rounds is exact, or the search says otherwise.

@@ -11,13 +11,21 @@ import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.search.ShardFailure;
-import wulan.coordinator.search.NodeSearcher.Shard;
-import wulan.runtime.Lane;
+import wulan.coordinator.search.admission.SearchQueue;
+import wulan.coordinator.search.phase.HitQuota;
+import wulan.coordinator.search.protocol.SearchMessages;
+import wulan.coordinator.search.protocol.SharedJob;
+import wulan.coordinator.search.shard.NodeQuery;
+import wulan.coordinator.search.shard.ShardsWork;
+import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.PartialResult;
+import wulan.engineapi.search.SearchJob;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.EncodedMessage;
-import wulan.state.IndexMetadata;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
+import wulan.state.index.IndexMetadata;
 
 class NodeQueryTest {
   @Test

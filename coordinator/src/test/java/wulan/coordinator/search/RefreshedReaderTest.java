@@ -9,8 +9,9 @@ import wulan.api.document.DocumentRead;
 import wulan.coordinator.document.ReadOutcome;
 import wulan.coordinator.document.RefreshedReader;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
+import wulan.coordinator.search.routing.Preference;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
 
 class RefreshedReaderTest {
   private final SimulatedSearchCluster cluster = new SimulatedSearchCluster(1);

@@ -6,8 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import wulan.coordinator.search.ScoreStatistics.FieldTerm;
-import wulan.coordinator.search.ScoreStatistics.TermCounts;
+import wulan.engineapi.search.ScoreStatistics;
+import wulan.engineapi.search.ScoreStatistics.FieldTerm;
+import wulan.engineapi.search.ScoreStatistics.TermCounts;
 
 class ScoreStatisticsTest {
   /** Release 0.2.0 reports the blended counts under the term's key, and reads only that key. */

@@ -11,12 +11,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
+import wulan.coordinator.search.context.ContextId;
+import wulan.coordinator.search.protocol.SearchMessages;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.Rpc;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Rpc;
 
 /** A scroll returns each hit once or fails, however its requests are delayed and repeated. */
 class ScrollRetryTest {

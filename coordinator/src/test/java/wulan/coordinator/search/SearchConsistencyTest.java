@@ -17,10 +17,12 @@ import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
+import wulan.coordinator.search.protocol.ContextMessages;
+import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.state.IndexOptions;
+import wulan.state.index.IndexOptions;
 
 /** One response describes one set of documents, under a mapping that has all their fields. */
 class SearchConsistencyTest {

@@ -29,16 +29,21 @@ import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
+import wulan.coordinator.search.admission.SearchAdmission;
+import wulan.coordinator.search.context.ContextId;
+import wulan.coordinator.search.protocol.ContextMessages;
+import wulan.coordinator.search.protocol.SearchMessages;
+import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Json;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.Rpc;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Rpc;
 import wulan.simulation.SimulatedNetwork;
-import wulan.state.IndexOptions;
+import wulan.state.index.IndexOptions;
 
 class SearchCoordinatorTest {
   private static final long KEEP_ALIVE_NANOS = Nanos.ofSeconds(60);

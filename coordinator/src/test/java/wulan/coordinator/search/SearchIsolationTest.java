@@ -18,6 +18,7 @@ import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
+import wulan.coordinator.search.protocol.ContextMessages;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;

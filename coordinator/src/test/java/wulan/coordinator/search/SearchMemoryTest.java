@@ -17,13 +17,14 @@ import wulan.api.document.DocumentRead;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.document.RefreshedReader;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
+import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
-import wulan.runtime.Lane;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeMemory;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.network.Lane;
 
 /** What a search holds counts against the node's limits, and a limit fails the whole search. */
 class SearchMemoryTest {

@@ -10,15 +10,17 @@ import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.Bucket;
+import wulan.engine.aggregation.terms.TermHashes;
+import wulan.engine.aggregation.terms.Vocabulary;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.Workspace;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Limit;
-import wulan.runtime.MemoryPool;
-import wulan.runtime.NodeMemory;
+import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.NodeMemory;
 
 /** What the collectors of one {@link Aggregator} share: the schema and the memory account. */
-final class AggregationContext {
+public final class AggregationContext {
 
   /** Each aggregator holds this much without touching the shared account. */
   private static final long UNRESERVED_BYTES = 1 << 20;
@@ -30,16 +32,16 @@ final class AggregationContext {
 
   private static long countedCacheBytes;
 
-  final AggregationPasses passes;
-  final QueryCompiler compiler;
-  final HitLoader.Factory hitLoaders;
-  final Supplier<Query> globalQuery;
-  final Cancellation cancellation = Cancellation.getCurrent();
-  final Workspace workspace = Workspace.getCurrent();
-  boolean needsScores;
-  boolean hashesDoubles;
-  HitLoader.@Nullable Rescorer rescorer;
-  boolean hasGrownHashes;
+  public final AggregationPasses passes;
+  public final QueryCompiler compiler;
+  public final HitLoader.Factory hitLoaders;
+  public final Supplier<Query> globalQuery;
+  public final Cancellation cancellation = Cancellation.getCurrent();
+  public final Workspace workspace = Workspace.getCurrent();
+  public boolean needsScores;
+  public boolean hashesDoubles;
+  public HitLoader.@Nullable Rescorer rescorer;
+  public boolean hasGrownHashes;
   private final Set<Vocabulary> grownVocabularies = new HashSet<>();
   private long usedBytes;
   private long allowedBytes = UNRESERVED_BYTES;
@@ -57,7 +59,7 @@ final class AggregationContext {
   }
 
   /** Accounts for an allocation before it is made; throws a 429 if memory is short. */
-  void reserveBytes(long byteCount) {
+  public void reserveBytes(long byteCount) {
     usedBytes += byteCount;
     if (usedBytes > allowedBytes) {
       // Reserving ahead keeps small allocations off the shared account.
@@ -67,12 +69,12 @@ final class AggregationContext {
   }
 
   /** Returns whether this request has asked for a large part of the memory of all aggregations. */
-  boolean hasLargeMemoryShare() {
+  public boolean hasLargeMemoryShare() {
     return usedBytes > Limit.AGGREGATION_MEMORY.getValue() / LARGE_SHARE_DIVISOR;
   }
 
   /** Notes that {@link #releaseMemory} must move the growth to the account of the cache. */
-  void markGrown(Vocabulary vocabulary) {
+  public void markGrown(Vocabulary vocabulary) {
     grownVocabularies.add(vocabulary);
   }
 
@@ -92,7 +94,7 @@ final class AggregationContext {
   }
 
   /** Returns a new capacity of at least {@code minLength}, after accounting for the growth. */
-  int reserveCapacity(int oldLength, long minLength, int elementBytes) {
+  public int reserveCapacity(int oldLength, long minLength, int elementBytes) {
     int capacity =
         ArrayUtil.oversize(
             (int) Math.min(ArrayUtil.MAX_ARRAY_LENGTH, Math.max(minLength, oldLength * 2L + 16)),
@@ -101,25 +103,25 @@ final class AggregationContext {
     return capacity;
   }
 
-  long[] growArray(long[] array, long minLength) {
+  public long[] growArray(long[] array, long minLength) {
     return minLength <= array.length
         ? array
         : Arrays.copyOf(array, reserveCapacity(array.length, minLength, Long.BYTES));
   }
 
-  int[] growArray(int[] array, long minLength) {
+  public int[] growArray(int[] array, long minLength) {
     return minLength <= array.length
         ? array
         : Arrays.copyOf(array, reserveCapacity(array.length, minLength, Integer.BYTES));
   }
 
-  double[] growArray(double[] array, long minLength) {
+  public double[] growArray(double[] array, long minLength) {
     return minLength <= array.length
         ? array
         : Arrays.copyOf(array, reserveCapacity(array.length, minLength, Double.BYTES));
   }
 
-  Bucket createBucket(
+  public Bucket createBucket(
       Object key, long docCount, long resolvedError, List<AggregationResult> children) {
     reserveBytes(
         BYTES_PER_RESULT_BUCKET * (1 + children.size())

@@ -7,8 +7,10 @@ import java.util.List;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.ResultSizes;
-import wulan.runtime.MemoryPool;
+import wulan.engine.aggregation.terms.TermPartition;
+import wulan.engine.aggregation.terms.TermsCollector;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryPool;
 
 /**
  * Computes the aggregations of one search in as many passes over the same readers as their memory
@@ -49,11 +51,11 @@ public final class AggregationPasses {
   }
 
   /** Returns the values that {@code aggregation} collects in the current pass. */
-  TermPartition getPartition(Aggregation aggregation) {
+  public TermPartition getPartition(Aggregation aggregation) {
     return partitions.getOrDefault(aggregation, TermPartition.ALL);
   }
 
-  void addCollector(TermsCollector collector) {
+  public void addCollector(TermsCollector collector) {
     currentCollectors.add(collector);
   }
 

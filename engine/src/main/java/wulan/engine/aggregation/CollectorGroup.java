@@ -10,11 +10,27 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationType;
+import wulan.engine.aggregation.bucket.BucketCollector;
+import wulan.engine.aggregation.bucket.CompositeCollector;
+import wulan.engine.aggregation.bucket.FiltersCollector;
+import wulan.engine.aggregation.bucket.GlobalCollector;
+import wulan.engine.aggregation.bucket.HistogramCollector;
+import wulan.engine.aggregation.bucket.MissingCollector;
+import wulan.engine.aggregation.bucket.NestedCollector;
+import wulan.engine.aggregation.bucket.RangeCollector;
+import wulan.engine.aggregation.bucket.ReverseNestedCollector;
+import wulan.engine.aggregation.bucket.SiblingNestedCollector;
+import wulan.engine.aggregation.metric.CardinalityCollector;
+import wulan.engine.aggregation.metric.GeoStatsCollector;
+import wulan.engine.aggregation.metric.PercentilesCollector;
+import wulan.engine.aggregation.metric.StatsCollector;
+import wulan.engine.aggregation.metric.TopHitsCollector;
+import wulan.engine.aggregation.terms.TermsCollector;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.index.DocSet;
 
 /** The collectors of sibling aggregations, and the batch that their parent fills for them. */
-final class CollectorGroup {
+public final class CollectorGroup {
   private final AggregationContext context;
   private final List<BucketCollector> collectors = new ArrayList<>();
   private final boolean isEmpty;
@@ -25,7 +41,7 @@ final class CollectorGroup {
   /**
    * @param nestedPath the level of the documents that are collected; null for the top level
    */
-  CollectorGroup(
+  public CollectorGroup(
       AggregationContext context, List<Aggregation> aggregations, @Nullable String nestedPath) {
     this.context = context;
     isEmpty = aggregations.isEmpty();
@@ -36,11 +52,11 @@ final class CollectorGroup {
     }
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return isEmpty;
   }
 
-  void beginSegment(Segment segment) throws IOException {
+  public void beginSegment(Segment segment) throws IOException {
     currentSegment = segment;
     for (BucketCollector collector : collectors) {
       collector.beginSegment(segment);
@@ -48,23 +64,23 @@ final class CollectorGroup {
   }
 
   /** Queues the document of {@code source}'s entry {@code index} for {@code bucket}. */
-  void addEntry(DocumentBatch source, int index, int bucket) {
+  public void addEntry(DocumentBatch source, int index, int bucket) {
     addDocument(source.docs[index], bucket, source.scores[index]);
   }
 
-  void addDocument(int doc, int bucket, float score) {
+  public void addDocument(int doc, int bucket, float score) {
     if (!isEmpty) {
       pending.addDocument(context, doc, bucket, score);
     }
   }
 
   /** Passes the queued documents to the collectors. */
-  void flushEntries() throws IOException {
+  public void flushEntries() throws IOException {
     collectBatch(pending);
     pending.size = 0;
   }
 
-  void collectBatch(DocumentBatch batch) throws IOException {
+  public void collectBatch(DocumentBatch batch) throws IOException {
     if (batch.size > 0) {
       for (BucketCollector collector : collectors) {
         context.cancellation.countSteps(batch.size);
@@ -77,7 +93,7 @@ final class CollectorGroup {
    * Collects all matches of a segment into bucket 0, which is the parent's only bucket. They all
    * have the score {@link DocumentBatch#CONSTANT_SCORE}.
    */
-  void collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
+  public void collectSet(SearchSegment segment, DocSet docs, int matchCount) throws IOException {
     List<BucketCollector> remaining = new ArrayList<>(0);
     for (BucketCollector collector : collectors) {
       context.cancellation.countSteps(matchCount);
@@ -91,7 +107,7 @@ final class CollectorGroup {
   }
 
   /** Collects all documents that the current segment has in one of several buckets. */
-  void collectBucket(DocSet docs, int bucket) throws IOException {
+  public void collectBucket(DocSet docs, int bucket) throws IOException {
     if (!isEmpty && docs.trimSpan()) {
       // The doc IDs start again.
       beginSegment(requireNonNull(currentSegment));
@@ -99,7 +115,7 @@ final class CollectorGroup {
     }
   }
 
-  List<AggregationResult> buildResults(int bucket) throws IOException {
+  public List<AggregationResult> buildResults(int bucket) throws IOException {
     if (collectors.isEmpty()) {
       return List.of();
     }
@@ -115,7 +131,7 @@ final class CollectorGroup {
    * Returns the {@link StatsCollector} at {@code index}, which the caller feeds from now on. Its
    * result among those of this group is a placeholder.
    */
-  StatsCollector detachStats(int index) {
+  public StatsCollector detachStats(int index) {
     return (StatsCollector) collectors.set(index, new PipelineCollector());
   }
 

@@ -5,13 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
+import wulan.engine.aggregation.bucket.BucketCollector;
 
 /**
  * The sub-aggregations of a {@code terms} aggregation. Once it has far more buckets than it
  * returns, the documents of further buckets are only recorded, and those of the selected buckets
  * are collected at the end.
  */
-final class DeferredChildren {
+public final class DeferredChildren {
   /** {@code newSegment} is null if the doc IDs continue those of the previous batch. */
   private record RecordedBatch(@Nullable Segment newSegment, DocumentBatch batch) {}
 
@@ -40,19 +41,19 @@ final class DeferredChildren {
 
   private int selectedCount;
 
-  DeferredChildren(AggregationContext context, CollectorGroup children, boolean canDefer) {
+  public DeferredChildren(AggregationContext context, CollectorGroup children, boolean canDefer) {
     this.context = context;
     this.children = children;
     this.canDefer = canDefer;
   }
 
-  void beginSegment(Segment newSegment) throws IOException {
+  public void beginSegment(Segment newSegment) throws IOException {
     segment = newSegment;
     children.beginSegment(newSegment);
   }
 
   /** Adds all entries of {@code source}, whose buckets {@code ordinals} has. */
-  void addBatch(DocumentBatch source, int[] ordinals, int bucketCount) throws IOException {
+  public void addBatch(DocumentBatch source, int[] ordinals, int bucketCount) throws IOException {
     if (bucketCount <= firstDeferred) {
       children.collectBatch(source.withBuckets(ordinals, bucketCount));
       return;
@@ -62,7 +63,7 @@ final class DeferredChildren {
     }
   }
 
-  void addEntry(DocumentBatch source, int entry, int ordinal) {
+  public void addEntry(DocumentBatch source, int entry, int ordinal) {
     if (ordinal < firstDeferred) {
       children.addEntry(source, entry, ordinal);
     } else {
@@ -73,7 +74,7 @@ final class DeferredChildren {
   /**
    * Ends a batch. The parent has {@code bucketCount} buckets, and returns {@code returnedCount}.
    */
-  void flushEntries(int bucketCount, long returnedCount) throws IOException {
+  public void flushEntries(int bucketCount, long returnedCount) throws IOException {
     children.flushEntries();
     if (pending.size > 0) {
       recorded.add(new RecordedBatch(segment, pending.copyEntries(context)));
@@ -95,11 +96,11 @@ final class DeferredChildren {
   /**
    * Returns whether {@link #selectBucket} and {@link #replayDocuments} must precede the results.
    */
-  boolean hasRecordedDocuments() {
+  public boolean hasRecordedDocuments() {
     return !recorded.isEmpty();
   }
 
-  void selectBucket(int ordinal) {
+  public void selectBucket(int ordinal) {
     if (ordinal >= firstDeferred && ordinal != BucketCollector.EMPTY_BUCKET) {
       childOrdinals = context.growArray(childOrdinals, ordinal - firstDeferred + 1L);
       childOrdinals[ordinal - firstDeferred] = firstDeferred + selectedCount++;
@@ -107,7 +108,7 @@ final class DeferredChildren {
   }
 
   /** Passes the recorded documents of the selected buckets to the children. */
-  void replayDocuments() throws IOException {
+  public void replayDocuments() throws IOException {
     for (RecordedBatch next : recorded) {
       if (next.newSegment() != null) {
         children.beginSegment(next.newSegment());
@@ -126,7 +127,7 @@ final class DeferredChildren {
     context.reserveBytes(-recordedCount * DocumentBatch.BYTES_PER_ENTRY);
   }
 
-  List<AggregationResult> buildResults(int ordinal) throws IOException {
+  public List<AggregationResult> buildResults(int ordinal) throws IOException {
     return children.buildResults(findChildOrdinal(ordinal));
   }
 

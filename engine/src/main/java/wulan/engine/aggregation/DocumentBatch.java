@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.aggregation.bucket.BucketCollector;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
@@ -13,24 +14,24 @@ import wulan.engine.index.Workspace;
  * Documents of one segment, each with the ordinal of the parent bucket that it falls into. Doc IDs
  * never decrease, and all entries of one document are in the same batch.
  */
-final class DocumentBatch {
-  static final int TARGET_SIZE = 1024;
+public final class DocumentBatch {
+  public static final int TARGET_SIZE = 1024;
   static final int MIXED = -1;
   static final int BYTES_PER_ENTRY = 2 * Integer.BYTES + Float.BYTES;
 
   /** The score of the documents of a set, as under {@code global}. */
   static final float CONSTANT_SCORE = 1;
 
-  int[] docs = {};
-  int[] buckets = {};
-  float[] scores = {};
-  int size;
+  public int[] docs = {};
+  public int[] buckets = {};
+  public float[] scores = {};
+  public int size;
 
   /** One more than the highest bucket ordinal that has been added. */
-  int bucketCount = 1;
+  public int bucketCount = 1;
 
   /** The set that the documents are from, if there is one. */
-  @Nullable DocSet superset;
+  public @Nullable DocSet superset;
 
   /** The bucket of all entries, if they are known to have the same, or else {@link #MIXED}. */
   private int commonBucket = MIXED;
@@ -72,7 +73,7 @@ final class DocumentBatch {
    * gets stricter with what {@code collector} sees, so it is applied to windows that double in
    * length.
    */
-  void passFilteredSet(
+  public void passFilteredSet(
       AggregationContext context,
       DocSet set,
       boolean hasStrictFilter,
@@ -90,12 +91,12 @@ final class DocumentBatch {
   }
 
   /** Returns the bucket of all entries, or {@link #MIXED}. */
-  int findCommonBucket() {
+  public int findCommonBucket() {
     return bucketCount == 1 ? 0 : commonBucket;
   }
 
   /** Returns the same entries with other buckets, valid while this batch is. */
-  DocumentBatch withBuckets(int[] newBuckets, int newBucketCount) {
+  public DocumentBatch withBuckets(int[] newBuckets, int newBucketCount) {
     DocumentBatch view = new DocumentBatch();
     view.docs = docs;
     view.buckets = newBuckets;
@@ -125,7 +126,7 @@ final class DocumentBatch {
     return copy;
   }
 
-  void addDocument(AggregationContext context, int doc, int bucket, float score) {
+  public void addDocument(AggregationContext context, int doc, int bucket, float score) {
     if (size == docs.length) {
       ensureCapacity(context.reserveCapacity(size, 2L * size + 64, BYTES_PER_ENTRY));
     }

@@ -18,6 +18,8 @@ import wulan.api.aggregation.BucketComparators;
 import wulan.api.aggregation.HashedCounts;
 import wulan.api.aggregation.MetricOrder;
 import wulan.api.aggregation.TermsRefinement;
+import wulan.engine.aggregation.terms.TermPartition;
+import wulan.engine.aggregation.terms.TermsSelection;
 
 /**
  * Merges the results of two passes that differ only in the {@link TermPartition} of one {@code

@@ -20,7 +20,7 @@ public record Segment(
     Supplier<IndexSearcher> searcherFactory,
     LeafReaderContext leaf,
     SearchShard shard) {
-  @Nullable Column findColumn(String field) throws IOException {
+  public @Nullable Column findColumn(String field) throws IOException {
     return shard.getSegments()[leaf.ord].getIndex().findColumn(field);
   }
 }

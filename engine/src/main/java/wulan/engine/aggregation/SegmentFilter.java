@@ -8,17 +8,17 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.plan.QueryPlan;
 
 /** A query that an aggregation evaluates on sets of top-level documents. */
-final class SegmentFilter {
+public final class SegmentFilter {
   private final Query query;
   private @Nullable QueryPlan plan;
   private @Nullable Segment boundSegment;
 
-  SegmentFilter(Query query) {
+  public SegmentFilter(Query query) {
     this.query = query;
   }
 
   /** Returns the query's plan, bound to the shard of {@code segment}. */
-  QueryPlan bindPlan(Segment segment) throws IOException {
+  public QueryPlan bindPlan(Segment segment) throws IOException {
     boolean isNewShard = boundSegment == null || boundSegment.shard() != segment.shard();
     boundSegment = segment;
     if (plan == null) {

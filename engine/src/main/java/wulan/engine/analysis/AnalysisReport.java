@@ -21,9 +21,9 @@ import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.AnalyzeRequest;
 import wulan.runtime.Json;
-import wulan.runtime.TaskMemory;
 import wulan.runtime.WulanException;
-import wulan.state.IndexSettings;
+import wulan.runtime.memory.TaskMemory;
+import wulan.state.index.IndexSettings;
 
 /** Builds the response of one {@code _analyze} request. */
 public final class AnalysisReport {

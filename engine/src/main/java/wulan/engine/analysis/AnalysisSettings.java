@@ -5,9 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.settings.Settings;
 
 /**
  * The index settings that analysis depends on. Indices with equal values share their analyzers.

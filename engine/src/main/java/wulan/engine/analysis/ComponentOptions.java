@@ -11,7 +11,7 @@ import org.apache.lucene.analysis.CharArraySet;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.BoundedPattern;
-import wulan.state.Settings;
+import wulan.state.settings.Settings;
 
 /** The options of one analysis component. An option that no factory reads is an error. */
 final class ComponentOptions {

@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.lucene.analysis.CharFilter;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.NodeMemory;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.NodeMemory;
 import wulan.runtime.regex.StepBudget;
 
 /**

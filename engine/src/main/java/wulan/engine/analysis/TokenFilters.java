@@ -31,7 +31,7 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.util.ElisionFilter;
 import wulan.runtime.regex.BoundedPattern;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexSettings;
 
 /** Lucene's token filters under OpenSearch's names. */
 final class TokenFilters {

@@ -18,7 +18,7 @@ import org.apache.lucene.analysis.tokenattributes.TypeAttribute;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.TaskMemory;
+import wulan.runtime.memory.TaskMemory;
 
 /**
  * The tokens of a query's text. A token leads from one position to a later one, so that the

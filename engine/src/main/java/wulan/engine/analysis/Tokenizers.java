@@ -16,7 +16,7 @@ import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
 import org.apache.lucene.analysis.util.CharTokenizer;
 import wulan.runtime.regex.BoundedPattern;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexSettings;
 
 /** Lucene's tokenizers under OpenSearch's names. */
 final class Tokenizers {

@@ -11,7 +11,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.TermSource.TermConsumer;
-import wulan.runtime.NodeMemory;
+import wulan.runtime.memory.NodeMemory;
 
 /**
  * The tokens of recently analyzed words, for one analyzer. All analyzers of the process share one

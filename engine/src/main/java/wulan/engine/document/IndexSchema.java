@@ -17,15 +17,15 @@ import org.apache.lucene.search.Sort;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.analysis.NamedAnalyzer;
-import wulan.replication.Operation;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.Wildcards;
 import wulan.runtime.regex.StepBudget;
-import wulan.state.IndexSettings;
-import wulan.state.Settings;
+import wulan.state.index.IndexSettings;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** One version of an index's mapping and settings, compiled for Lucene. Thread-safe. */
 public final class IndexSchema {

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.AnalysisSettings;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.runtime.regex.StepBudget;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
 
 /**
  * The schemas of a node's indices. Thread-safe. An entry lives as long as its metadata instance.

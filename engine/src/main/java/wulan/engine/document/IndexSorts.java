@@ -11,11 +11,11 @@ import org.apache.lucene.search.SortedSetSelector;
 import org.apache.lucene.search.SortedSetSortField;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
-import wulan.state.IndexSettings;
-import wulan.state.Setting;
-import wulan.state.Settings;
+import wulan.state.index.IndexSettings;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Setting;
+import wulan.state.settings.Settings;
 
 /** Compiles the {@code index.sort.*} settings. */
 final class IndexSorts {

@@ -1,7 +1,7 @@
 package wulan.engine.document;
 
 import java.util.List;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.ValueSelector;
 import wulan.state.mapping.FieldType;
 
 /**

@@ -2,12 +2,12 @@ package wulan.engine.document;
 
 import java.util.List;
 import wulan.runtime.WulanException;
-import wulan.state.IndexSettings;
-import wulan.state.Setting;
-import wulan.state.Settings;
+import wulan.state.index.IndexSettings;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Setting;
+import wulan.state.settings.Settings;
 
 /** The {@code index.mapping.*.limit} settings. Exceeding one is a 400 that names it. */
 final class MappingLimits {

@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import wulan.api.document.JsonCursor;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.ValueSelector;
 
 /**
  * Selects the large values that are at, inside or around some dotted paths, in whichever notation

@@ -21,12 +21,12 @@ import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.analysis.NamedAnalyzer;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
-import wulan.state.IndexSettings;
-import wulan.state.Settings;
+import wulan.state.index.IndexSettings;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.MappingErrors;
+import wulan.state.settings.Settings;
 
 /**
  * A field or object of an {@link IndexSchema}, with the conversions between its values and their

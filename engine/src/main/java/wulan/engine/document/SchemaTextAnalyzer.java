@@ -3,14 +3,14 @@ package wulan.engine.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.AnalyzeRequest;
-import wulan.coordinator.document.TextAnalyzer;
 import wulan.engine.analysis.AnalysisReport;
 import wulan.engine.analysis.IndexAnalyzers;
+import wulan.engineapi.document.TextAnalyzer;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.settings.Settings;
 
 /** Serves {@code _analyze} from the schema of an index. Thread-safe. */
 public final class SchemaTextAnalyzer implements TextAnalyzer {

@@ -13,9 +13,9 @@ import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexValidator;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexValidator;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.MappingErrors;
 

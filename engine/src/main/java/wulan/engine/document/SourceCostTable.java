@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.Map;
 import wulan.api.document.JsonCursor;
-import wulan.replication.source.PartialSource;
+import wulan.engineapi.source.PartialSource;
 import wulan.state.mapping.FieldType;
 
 /**

@@ -6,7 +6,7 @@ import org.apache.lucene.document.Document;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.MetaFields;
-import wulan.runtime.NodeMemory;
+import wulan.runtime.memory.NodeMemory;
 import wulan.runtime.regex.StepBudget;
 
 /**

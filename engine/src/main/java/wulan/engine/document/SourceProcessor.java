@@ -5,12 +5,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.DocumentProcessor;
-import wulan.replication.Operation;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.document.DocumentProcessor;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.Json;
 import wulan.runtime.codec.FormatVersions;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** Validates and merges sources for primaries. Thread-safe. */
 public final class SourceProcessor implements DocumentProcessor {

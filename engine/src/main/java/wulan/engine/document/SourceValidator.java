@@ -12,11 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.DocumentProcessor.StoredSource;
+import wulan.engineapi.document.DocumentProcessor.StoredSource;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexSettings;
 import wulan.state.mapping.MappingErrors;
 
 /**

@@ -15,11 +15,11 @@ import wulan.api.query.Highlight;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.query.QueryCompiler;
-import wulan.runtime.ResponseBudget;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.regex.StepBudget;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexSettings;
 
 /** Highlights the matches of one query in the sources of one index. Used by one thread. */
 public final class Highlighter {

@@ -15,7 +15,7 @@ import org.apache.lucene.util.SmallFloat;
 import org.apache.lucene.util.packed.GrowableWriter;
 import org.apache.lucene.util.packed.PackedInts;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.NodeMemory;
+import wulan.runtime.memory.NodeMemory;
 
 /**
  * The exact token count of each field in each document of one segment, for the field statistics of

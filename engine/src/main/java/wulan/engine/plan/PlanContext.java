@@ -3,7 +3,6 @@ package wulan.engine.plan;
 import java.util.function.Function;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.search.ScoreStatistics;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
@@ -11,6 +10,7 @@ import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engineapi.search.ScoreStatistics;
 
 /** The shard and segment that a plan is evaluating. Used by one thread. */
 @SuppressWarnings("NullAway.Init") // A plan binds a shard and a segment before it uses them.

@@ -15,7 +15,6 @@ import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.search.ScoreStatistics;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchShard;
@@ -23,6 +22,7 @@ import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engineapi.search.ScoreStatistics;
 
 /**
  * A query, evaluated on sets of documents with exactly the matches and scores of Lucene. Used by

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import org.apache.lucene.index.TermStates;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.search.ScoreStatistics;
 import wulan.engine.column.FieldStatistics;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.index.Column;
@@ -15,6 +14,7 @@ import wulan.engine.index.DocSet;
 import wulan.engine.index.Impacts;
 import wulan.engine.index.Postings;
 import wulan.engine.index.Workspace;
+import wulan.engineapi.search.ScoreStatistics;
 
 /**
  * Scores one term or phrase with BM25. In each segment, its postings are ranked in up to two

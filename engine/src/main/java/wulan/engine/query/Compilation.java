@@ -56,7 +56,7 @@ import wulan.engine.store.MetaFields;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexSettings;
 import wulan.state.mapping.FieldType;
 
 /** The compilation of one query tree, with its limits. Used by one thread. */

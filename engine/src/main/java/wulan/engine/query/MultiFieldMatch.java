@@ -18,7 +18,7 @@ import wulan.api.query.Query.MultiMatchType;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.Wildcards;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexSettings;
 import wulan.state.mapping.FieldType;
 
 /** Analyzes text into a query on the fields of a multi_match, query_string or similar query. */

@@ -10,11 +10,11 @@ import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
 import wulan.runtime.Limit;
-import wulan.runtime.TaskMemory;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.regex.StepBudget;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DateMath;
 

@@ -27,10 +27,10 @@ import org.apache.lucene.search.similarities.ClassicSimilarity;
 import wulan.api.document.SourcePaths;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
-import wulan.runtime.TaskMemory;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.state.IndexSettings;
+import wulan.runtime.memory.TaskMemory;
+import wulan.state.index.IndexSettings;
 
 /**
  * The query of more_like_this, which selects its terms by each shard's frequencies. It equals only

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query.Range;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.document.SchemaField;
-import wulan.runtime.TaskMemory;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.TaskMemory;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
 

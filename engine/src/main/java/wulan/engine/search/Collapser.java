@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.Collapse;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
-import wulan.coordinator.search.NodeSearcher;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engineapi.search.NodeSearcher;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 

@@ -17,7 +17,7 @@ import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
-import wulan.runtime.TaskMemory;
+import wulan.runtime.memory.TaskMemory;
 
 /** Ranks by any sort keys: Lucene's comparators see the matches, shard by shard. */
 final class ComparatorRanker implements MatchRanker {

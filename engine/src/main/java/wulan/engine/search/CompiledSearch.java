@@ -4,9 +4,9 @@ import java.io.IOException;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.search.SearchJob;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engineapi.search.SearchJob;
 
 /**
  * A search, compiled for one index.

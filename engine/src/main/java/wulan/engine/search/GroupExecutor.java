@@ -5,10 +5,10 @@ import java.util.List;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hits;
-import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.engine.aggregation.Aggregator;
 import wulan.engine.index.Cancellation;
 import wulan.engine.plan.QueryPlan;
+import wulan.engineapi.search.NodeSearcher.Shard;
 
 /**
  * Searches a node's group of shards of one index, with one threshold for the whole group.

@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.FetchOptions;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchBody;
-import wulan.coordinator.search.NodeSearcher.Shard;
-import wulan.coordinator.search.SearchJob;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.SearchJob;
 import wulan.runtime.Json;
 
 /** Fetches the hits of one search in one index. Not thread-safe. */

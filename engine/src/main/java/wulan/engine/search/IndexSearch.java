@@ -26,9 +26,6 @@ import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
-import wulan.coordinator.search.NodeSearcher.Shard;
-import wulan.coordinator.search.PartialResult;
-import wulan.coordinator.search.SearchJob;
 import wulan.engine.aggregation.AggregationPasses;
 import wulan.engine.aggregation.Aggregator;
 import wulan.engine.aggregation.HitLoader;
@@ -38,7 +35,10 @@ import wulan.engine.document.SchemaField;
 import wulan.engine.plan.FilterFields;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
-import wulan.runtime.TaskMemory;
+import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.PartialResult;
+import wulan.engineapi.search.SearchJob;
+import wulan.runtime.memory.TaskMemory;
 
 /** One search, compiled once for all of a node's shards of one index. Not thread-safe. */
 final class IndexSearch {

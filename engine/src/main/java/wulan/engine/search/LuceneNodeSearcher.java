@@ -10,25 +10,25 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
-import wulan.coordinator.search.NodeSearcher;
-import wulan.coordinator.search.PartialResult;
-import wulan.coordinator.search.ScoreStatistics;
-import wulan.coordinator.search.SearchJob;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.ShardSnapshots;
-import wulan.replication.CorruptRecordException;
-import wulan.runtime.BlockingExecutor;
+import wulan.engineapi.search.NodeSearcher;
+import wulan.engineapi.search.PartialResult;
+import wulan.engineapi.search.ScoreStatistics;
+import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.store.CorruptRecordException;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.MemoryPool;
-import wulan.runtime.ResponseBudget;
 import wulan.runtime.ShardId;
-import wulan.runtime.TaskMemory;
 import wulan.runtime.WulanException;
-import wulan.state.IndexMetadata;
+import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.ResponseBudget;
+import wulan.runtime.memory.TaskMemory;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.state.index.IndexMetadata;
 
 /** Searches a node's shard copies. Thread-safe. */
 public final class LuceneNodeSearcher implements NodeSearcher {

@@ -5,8 +5,8 @@ import java.util.List;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hits;
-import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.engine.aggregation.Aggregator;
+import wulan.engineapi.search.NodeSearcher.Shard;
 
 /**
  * Matches, counts, aggregates and ranks the documents of one {@link CompiledSearch}. {@link

@@ -3,8 +3,8 @@ package wulan.engine.search;
 import wulan.api.search.HitsRequest;
 import wulan.engine.document.IndexSchema;
 import wulan.runtime.WulanException;
-import wulan.state.IndexSettings;
-import wulan.state.Setting;
+import wulan.state.index.IndexSettings;
+import wulan.state.settings.Setting;
 
 /** The index settings that bound a search. Exceeding one is a 400 that names it. */
 public final class SearchLimits {

@@ -9,13 +9,13 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.coordinator.search.NodeSearcher;
-import wulan.coordinator.search.SearchJob;
+import wulan.engineapi.search.NodeSearcher;
+import wulan.engineapi.search.SearchJob;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /**
  * Loads the searched blocks of a copy that does not serve yet, by running a sample of the node's

@@ -29,7 +29,7 @@ import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
-import wulan.runtime.TaskMemory;
+import wulan.runtime.memory.TaskMemory;
 
 /** Collects the best hits of one shard with Lucene's comparators, and counts the matches. */
 public final class ShardHitsCollector implements Collector {

@@ -17,10 +17,10 @@ import wulan.engine.index.SegmentReader;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.tail.TailIndex;
-import wulan.replication.FilterCompiler;
-import wulan.replication.Operation;
+import wulan.engineapi.document.FilterCompiler;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.WulanException;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** Matches a query against one document, in an in-memory index that holds nothing else. */
 public record SourceMatcher(IndexSchemas schemas) implements FilterCompiler {

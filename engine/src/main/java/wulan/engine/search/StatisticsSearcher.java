@@ -17,13 +17,13 @@ import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.search.ScoreStatistics;
-import wulan.coordinator.search.ScoreStatistics.FieldCounts;
-import wulan.coordinator.search.ScoreStatistics.FieldTerm;
-import wulan.coordinator.search.ScoreStatistics.TermCounts;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.plan.ColumnWeight;
 import wulan.engine.query.BlendedTerm;
+import wulan.engineapi.search.ScoreStatistics;
+import wulan.engineapi.search.ScoreStatistics.FieldCounts;
+import wulan.engineapi.search.ScoreStatistics.FieldTerm;
+import wulan.engineapi.search.ScoreStatistics.TermCounts;
 
 /** The searcher of one shard. It scores with given statistics, or records the shard's own. */
 final class StatisticsSearcher extends IndexSearcher

@@ -3,9 +3,9 @@ package wulan.engine.search;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchShard;
+import wulan.engineapi.search.NodeSearcher.Shard;
 
 /** The requested shards, and the same ones as the executor reads them. */
 record TargetGroup(List<Shard> shards, SearchGroup group) {

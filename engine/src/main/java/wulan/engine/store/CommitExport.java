@@ -19,14 +19,14 @@ import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileEntry;
 import wulan.engine.store.value.ValueFileSet;
 import wulan.engine.store.value.ValueReference;
-import wulan.replication.LostDocumentException;
-import wulan.replication.ShardStore;
-import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.StoreFile;
-import wulan.replication.StoreRefusedException;
-import wulan.replication.backup.StoreExport;
-import wulan.runtime.ByteChunk;
+import wulan.engineapi.store.LostDocumentException;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.ShardStore.PinnedCommit;
+import wulan.engineapi.store.StoreExport;
+import wulan.engineapi.store.StoreFile;
+import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.Unit;
+import wulan.runtime.network.ByteChunk;
 
 /** Reads a pinned commit for a snapshot. It opens the files anew, apart from the live store. */
 final class CommitExport implements StoreExport {

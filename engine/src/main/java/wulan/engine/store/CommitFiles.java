@@ -24,15 +24,15 @@ import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.transfer.VerifiedFiles;
 import wulan.engine.store.value.ValueFileEntry;
-import wulan.replication.ShardStore.Commit;
-import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.StoreFile;
-import wulan.replication.StoreRefusedException;
-import wulan.runtime.ByteChunk;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.ShardStore.Commit;
+import wulan.engineapi.store.ShardStore.PinnedCommit;
+import wulan.engineapi.store.StoreFile;
+import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.network.ByteChunk;
 
 /**
  * A store's last commit: a file {@code commit-GENERATION} with a {@link Manifest}. Renaming that

@@ -10,9 +10,9 @@ import wulan.engine.store.file.SyncingStream;
 import wulan.engine.store.transfer.ShardDirectory;
 import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileWriter;
-import wulan.replication.StoreFile;
-import wulan.replication.backup.StoreExport;
-import wulan.replication.backup.StoreImport;
+import wulan.engineapi.store.StoreExport;
+import wulan.engineapi.store.StoreFile;
+import wulan.engineapi.store.StoreImport;
 
 /**
  * Builds a store in the staging directory of a shard. The value files differ from those of the

@@ -51,7 +51,7 @@ final class LostDocuments {
     return ids;
   }
 
-  /** See {@link wulan.replication.ShardStore#mayHaveLostDocuments}. */
+  /** See {@link wulan.engineapi.store.ShardStore#mayHaveLostDocuments}. */
   boolean mayHaveIds() {
     Set<String> fileNames = listFilesWithLosses(state.peekSegments());
     Result result = lastResult;
@@ -59,7 +59,7 @@ final class LostDocuments {
         && !(result.ids.isEmpty() && result.fileNames.containsAll(fileNames));
   }
 
-  /** See {@link wulan.replication.ShardStore#listLostDocuments}. */
+  /** See {@link wulan.engineapi.store.ShardStore#listLostDocuments}. */
   synchronized List<String> listIds() throws IOException {
     try (Checkpoint checkpoint = state.createCheckpoint()) {
       SegmentList segments = checkpoint.segments();

@@ -13,6 +13,7 @@ import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SchemaField;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.OrderGoal;
+import wulan.engine.legacy.StoreMigrator;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
 import wulan.engine.store.SegmentCompactor.FlushedFiles;
@@ -27,16 +28,16 @@ import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
 import wulan.engine.store.segment.StoredRecord;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.LostDocumentException;
-import wulan.replication.Operation;
-import wulan.replication.ShardClock;
-import wulan.replication.ShardStore;
-import wulan.replication.StoreRefusedException;
-import wulan.replication.StoredDocument;
-import wulan.replication.backup.StoreExport;
-import wulan.replication.source.ValueSelector;
-import wulan.state.IndexMetadata;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.LostDocumentException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardClock;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.StoreExport;
+import wulan.engineapi.store.StoreRefusedException;
+import wulan.engineapi.store.StoredDocument;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.FieldType;
 
 /**
@@ -44,7 +45,7 @@ import wulan.state.mapping.FieldType;
  * into the tail, so a refresh only publishes its length and the deletions. {@link StoreMaintenance}
  * decides when files are written and rewritten; only a commit makes them durable.
  */
-final class LuceneShardStore implements ShardStore {
+public final class LuceneShardStore implements ShardStore {
   /** These bound how far a tail overshoots its limits, and how long the state's monitor is held. */
   private static final int MAX_CHUNK_OPERATION_COUNT = 128;
 
@@ -158,7 +159,7 @@ final class LuceneShardStore implements ShardStore {
     return health;
   }
 
-  boolean isOpen() {
+  public boolean isOpen() {
     return health.isOpen();
   }
 
@@ -384,12 +385,12 @@ final class LuceneShardStore implements ShardStore {
     migrator.startConversion();
   }
 
-  boolean hasLayout2Segments() {
+  public boolean hasLayout2Segments() {
     return state.peekSegments().listDiskSegments().stream().anyMatch(DiskSegment::isLayout2);
   }
 
   /** Converts one segment that release 0.1.0 wrote. Returns false if none can be converted. */
-  boolean convertSegment() throws IOException {
+  public boolean convertSegment() throws IOException {
     if (!compactor.mergeSegments(new MergePlanner(limits.heapBytes())::selectConversion)) {
       return false;
     }

@@ -28,16 +28,16 @@ import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.transfer.CommitReceiver;
 import wulan.engine.store.transfer.ShardDirectory;
-import wulan.replication.ShardStore;
-import wulan.replication.ShardStoreProvider;
-import wulan.replication.StoreFile;
-import wulan.replication.backup.StoreImport;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.ShardStoreProvider;
+import wulan.engineapi.store.StoreFile;
+import wulan.engineapi.store.StoreImport;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
-import wulan.runtime.NodeMemory;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.memory.NodeMemory;
+import wulan.state.index.IndexMetadata;
 
 /** The shard stores under one directory, each in a subdirectory of its own. Thread-safe. */
 public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnapshots, Closeable {

@@ -11,7 +11,7 @@ import wulan.engine.index.format.StoredIndex;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.LossPolicy;
 import wulan.engine.store.segment.SegmentView;
-import wulan.replication.StoreRefusedException;
+import wulan.engineapi.store.StoreRefusedException;
 
 /**
  * Chooses adjacent segments to merge, so that sizes fall geometrically from the oldest segment to

@@ -20,14 +20,14 @@ import wulan.engine.store.segment.TailSegment;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueReference;
 import wulan.engine.store.value.ValueScanner;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.Operation;
-import wulan.replication.ReadFailedException;
-import wulan.replication.source.OmittedValue;
-import wulan.replication.source.PartialSource;
-import wulan.replication.source.ValueDigest;
-import wulan.replication.source.ValueSelector;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.source.OmittedValue;
+import wulan.engineapi.source.PartialSource;
+import wulan.engineapi.source.ValueDigest;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.runtime.disk.CorruptDataException;
 
 /**
  * Turns operations into records of the tail. It appends the large values that an operation

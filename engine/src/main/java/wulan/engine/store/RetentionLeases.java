@@ -2,7 +2,7 @@ package wulan.engine.store;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import wulan.replication.ShardStore.RetentionLease;
+import wulan.engineapi.store.ShardStore.RetentionLease;
 
 /** The sequence numbers above which a store's merges keep every tombstone. Thread-safe. */
 final class RetentionLeases {

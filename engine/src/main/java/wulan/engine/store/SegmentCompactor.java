@@ -29,8 +29,8 @@ import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
 import wulan.engine.store.segment.TailSegment;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueFile;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.ReadFailedException;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.ReadFailedException;
 
 /**
  * Flushes a store's tail and merges its segments while operations are applied. One flush and one

@@ -9,11 +9,11 @@ import org.apache.lucene.index.IndexNotFoundException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.ReadFailedException;
-import wulan.replication.ShardStore.Fault;
-import wulan.replication.StoreRefusedException;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.engineapi.store.ShardStore.Fault;
+import wulan.engineapi.store.StoreRefusedException;
+import wulan.runtime.disk.CorruptDataException;
 
 /**
  * Whether a store is open, closed or failed. Thread-safe and without locks, because any reader can

@@ -1,6 +1,6 @@
 package wulan.engine.store;
 
-import wulan.runtime.NodeMemory;
+import wulan.runtime.memory.NodeMemory;
 
 /**
  * The sizes at which the stores of a node flush, start a value file and evict blocks.

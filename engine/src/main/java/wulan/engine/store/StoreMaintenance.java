@@ -26,7 +26,7 @@ import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.segment.DictionarySelector;
-import wulan.replication.StoreRefusedException;
+import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.IndexUuid;
 
 /**

@@ -11,11 +11,11 @@ import wulan.engine.store.segment.LargeHeadLock;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.StoredRecord;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.replication.StoreRefusedException;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.StoreRefusedException;
 
 /**
  * The live records of a checkpoint above one sequence number. Segments and their records ascend by

@@ -21,9 +21,9 @@ import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.StoredRecord;
 import wulan.engine.store.segment.TailSegment;
 import wulan.engine.store.value.ValueFileSet;
-import wulan.replication.ShardStore;
-import wulan.replication.StoredDocument;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.StoredDocument;
 import wulan.runtime.Invariants;
 
 /** The views of a store's segments at one refresh. Its references are those of the segment list. */

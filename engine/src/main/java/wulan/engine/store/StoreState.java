@@ -17,7 +17,7 @@ import wulan.engine.store.segment.TailSegment;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileSet;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.Invariants;
 
 /**
@@ -78,7 +78,7 @@ final class StoreState {
     return health;
   }
 
-  /** See {@link wulan.replication.ShardStore#setSoleCopy}. */
+  /** See {@link wulan.engineapi.store.ShardStore#setSoleCopy}. */
   void setSoleCopy(boolean newSoleCopy) {
     soleCopy = newSoleCopy;
   }

@@ -18,9 +18,9 @@ import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.transfer.VerifiedFiles;
 import wulan.engine.store.value.ValueFile;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.StoreFile;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.StoreFile;
+import wulan.runtime.disk.CorruptDataException;
 
 /**
  * Checks a store's committed files on the disk, and rewrites the damaged ones. A file is damaged if

@@ -3,7 +3,7 @@ package wulan.engine.store;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import wulan.runtime.NodeMemory;
+import wulan.runtime.memory.NodeMemory;
 
 /**
  * The heap that one store's tail segments use, as a part of the node's total. Updates come from one

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
-import wulan.runtime.NodeMemory;
+import wulan.engine.aggregation.terms.TermHashes;
+import wulan.engine.aggregation.terms.Vocabulary;
+import wulan.runtime.memory.NodeMemory;
 
 class TermCacheMemoryTest {
   @Test

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import org.apache.lucene.analysis.TokenStream;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Json;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 class SynonymStagesTest {
   @Test

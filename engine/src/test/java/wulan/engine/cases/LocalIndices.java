@@ -15,25 +15,26 @@ import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationReducer;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
-import wulan.coordinator.search.NodeSearcher.Shard;
-import wulan.coordinator.search.PartialResult;
-import wulan.coordinator.search.ScoreStatistics;
-import wulan.coordinator.search.SearchJob;
+import wulan.dsl.aggregation.BucketLabels;
+import wulan.dsl.search.SearchBodyParser;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.search.LuceneNodeSearcher;
 import wulan.engine.store.LuceneStoreProvider;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
+import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.PartialResult;
+import wulan.engineapi.search.ScoreStatistics;
+import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
 import wulan.rest.admin.SettingsJson;
 import wulan.rest.aggregation.AggregationWriter;
 import wulan.rest.search.HitsWriter;
-import wulan.rest.search.SearchBodyParser;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
 
 /** Indices in real stores, searched without a cluster as if each shard were on its own node. */
@@ -159,7 +160,7 @@ public final class LocalIndices implements AutoCloseable {
           generator,
           aggregations,
           AggregationReducer.finishResults(
-              aggregations, result.aggregations(), AggregationWriter.KEY_FORMATTER),
+              aggregations, result.aggregations(), BucketLabels::formatKey),
           true,
           false);
     }

@@ -24,9 +24,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.AnalyzeRequest;
 import wulan.api.query.Query;
 import wulan.engine.store.MetaFields;
-import wulan.replication.DocumentProcessor.StoredSource;
+import wulan.engineapi.document.DocumentProcessor.StoredSource;
 import wulan.runtime.regex.StepBudget;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** Building and running an analyzer takes bounded work, and gives the same result on any node. */
 class AnalysisLimitsTest {

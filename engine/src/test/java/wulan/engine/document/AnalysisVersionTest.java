@@ -10,9 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.dsl.query.QueryParser;
 import wulan.engine.query.QueryCompiler;
-import wulan.rest.query.QueryParser;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** A new index gets the rules of version 3, and an index of version 2 keeps its own. */
 class AnalysisVersionTest {

@@ -7,7 +7,7 @@ import static wulan.engine.document.TestSchemas.validateWrite;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** Characters that a character filter adds count before a single token has to hold them all. */
 class CharFilterCostTest {

@@ -10,7 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** The mappings that are inferred for new fields. */
 class DynamicFieldsTest {

@@ -10,7 +10,7 @@ import static wulan.engine.document.TestSchemas.toJson;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** An update is validated by its partial document only where that decides the whole document. */
 class EditValidationTest {

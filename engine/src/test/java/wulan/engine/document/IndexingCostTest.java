@@ -20,9 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.Limit;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** The bound on the heap that indexing one document takes. */
 class IndexingCostTest {

@@ -16,8 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.replication.DocumentProcessor.StoredSource;
-import wulan.state.IndexMetadata;
+import wulan.engineapi.document.DocumentProcessor.StoredSource;
+import wulan.state.index.IndexMetadata;
 
 /** No mapping change refuses the update of a status because of a value that is already stored. */
 class LaterMappingTest {

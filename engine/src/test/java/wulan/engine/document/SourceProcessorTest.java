@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import wulan.api.document.SourceFilter;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
 
 class SourceProcessorTest {

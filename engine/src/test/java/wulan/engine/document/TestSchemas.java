@@ -14,14 +14,14 @@ import java.util.TreeMap;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexableField;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import wulan.replication.DocumentProcessor.StoredSource;
-import wulan.replication.Operation;
+import wulan.engineapi.document.DocumentProcessor.StoredSource;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** Index definitions for tests. JSON is written with single quotes. */
 final class TestSchemas {

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.WulanException;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** Values are indexed as what they mean, ignored on request, or refused with the reason. */
 class ValueReadingTest {

@@ -28,23 +28,23 @@ import wulan.api.aggregation.KeyFormatter;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchBody;
-import wulan.coordinator.search.NodeSearcher.Shard;
-import wulan.coordinator.search.PartialResult;
-import wulan.coordinator.search.ScoreStatistics;
-import wulan.coordinator.search.SearchJob;
+import wulan.dsl.search.SearchBodyParser;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.LuceneStoreProvider;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
+import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.PartialResult;
+import wulan.engineapi.search.ScoreStatistics;
+import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
 import wulan.rest.aggregation.AggregationWriter;
-import wulan.rest.search.SearchBodyParser;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /**
  * The executor returns exactly what Lucene's collectors return from the same snapshots, scores bit

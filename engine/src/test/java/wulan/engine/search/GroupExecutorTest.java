@@ -16,11 +16,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.aggregation.AggregationResult;
-import wulan.coordinator.search.PartialResult;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.format.StoredIndex;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.TestIndices;
+import wulan.engineapi.search.PartialResult;
 
 class GroupExecutorTest {
   private SearchedShard shard;

@@ -15,8 +15,8 @@ import wulan.api.search.SortKey;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SchemaField;
 import wulan.engine.index.DocSet;
+import wulan.engine.legacy.DecodedLuceneIndex;
 import wulan.engine.store.TestIndices;
-import wulan.engine.store.tail.DecodedLuceneIndex;
 
 class KeywordSortColumnTest {
   private static final int DOC_COUNT = 640;

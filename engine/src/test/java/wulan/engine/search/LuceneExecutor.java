@@ -24,12 +24,12 @@ import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
-import wulan.coordinator.search.NodeSearcher.Shard;
 import wulan.engine.aggregation.Aggregator;
 import wulan.engine.aggregation.Segment;
 import wulan.engine.column.SearchShard;
 import wulan.engine.query.BlendedTerm;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engineapi.search.NodeSearcher.Shard;
 
 /**
  * The reference for {@link GroupExecutor}: Lucene evaluates the whole query one document at a time,

@@ -10,21 +10,21 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchBody;
-import wulan.coordinator.search.NodeSearcher.Shard;
-import wulan.coordinator.search.PartialResult;
-import wulan.coordinator.search.SearchJob;
+import wulan.dsl.search.SearchBodyParser;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.ShardSnapshot;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.rest.search.SearchBodyParser;
+import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.PartialResult;
+import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** One shard copy in a real store, and its node's searcher. */
 final class SearchedShard implements AutoCloseable {

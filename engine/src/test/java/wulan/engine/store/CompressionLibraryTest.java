@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.document.IndexSchemas;
-import wulan.replication.ShardStore;
+import wulan.engineapi.store.ShardStore;
 
 /** A process loads the native library once, so the store runs in a child process. */
 class CompressionLibraryTest {

@@ -21,12 +21,12 @@ import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.segment.LargeHeadLock;
 import wulan.engine.store.segment.Segment;
-import wulan.replication.ShardStore;
-import wulan.replication.ShardStore.OperationReader;
-import wulan.replication.StoreRefusedException;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.ShardStore.OperationReader;
+import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.Limit;
-import wulan.runtime.MemoryPool;
+import wulan.runtime.memory.MemoryPool;
 
 /** A store refuses to read a document that is too large for its node before it reads a value. */
 class LargeDocumentTest {

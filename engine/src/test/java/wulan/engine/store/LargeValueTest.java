@@ -29,16 +29,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.Operation;
-import wulan.replication.ReadFailedException;
-import wulan.replication.ShardStore;
-import wulan.replication.ShardStore.OperationReader;
-import wulan.replication.StoreRefusedException;
-import wulan.replication.backup.StoreExport;
-import wulan.replication.source.ValueSelector;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.ShardStore.OperationReader;
+import wulan.engineapi.store.StoreExport;
+import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.Json;
+import wulan.runtime.disk.CorruptDataException;
 
 /** What a store reads, writes and keeps of the large values of its documents. */
 class LargeValueTest {

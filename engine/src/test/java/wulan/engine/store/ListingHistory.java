@@ -18,11 +18,11 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.Bits;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.replication.StoredDocument;
-import wulan.replication.source.ValueSelector;
-import wulan.state.IndexMetadata;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.StoredDocument;
+import wulan.state.index.IndexMetadata;
 
 /**
  * A seeded history of listings with large values, as a primary would log it, and the model of a

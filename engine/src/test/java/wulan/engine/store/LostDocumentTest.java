@@ -19,12 +19,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.LostDocumentException;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.replication.StoreRefusedException;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.LostDocumentException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.StoreRefusedException;
+import wulan.engineapi.store.StoredDocument;
 
 /** One live document of a shard's only in-sync copy is corrupt. */
 class LostDocumentTest {

@@ -12,12 +12,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.LostDocumentException;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.replication.StoreRefusedException;
-import wulan.state.IndexMetadata;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.LostDocumentException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.StoreRefusedException;
+import wulan.state.index.IndexMetadata;
 
 /** A tombstone of a shard's only in-sync copy is corrupt. Operations are a second apart. */
 class LostTombstoneTest {

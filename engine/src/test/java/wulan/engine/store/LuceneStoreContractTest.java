@@ -8,7 +8,7 @@ import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.document.IndexSchemas;
-import wulan.replication.ShardStoreProvider;
+import wulan.engineapi.store.ShardStoreProvider;
 import wulan.replication.testing.ShardStoreContract;
 
 class LuceneStoreContractTest extends ShardStoreContract {

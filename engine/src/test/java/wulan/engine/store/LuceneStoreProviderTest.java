@@ -21,14 +21,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.file.StoreDirectory;
-import wulan.replication.ShardStore;
-import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.ShardStoreProvider.FileReceiver;
-import wulan.replication.StoreFile;
-import wulan.replication.StoredDocument;
-import wulan.replication.source.ValueSelector;
-import wulan.runtime.CorruptDataException;
-import wulan.state.IndexMetadata;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.ShardStore.PinnedCommit;
+import wulan.engineapi.store.ShardStoreProvider.FileReceiver;
+import wulan.engineapi.store.StoreFile;
+import wulan.engineapi.store.StoredDocument;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.state.index.IndexMetadata;
 
 class LuceneStoreProviderTest {
   private static final String PROPERTIES =

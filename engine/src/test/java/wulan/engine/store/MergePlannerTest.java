@@ -11,7 +11,7 @@ import org.apache.lucene.document.StringField;
 import org.junit.jupiter.api.Test;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.tail.TailIndex;
-import wulan.replication.StoreRefusedException;
+import wulan.engineapi.store.StoreRefusedException;
 
 class MergePlannerTest {
   @Test

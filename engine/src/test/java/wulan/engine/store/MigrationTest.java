@@ -17,14 +17,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.document.IndexSchemas;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.replication.ShardStore.OperationReader;
-import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.StoreRefusedException;
-import wulan.replication.StoredDocument;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.ShardStore.OperationReader;
+import wulan.engineapi.store.ShardStore.PinnedCommit;
+import wulan.engineapi.store.StoreRefusedException;
+import wulan.engineapi.store.StoredDocument;
+import wulan.runtime.disk.CorruptDataException;
 
 /** Opens, serves and converts a store that release 0.1.0 wrote. */
 class MigrationTest {

@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 import wulan.api.document.SourceFilter;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SourceProcessor;
-import wulan.replication.source.PartialSource;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.PartialSource;
+import wulan.engineapi.source.ValueSelector;
 import wulan.runtime.WulanException;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** An update or a filter gives the same bytes with only its selected values as with all values. */
 class OmittedValueEquivalenceTest {

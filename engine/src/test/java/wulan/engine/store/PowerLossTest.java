@@ -11,8 +11,8 @@ import java.util.function.Predicate;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import wulan.replication.ShardStore;
-import wulan.replication.StoreFile;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.StoreFile;
 
 /**
  * Cuts the power before each creation, sync, rename and deletion of a scenario. The store must then

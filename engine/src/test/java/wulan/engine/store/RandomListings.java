@@ -8,7 +8,7 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** Seeded sources that use every field type, with missing, empty and repeated values. */
 final class RandomListings {

@@ -57,8 +57,8 @@ import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.TermSortField;
-import wulan.replication.Operation;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.Operation;
 
 /** Compares a snapshot with a plain Lucene index of the same operations. */
 final class ReferenceIndex {

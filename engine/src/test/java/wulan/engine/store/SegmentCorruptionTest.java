@@ -22,9 +22,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.SectionEntry;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.ShardStore;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.ShardStore;
+import wulan.runtime.disk.CorruptDataException;
 
 /** Corrupts a segment that has tombstones, large values and deleted documents. */
 class SegmentCorruptionTest {

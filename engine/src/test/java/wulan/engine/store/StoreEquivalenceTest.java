@@ -24,10 +24,10 @@ import org.apache.lucene.util.IOUtils;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.RandomListings.IndexKind;
 import wulan.engine.store.file.StoreDirectory;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.replication.StoredDocument;
-import wulan.state.IndexMetadata;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.StoredDocument;
+import wulan.state.index.IndexMetadata;
 
 /** A store answers as a plain Lucene index does, whatever its flushes and merges are doing. */
 class StoreEquivalenceTest {

@@ -30,17 +30,17 @@ import org.junit.jupiter.params.provider.EnumSource;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.transfer.ShardDirectory;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.Operation;
-import wulan.replication.ReadFailedException;
-import wulan.replication.ShardStore;
-import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.StoreFile;
-import wulan.replication.StoreRefusedException;
-import wulan.runtime.CorruptDataException;
-import wulan.runtime.NodeMemory;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.ShardStore.PinnedCommit;
+import wulan.engineapi.store.StoreFile;
+import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.memory.NodeMemory;
+import wulan.state.index.IndexMetadata;
 
 class StoreFaultTest {
   private static final int ID_COUNT = 400;

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import wulan.replication.ShardStore;
+import wulan.engineapi.store.ShardStore;
 
 /** Damage to a shard's last copy that costs more than the damaged bytes. */
 class StoreKnownIssuesTest {

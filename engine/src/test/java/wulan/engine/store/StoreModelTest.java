@@ -19,11 +19,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.file.StoreDirectory;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.replication.ShardStore.OperationReader;
-import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.ShardStore.OperationReader;
+import wulan.engineapi.store.ShardStore.PinnedCommit;
+import wulan.engineapi.store.StoredDocument;
 
 /**
  * Races writes with flushes, merges, garbage collections, commits, fetches, file copies and

@@ -19,9 +19,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wulan.engine.document.IndexSchemas;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.state.IndexMetadata;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
+import wulan.state.index.IndexMetadata;
 
 /** Sources that are small, that cannot be indexed, or that are indexed only indirectly. */
 class StoredSourceTest {

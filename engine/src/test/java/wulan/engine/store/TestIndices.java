@@ -28,16 +28,16 @@ import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOBooleanSupplier;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.file.StoreDirectory;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.ShardStoreProvider;
-import wulan.replication.StoreFile;
-import wulan.runtime.ByteChunk;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore.PinnedCommit;
+import wulan.engineapi.store.ShardStoreProvider;
+import wulan.engineapi.store.StoreFile;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.runtime.network.ByteChunk;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** Index definitions and operations for the store's tests. */
 public final class TestIndices {

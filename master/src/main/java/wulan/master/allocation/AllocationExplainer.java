@@ -5,12 +5,12 @@ import java.util.Comparator;
 import java.util.List;
 import wulan.master.MasterContext;
 import wulan.runtime.Nanos;
-import wulan.state.ClusterSettings;
-import wulan.state.IndexResolver;
-import wulan.state.NodeReport;
 import wulan.state.admin.AllocationExplanation;
 import wulan.state.admin.AllocationExplanation.NodeDecision;
 import wulan.state.admin.ExplainAllocationRequest;
+import wulan.state.index.IndexResolver;
+import wulan.state.node.NodeReport;
+import wulan.state.settings.ClusterSettings;
 
 /** Answers {@code _cluster/allocation/explain} with the rules that the allocator itself applies. */
 final class AllocationExplainer {

@@ -7,12 +7,11 @@ import wulan.master.MasterContext;
 import wulan.master.shard.ShardSupervisor;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
-import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
-import wulan.state.ShardCopy;
 import wulan.state.StateBuilder;
 import wulan.state.admin.AllocationExplanation;
 import wulan.state.admin.CancelCopyRequest;
@@ -20,6 +19,7 @@ import wulan.state.admin.CapacityReport;
 import wulan.state.admin.ExplainAllocationRequest;
 import wulan.state.admin.MoveCopyRequest;
 import wulan.state.admin.SearchLoadReport;
+import wulan.state.shard.ShardCopy;
 
 /**
  * Decides which nodes hold the copies of each shard. It adds empty copies and asks for needless

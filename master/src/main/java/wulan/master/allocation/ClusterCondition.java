@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.Predicate;
 import wulan.master.MasterContext;
 import wulan.runtime.Nanos;
-import wulan.state.NodeReport;
 import wulan.state.admin.CapacityReport;
+import wulan.state.node.NodeReport;
 
 /** Decides whether the cluster can afford the moves that only improve its layout. */
 final class ClusterCondition {

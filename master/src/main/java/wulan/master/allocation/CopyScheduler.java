@@ -6,11 +6,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
-import wulan.state.ClusterSettings;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
+import wulan.runtime.task.Scheduler;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.settings.ClusterSettings;
 
 /** Meets the demands of shards: new shards at once, recoveries by priority within node limits. */
 final class CopyScheduler {

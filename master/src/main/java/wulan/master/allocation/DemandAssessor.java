@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.master.shard.ShardDescriptions;
-import wulan.runtime.Scheduler;
-import wulan.state.ClusterSettings;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
+import wulan.runtime.task.Scheduler;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.settings.ClusterSettings;
 
 /** Compares a shard's copies with what its index and the placement rules ask for. */
 final class DemandAssessor {

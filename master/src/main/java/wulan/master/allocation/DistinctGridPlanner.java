@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /**
  * Chooses the nodes of a new grid on a large cluster so that no two nodes share more than one

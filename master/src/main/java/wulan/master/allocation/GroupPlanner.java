@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** Places a whole new index in groups of shards, so that few nodes cover it. */
 final class GroupPlanner {

@@ -1,8 +1,8 @@
 package wulan.master.allocation;
 
 import org.jspecify.annotations.Nullable;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
 
 /**
  * The bounds on the size of one index's groups. Nothing merges above a size that splits, so

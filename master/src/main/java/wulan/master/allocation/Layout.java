@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.settings.ClusterSettings;
 
 /** How the copies of an index are arranged on nodes. See journal/placement.md for the figures. */
 enum Layout {

@@ -3,9 +3,9 @@ package wulan.master.allocation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Disk;
 import wulan.runtime.Nanos;
-import wulan.state.DiskWatermark;
+import wulan.runtime.disk.Disk;
+import wulan.state.node.DiskWatermark;
 
 /** The space on one node's disk, with the copies that are on their way to it. */
 final class NodeDisk {

@@ -7,14 +7,14 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.master.MasterContext;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.Wildcards;
-import wulan.state.ClusterSettings;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
-import wulan.state.DiskWatermark;
-import wulan.state.NodeReport;
-import wulan.state.Settings;
 import wulan.state.admin.AllocationExplanation.Rejection;
+import wulan.state.node.DiskWatermark;
+import wulan.state.node.NodeReport;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 
 /** The constraints on where a copy can be: one per node, zones, disk watermarks and exclusions. */
 final class PlacementRules {

@@ -20,17 +20,17 @@ import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
-import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.backup.BackupRun;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * The routing table indexed by node, updated in time proportional to each change, and the one place

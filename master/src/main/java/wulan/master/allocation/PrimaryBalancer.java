@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
-import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
+import wulan.runtime.task.Scheduler;
 import wulan.state.admin.CapacityReport;
 
 /**

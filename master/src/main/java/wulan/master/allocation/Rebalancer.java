@@ -7,8 +7,8 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.ShardId;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
+import wulan.state.settings.ClusterSettings;
 
 /** Moves complete copies: off full disks, and at low priority to improve the layout. */
 final class Rebalancer {

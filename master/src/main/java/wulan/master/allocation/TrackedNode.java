@@ -10,7 +10,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** What the allocator knows about one data node. {@link PlacementTracker} keeps it current. */
 final class TrackedNode {

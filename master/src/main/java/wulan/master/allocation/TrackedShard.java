@@ -5,8 +5,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** What the allocator knows about one shard. {@link PlacementTracker} keeps it current. */
 final class TrackedShard {

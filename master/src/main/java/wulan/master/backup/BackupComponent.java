@@ -24,14 +24,7 @@ import wulan.runtime.ShardId;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.IndexOptions;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
-import wulan.state.IndexValidator;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.admin.MetadataRequest;
@@ -54,6 +47,13 @@ import wulan.state.backup.SnapshotOwner;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
 import wulan.state.backup.StagedIndex;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
+import wulan.state.index.IndexValidator;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Keeps the {@link BackupState}. It reads and writes no repository: the data nodes and the master's

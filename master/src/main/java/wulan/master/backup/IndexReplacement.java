@@ -16,13 +16,7 @@ import wulan.master.metadata.IndexCreation;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
-import wulan.state.IndexState;
-import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.admin.MetadataRequest;
@@ -31,6 +25,12 @@ import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.backup.StagedIndex;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.IndexState;
+import wulan.state.settings.Settings;
 
 /** Replaces closed indices by {@link StagedIndex staged} ones, once those are whole. */
 final class IndexReplacement {

@@ -12,14 +12,7 @@ import wulan.master.metadata.IndexCreation;
 import wulan.master.metadata.TemplateUpdate;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
-import wulan.state.IndexState;
-import wulan.state.IndexValidator;
-import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.backup.BackupChange;
@@ -29,6 +22,13 @@ import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.backup.StagedIndex;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.IndexState;
+import wulan.state.index.IndexValidator;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 
 /** Turns the start of a restore into state changes, after checking its final result. */
 final class RestoreStart {

@@ -7,13 +7,13 @@ import wulan.master.MasterContext;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.IndexValidator;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.index.IndexValidator;
 import wulan.state.job.Job;
 import wulan.state.job.JobRequest;
+import wulan.state.node.NodeInfo;
 
 /** Records jobs, and keeps each running one on a node that is online. */
 public final class JobComponent implements MasterComponent {

@@ -11,22 +11,22 @@ import java.util.TreeMap;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
-import wulan.state.IndexValidator;
-import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
+import wulan.state.index.IndexValidator;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
 import wulan.state.job.Job;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Moves the two indices of a live reindex through their {@linkplain Phase phases}. A method does

@@ -16,18 +16,18 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexNames;
-import wulan.state.IndexOptions;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
-import wulan.state.IndexValidator;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.admin.AliasAction;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexNames;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
+import wulan.state.index.IndexValidator;
 
 /** Turns a list of alias actions into state changes, after checking their combined result. */
 final class AliasUpdate {

@@ -5,9 +5,9 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
-import wulan.state.PutCredentialRequest;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.admin.PutCredentialRequest;
 
 /** Stores credentials in the cluster state. */
 public final class CredentialComponent implements MasterComponent {

@@ -8,16 +8,16 @@ import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexNames;
-import wulan.state.IndexState;
-import wulan.state.IndexValidator;
-import wulan.state.NodeInfo;
-import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexNames;
+import wulan.state.index.IndexState;
+import wulan.state.index.IndexValidator;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 
 /** The conditions under which the cluster state takes a new index. */
 public final class IndexCreation {

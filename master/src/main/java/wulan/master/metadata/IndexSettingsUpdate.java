@@ -6,11 +6,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import wulan.runtime.WulanException;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
-import wulan.state.Settings;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
 import wulan.state.job.IndexSwap;
+import wulan.state.settings.Settings;
 
 /** Decides which settings can change on an existing index. */
 final class IndexSettingsUpdate {

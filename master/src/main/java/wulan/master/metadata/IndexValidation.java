@@ -7,9 +7,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.master.DeferredRequestException;
 import wulan.master.MasterContext;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
-import wulan.state.IndexValidator;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.IndexValidator;
 
 /** Validates the index of a request, and keeps the building of its analyzers off the state loop. */
 final class IndexValidation {

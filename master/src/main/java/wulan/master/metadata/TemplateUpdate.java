@@ -12,14 +12,14 @@ import wulan.runtime.Unit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.CreateIndexRequest;
-import wulan.state.IndexSettings;
-import wulan.state.IndexTemplates;
-import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
-import wulan.state.Template;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.IndexTemplates;
+import wulan.state.index.Template;
+import wulan.state.settings.Settings;
 
 /**
  * Turns a change of templates into state changes, after checking that they still define valid

@@ -1,8 +1,8 @@
 package wulan.master.protocol;
 
-import wulan.runtime.Message;
-import wulan.runtime.Request;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
 
 /**
  * Asks any master for a chunk of its encoded committed state, on the state lane.

@@ -1,9 +1,9 @@
 package wulan.master.protocol;
 
-import wulan.runtime.Message;
 import wulan.runtime.codec.TypeId;
-import wulan.state.NodeReport;
+import wulan.runtime.network.Message;
 import wulan.state.StateLineage;
+import wulan.state.node.NodeReport;
 
 /**
  * From every node to the master, on the control lane. Only the elected master answers.

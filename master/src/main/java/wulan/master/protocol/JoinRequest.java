@@ -2,9 +2,9 @@ package wulan.master.protocol;
 
 import java.util.List;
 import wulan.runtime.codec.TypeId;
-import wulan.state.BootSummary;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
+import wulan.state.node.BootSummary;
+import wulan.state.node.NodeInfo;
 
 /**
  * Registers the sending process, or brings it online again.

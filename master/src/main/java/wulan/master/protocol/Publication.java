@@ -1,9 +1,9 @@
 package wulan.master.protocol;
 
 import java.util.List;
-import wulan.runtime.Message;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.NodeAddress;
 
 /** Committed state on its way to a node, on the state lane. */
 public sealed interface Publication extends Message {

@@ -1,7 +1,6 @@
 package wulan.master.protocol;
 
 import wulan.master.MetadataLimits;
-import wulan.runtime.Message;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.EncodedMessage;
@@ -9,9 +8,10 @@ import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.codec.UnsupportedFormatException;
+import wulan.runtime.network.Message;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
-import wulan.state.StateEncoding;
+import wulan.state.encoding.StateEncoding;
 
 /**
  * The form of a {@link MasterRequest} in a {@link MasterCalls.Submit}. The master always decodes it

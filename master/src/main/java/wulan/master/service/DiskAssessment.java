@@ -8,14 +8,14 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.JoinRequest;
 import wulan.runtime.NodeId;
-import wulan.state.BootSummary;
 import wulan.state.ClusterState;
-import wulan.state.EarlierBoot;
-import wulan.state.EarlierBoot.DiskStatus;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.index.IndexState;
+import wulan.state.node.BootSummary;
+import wulan.state.node.EarlierBoot;
+import wulan.state.node.EarlierBoot.DiskStatus;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * How the disk of a joining process compares with what the masters know of its predecessors.

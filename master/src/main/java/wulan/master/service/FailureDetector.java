@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.Leases;
 import wulan.runtime.Nanos;
-import wulan.runtime.Network;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.network.Network;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /**
  * Decides which online nodes have failed, for one term. Control loop only.

@@ -6,9 +6,9 @@ import org.slf4j.LoggerFactory;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.node.NodeInfo;
 
 /** Keeps the cluster's format version at one that every registered node supports. */
 final class FormatUpgrade {

@@ -9,15 +9,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.consensus.RaftNode;
 import wulan.master.protocol.Heartbeat;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
 import wulan.state.StateLineage;
+import wulan.state.node.NodeInfo;
 
 /**
  * Answers heartbeats while this node leads, and runs the failure detector. It stays on the control

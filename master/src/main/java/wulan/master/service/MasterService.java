@@ -17,13 +17,13 @@ import wulan.master.MasterContext;
 import wulan.master.protocol.MasterCalls;
 import wulan.master.protocol.Publication;
 import wulan.master.protocol.SnapshotCodec;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 
 /**

@@ -18,26 +18,26 @@ import wulan.master.protocol.RequestCodec;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Ids;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Request;
-import wulan.runtime.Rpc;
-import wulan.runtime.Scheduler;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Request;
+import wulan.runtime.network.Rpc;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ConfirmStateRequest;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
-import wulan.state.NodeReport;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.NodeReport;
 
 /**
  * The leader loop of one term. State loop only.

@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Leases;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
-import wulan.runtime.Scheduler;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /**
  * Decides when an offline node may join at a new address. The new process can run on a copy of the

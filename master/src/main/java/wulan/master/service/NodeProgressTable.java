@@ -9,19 +9,19 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.master.protocol.Leases;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.CorruptDataException;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.RecordFile;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.disk.RecordFile;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.task.BlockingExecutor;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /**
  * What the masters remember outside the Raft log, because it changes too often to publish: each

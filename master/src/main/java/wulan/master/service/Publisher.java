@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import wulan.master.protocol.Publication;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
 
 /**

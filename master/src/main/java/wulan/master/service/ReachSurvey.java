@@ -6,17 +6,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.consensus.RaftNode;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.Ping;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.Ping;
 
 /**
  * Finds a master that reaches more nodes than the elected one. Control loop only, unless noted.

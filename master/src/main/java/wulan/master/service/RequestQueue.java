@@ -12,11 +12,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.master.DeferredRequestException;
 import wulan.master.protocol.MasterCalls;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
+import wulan.runtime.task.BlockingExecutor;
 
 /**
  * The requests of one term, from arrival to outcome. A repeated request is executed once and gets

@@ -2,8 +2,8 @@ package wulan.master.service;
 
 import java.io.IOException;
 import java.util.Objects;
-import wulan.runtime.Disk;
-import wulan.runtime.RecordFile;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.RecordFile;
 
 /**
  * An operator's consent, on the disk of a stopped master, to the loss of any state versions that

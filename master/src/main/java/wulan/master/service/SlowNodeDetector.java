@@ -10,13 +10,13 @@ import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
-import wulan.state.NodeReport;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.NodeReport;
+import wulan.state.settings.ClusterSettings;
 
 /**
  * Marks the data nodes that are lastingly much later than the others as slow, and clears the mark

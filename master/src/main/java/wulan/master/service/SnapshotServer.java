@@ -8,12 +8,12 @@ import java.util.TreeMap;
 import wulan.master.protocol.FetchSnapshot;
 import wulan.master.protocol.MasterCalls;
 import wulan.master.protocol.SnapshotCodec;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 
 /**

@@ -2,7 +2,7 @@ package wulan.master.service;
 
 import java.io.IOException;
 import wulan.consensus.StoredLog;
-import wulan.runtime.Disk;
+import wulan.runtime.disk.Disk;
 import wulan.state.ClusterState;
 
 /** Reads the cluster state from the data directory of a master that is not running. */

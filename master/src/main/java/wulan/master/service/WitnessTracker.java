@@ -9,14 +9,14 @@ import wulan.consensus.Member;
 import wulan.consensus.RaftNode;
 import wulan.consensus.WitnessCandidate;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.Ping;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.Ping;
 
 /**
  * Gives a voter the candidates for its witness set. Control loop only.

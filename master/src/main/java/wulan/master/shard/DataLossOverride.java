@@ -9,15 +9,15 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
-import wulan.state.RetainedFiles;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.RetainedFiles;
 import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** Executes the decisions by which an operator gives up acknowledged writes of a shard. */
 final class DataLossOverride {

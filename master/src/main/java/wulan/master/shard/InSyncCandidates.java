@@ -4,9 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * The in-sync copies of a shard, by what the cluster state says of their disks.

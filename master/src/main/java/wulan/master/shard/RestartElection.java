@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import wulan.state.ClusterState;
-import wulan.state.EarlierBoot;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.node.EarlierBoot;
+import wulan.state.node.NodeInfo;
 import wulan.state.shard.ReportCopiesRequest.Report;
 import wulan.state.shard.ReportCopiesRequest.Status;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Chooses a primary among restarted copies, for one term of a shard that has no active copy.

@@ -2,8 +2,8 @@ package wulan.master.shard;
 
 import java.util.List;
 import wulan.runtime.Invariants;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** Pure changes of a shard's in-sync set and primary. Each increments the epoch. */
 final class RoutingChanges {

@@ -7,14 +7,14 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
-import wulan.state.TermStart;
+import wulan.state.node.NodeInfo;
 import wulan.state.shard.ChangeInSyncRequest;
 import wulan.state.shard.HandOverRequest;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
+import wulan.state.shard.TermStart;
 
 /** Checks and executes the requests by which a primary changes a shard's routing. */
 final class RoutingRequests {

@@ -9,15 +9,15 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
-import wulan.state.EarlierBoot;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
-import wulan.state.RetainedFiles;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.backup.StagedIndex;
+import wulan.state.index.IndexState;
+import wulan.state.node.EarlierBoot;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.RetainedFiles;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 import wulan.state.witness.WalWitnesses;
 
 /** Describes shards to operators, in API responses and in the log. */

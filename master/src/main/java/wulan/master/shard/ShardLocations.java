@@ -10,9 +10,9 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
-import wulan.state.RetainedFiles;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.node.RetainedFiles;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** Finds the shards that have files on a node, without a scan of the routing table. */
 final class ShardLocations {

@@ -22,14 +22,12 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.ForgetNodeRequest;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
-import wulan.state.RetainedFiles;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.node.ForgetNodeRequest;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.RetainedFiles;
 import wulan.state.shard.AcceptDataLossRequest;
 import wulan.state.shard.AnnounceRemovalRequest;
 import wulan.state.shard.ChangeInSyncRequest;
@@ -37,7 +35,9 @@ import wulan.state.shard.HandOverRequest;
 import wulan.state.shard.ReportCopiesRequest;
 import wulan.state.shard.ReportCopiesRequest.Report;
 import wulan.state.shard.ReportCopiesRequest.Status;
+import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRequest;
+import wulan.state.shard.ShardRouting;
 import wulan.state.witness.WalWitnesses;
 
 /** Makes every change of a primary term or an in-sync set, on the elected master (P1, P2). */

@@ -23,18 +23,18 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
-import wulan.state.IndexSettings;
-import wulan.state.NodeInfo;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.StateChange;
 import wulan.state.admin.AllocationExplanation;
 import wulan.state.admin.ExplainAllocationRequest;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.admin.MoveCopyRequest;
+import wulan.state.index.IndexSettings;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 class AllocatorTest {
   private final ModelMaster master = new ModelMaster(1);

@@ -7,7 +7,7 @@ import static wulan.master.allocation.Placements.isComplete;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.IndexUuid;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** Placement by the bytes of copies, and by the disks and the processors of nodes. */
 class CapacityTest {

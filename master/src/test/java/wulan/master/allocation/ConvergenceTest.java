@@ -9,10 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.ShardId;
-import wulan.state.ClusterSettings;
-import wulan.state.IndexSettings;
-import wulan.state.NodeInfo;
-import wulan.state.Settings;
+import wulan.state.index.IndexSettings;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 
 /** The allocator repairs what it can, and then stops. */
 class ConvergenceTest {

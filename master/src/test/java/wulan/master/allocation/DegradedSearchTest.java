@@ -14,9 +14,9 @@ import org.junit.jupiter.api.Test;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardCover;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardCover;
 
 /** The share of the shard searches that the busiest of four nodes serves during a rebuild. */
 class DegradedSearchTest {

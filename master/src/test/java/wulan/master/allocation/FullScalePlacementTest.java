@@ -11,12 +11,12 @@ import org.junit.jupiter.api.Test;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.shard.ShardRouting;
 
 /** 400 data nodes in 3 zones and 120 indices of 100 shards with 2 copies. Prints its figures. */
 class FullScalePlacementTest {

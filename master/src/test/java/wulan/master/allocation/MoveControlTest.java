@@ -12,12 +12,12 @@ import org.junit.jupiter.api.Test;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
-import wulan.state.ClusterSettings;
-import wulan.state.IndexSettings;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
 import wulan.state.admin.CancelCopyRequest;
 import wulan.state.admin.MoveCopyRequest;
+import wulan.state.index.IndexSettings;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.shard.ShardCopy;
 
 /** What stops, limits and postpones the moves of copies. */
 class MoveControlTest {

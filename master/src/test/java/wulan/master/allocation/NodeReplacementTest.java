@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** The loss and the replacement of the busiest machine under traffic. Prints its figures. */
 class NodeReplacementTest {

@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardCover;
-import wulan.state.ShardRouting;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardCover;
+import wulan.state.shard.ShardRouting;
 
 /** Measurements of a routing table. */
 final class Placements {

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import wulan.state.ClusterSettings;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.shard.ShardCopy;
 
 /** A node returns while the copies that it held are being rebuilt on other nodes. */
 class RebuildCancellationTest {

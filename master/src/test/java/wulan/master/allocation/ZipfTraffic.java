@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
 import wulan.state.admin.SearchLoadReport;
+import wulan.state.node.NodeInfo;
 
 /** Searches over whole indices, of which the one at position n gets a share proportional to 1/n. */
 record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {

@@ -19,15 +19,8 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
-import wulan.state.Alias;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
 import wulan.state.StateChange;
-import wulan.state.Template;
 import wulan.state.admin.AliasAction;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.backup.BackupRequest;
@@ -35,8 +28,15 @@ import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.backup.SnapshotSpec;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.Template;
 import wulan.state.mapping.Mapping;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
 import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.ShardCopy;
 
 /** The orders of requests that the master decides between. */
 class BackupComponentTest {

@@ -6,7 +6,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import wulan.master.allocation.ModelMaster;
 import wulan.runtime.IndexUuid;
-import wulan.state.Settings;
+import wulan.state.settings.Settings;
 
 class AnalysisUpdateTest {
   @ParameterizedTest

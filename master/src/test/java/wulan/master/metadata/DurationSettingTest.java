@@ -9,12 +9,12 @@ import wulan.master.allocation.ModelMaster;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.state.ClusterSettings;
-import wulan.state.IndexSettings;
-import wulan.state.Settings;
 import wulan.state.StateChange;
-import wulan.state.Template;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.Template;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 
 /** The unit {@code M} is refused in a new setting, and keeps its meaning in a stored one. */
 class DurationSettingTest {

@@ -16,16 +16,16 @@ import wulan.master.allocation.ModelMaster;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
-import wulan.state.CreateIndexRequest;
-import wulan.state.IndexMetadata;
 import wulan.state.MasterRequest;
-import wulan.state.PutMappingRequest;
-import wulan.state.Settings;
 import wulan.state.admin.AliasAction;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.Alias;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.PutMappingRequest;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 class MetadataComponentTest {
   private final ModelMaster master = new ModelMaster(1);

@@ -14,14 +14,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wulan.master.allocation.ModelMaster;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
+import wulan.runtime.task.BlockingExecutor;
 import wulan.state.ClusterState;
-import wulan.state.Settings;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
+import wulan.state.settings.Settings;
 
 /** Prints the bytes and CPU time of a delta and of the full state, at 2,400 and 24,000 copies. */
 final class PublicationBenchmark {

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.node.NodeInfo;
 
 class ReplacedNodesTest {
   private static final NodeAddress ADDRESS = new NodeAddress("data-0", 9700);

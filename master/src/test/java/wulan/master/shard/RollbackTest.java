@@ -10,14 +10,14 @@ import wulan.master.allocation.ModelMaster;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.StateChange;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** The numbers that state versions can have used before {@code force-master} lost them. */
 class RollbackTest {

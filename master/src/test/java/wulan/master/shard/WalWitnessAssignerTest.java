@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import wulan.master.allocation.ModelMaster;
 import wulan.runtime.ShardId;
-import wulan.state.ShardCopy;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.shard.ShardCopy;
 
 final class WalWitnessAssignerTest {
   @Test

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import wulan.engineapi.store.StoreExport;
+import wulan.engineapi.store.StoreImport;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.ShardId;

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.JobRecordIds;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.log.TermHistory;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
@@ -29,7 +30,7 @@ import wulan.runtime.codec.TypeId;
  * @param pageCount bounds the page numbers of the {@link CursorTable}
  */
 public record CursorRecord(List<JobCursor> cursors, List<Step> steps, @Since(3) int pageCount) {
-  public static final String ID = "";
+  public static final String ID = JobRecordIds.ROOT_ID;
 
   private static final Codec<CursorRecord> CODEC = RecordCodec.getCodec(CursorRecord.class);
 

@@ -1,5 +1,7 @@
 package wulan.replication.job;
 
+import static wulan.engineapi.store.JobRecordIds.PAGE_ID_PREFIX;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,9 +10,8 @@ import java.util.Map;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCursor;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.log.TermHistory;
-import wulan.runtime.Limit;
 
 /**
  * All job cursors of a shard. The root {@link CursorRecord}, which each batch logs, holds the
@@ -21,9 +22,6 @@ import wulan.runtime.Limit;
 public final class CursorTable {
   private static final int MAX_ROOT_CURSOR_COUNT = 16;
   private static final int STREAMS_PER_PAGE = 64;
-
-  /** No client can write an ID of this length. */
-  private static final String PAGE_ID_PREFIX = "#".repeat(Limit.MAX_ID_BYTES + 1);
 
   /** Reads the document or the tombstone of an ID without its source, expired or not. */
   public interface RecordReader {
@@ -43,11 +41,6 @@ public final class CursorTable {
     this.reader = reader;
     putCursors(rootCursors, CursorRecord.readCursors(root, terms, lastSeqNo));
     pageCount = readPageCount(root);
-  }
-
-  /** Returns whether {@code id} is that of the root or of a page. */
-  public static boolean isRecordId(String id) {
-    return id.equals(CursorRecord.ID) || id.startsWith(PAGE_ID_PREFIX);
   }
 
   /** Returns the pages by ID. They must be read after {@code root}. */

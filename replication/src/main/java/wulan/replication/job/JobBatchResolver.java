@@ -18,7 +18,7 @@ import wulan.api.job.JobPosition;
 import wulan.api.write.VersionMarker;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.job.CursorRecord.Outcome;
 import wulan.replication.log.TermHistory;
 import wulan.runtime.Failure;
@@ -27,9 +27,9 @@ import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.state.ClusterState;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexState;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
 import wulan.state.job.Job;
 
 /**

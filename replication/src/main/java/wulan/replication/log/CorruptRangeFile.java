@@ -3,9 +3,9 @@ package wulan.replication.log;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.RecordFile;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.disk.RecordFile;
 
 /**
  * Remembers which processes started with all the corruption that the WAL has now. Whatever such a

@@ -1,7 +1,7 @@
 package wulan.replication.log;
 
 import java.util.List;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.codec.Since;
 
 /**

@@ -7,15 +7,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import wulan.replication.ShardStoreProvider;
-import wulan.runtime.Lane;
-import wulan.runtime.NodeFormat;
+import wulan.engineapi.store.ShardStoreProvider;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Scheduler;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
 import wulan.wal.WriteAheadLog;
 
 /** The logs of all shards of a node, multiplexed into one {@link WriteAheadLog}. Data loop only. */

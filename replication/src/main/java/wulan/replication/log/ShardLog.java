@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.CorruptDataException;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.task.BlockingExecutor;
 
 /**
  * One copy's operations in the node's WAL. The latest entries are also cached in memory, always

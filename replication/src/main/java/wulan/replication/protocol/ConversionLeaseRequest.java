@@ -1,9 +1,9 @@
 package wulan.replication.protocol;
 
-import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Request;
 
 /**
  * Acquires or renews the sender's lease on converting its copy of a shard from an older format. It

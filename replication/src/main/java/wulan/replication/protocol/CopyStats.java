@@ -1,7 +1,7 @@
 package wulan.replication.protocol;
 
 import org.jspecify.annotations.Nullable;
-import wulan.replication.ShardStore;
+import wulan.engineapi.store.ShardStore;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;

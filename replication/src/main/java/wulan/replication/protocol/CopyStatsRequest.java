@@ -2,8 +2,8 @@ package wulan.replication.protocol;
 
 import java.util.List;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Request;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Request;
 
 /**
  * Asks a data node about its shard copies, over the data lane.

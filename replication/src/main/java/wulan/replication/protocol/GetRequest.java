@@ -2,9 +2,9 @@ package wulan.replication.protocol;
 
 import java.util.List;
 import wulan.api.document.SourceFilter;
-import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Request;
 
 /**
  * Reads the latest acknowledged values from the primaries on one node, behind the read barrier.

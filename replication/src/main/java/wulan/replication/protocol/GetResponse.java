@@ -2,10 +2,10 @@ package wulan.replication.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.StoredDocument;
 import wulan.runtime.Failure;
-import wulan.runtime.Message;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
 
 /** One outcome for each shard of a {@link GetRequest}, in the same order. */
 @TypeId(615)

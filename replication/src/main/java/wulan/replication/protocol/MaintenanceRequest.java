@@ -1,9 +1,9 @@
 package wulan.replication.protocol;
 
 import java.util.List;
-import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Request;
 
 /**
  * Refreshes, drains, flushes or merges shards on one node. Sent over the data lane, and safe to

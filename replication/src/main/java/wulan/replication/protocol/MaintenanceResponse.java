@@ -3,8 +3,8 @@ package wulan.replication.protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
-import wulan.runtime.Message;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
 
 /** One outcome for each shard of a {@link MaintenanceRequest}, in the same order. */
 @TypeId(617)

@@ -1,8 +1,8 @@
 package wulan.replication.protocol;
 
 import wulan.api.document.WriteOptions;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
 
 /** The meaning of {@code wait_for_active_shards}, on which coordinators and primaries agree. */
 public final class RequiredCopies {

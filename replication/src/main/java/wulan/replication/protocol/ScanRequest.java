@@ -4,10 +4,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.write.WriteFilter;
-import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Request;
 
 /**
  * Reads a batch of committed documents and tombstones from a primary, for a copy into another

@@ -2,9 +2,9 @@ package wulan.replication.protocol;
 
 import java.util.List;
 import wulan.api.job.JobPosition;
-import wulan.replication.Operation;
-import wulan.runtime.Message;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
 
 /**
  * The result of a {@link ScanRequest}.

@@ -2,10 +2,10 @@ package wulan.replication.protocol;
 
 import java.util.List;
 import wulan.api.job.JobCursor;
-import wulan.runtime.Message;
-import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
 
 /**
  * Asks a primary what its shard holds of a job. The answer includes every write that was

@@ -6,10 +6,10 @@ import wulan.api.document.WriteOptions;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
-import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Request;
 
 /**
  * The write items of one client request for the primaries on one node. Sent over the data lane.

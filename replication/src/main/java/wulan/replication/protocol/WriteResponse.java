@@ -3,10 +3,10 @@ package wulan.replication.protocol;
 import java.util.List;
 import wulan.api.write.WriteResult;
 import wulan.runtime.Failure;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
 
 /** One outcome for each shard of a {@link WriteRequest}, in the same order. */
 @TypeId(619)

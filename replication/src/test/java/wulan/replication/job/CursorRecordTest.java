@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.job.CursorRecord.Outcome;
 import wulan.replication.job.CursorRecord.Step;
 import wulan.replication.log.TermHistory;

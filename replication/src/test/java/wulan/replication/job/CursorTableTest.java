@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.JobRecordIds;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.log.TermHistory;
 
 class CursorTableTest {
@@ -47,7 +48,7 @@ class CursorTableTest {
         expected.put(streamIndex, cursor);
       }
     }
-    assertThat(records.keySet()).hasSize(5).allMatch(CursorTable::isRecordId);
+    assertThat(records.keySet()).hasSize(5).allMatch(JobRecordIds::isRecordId);
   }
 
   private void storeRecord(String id, CursorRecord record) {

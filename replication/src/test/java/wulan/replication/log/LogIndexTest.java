@@ -11,7 +11,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.replication.ReplicationOptions;
 import wulan.runtime.Nanos;
 

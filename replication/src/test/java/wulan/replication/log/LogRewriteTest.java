@@ -6,15 +6,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.replication.testing.MemoryStoreProvider;
 import wulan.replication.testing.StoreModel;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.BlockingExecutor;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
 

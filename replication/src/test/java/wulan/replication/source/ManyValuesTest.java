@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import wulan.engineapi.source.LargeValues;
+import wulan.engineapi.source.PartialSource;
+import wulan.engineapi.source.ValueSelector;
 
 class ManyValuesTest {
   /** A scan of the previous source for each value would hash 200 GB. */

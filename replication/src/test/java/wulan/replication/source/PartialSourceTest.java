@@ -10,6 +10,8 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import wulan.engineapi.source.PartialSource;
+import wulan.engineapi.source.ValueSelector;
 import wulan.runtime.Json;
 
 class PartialSourceTest {

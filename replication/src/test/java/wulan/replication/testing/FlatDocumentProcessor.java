@@ -4,11 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
 import java.util.function.Supplier;
-import wulan.replication.DocumentProcessor;
-import wulan.replication.Operation;
+import wulan.engineapi.document.DocumentProcessor;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** Handles flat JSON objects whose fields are {@code long} or {@code keyword}. */
 public final class FlatDocumentProcessor implements DocumentProcessor {

@@ -2,10 +2,10 @@ package wulan.replication.testing;
 
 import java.io.IOException;
 import java.util.List;
-import wulan.replication.ShardStore;
-import wulan.replication.StoreFile;
-import wulan.replication.backup.StoreExport;
-import wulan.runtime.ByteChunk;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.StoreExport;
+import wulan.engineapi.store.StoreFile;
+import wulan.runtime.network.ByteChunk;
 
 /** The commit of a {@link MemoryStore}, whose files also hold its large values. */
 record MemoryExport(ShardStore.Commit commit, ShardStore.PinnedCommit pin) implements StoreExport {

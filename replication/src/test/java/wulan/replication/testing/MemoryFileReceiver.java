@@ -4,14 +4,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import wulan.replication.ShardStoreProvider;
-import wulan.replication.StoreFile;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
+import wulan.engineapi.store.ShardStoreProvider;
+import wulan.engineapi.store.StoreFile;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
 
 /** Receives the files of a {@link MemoryStore}. Partial files occupy the disk and are resumed. */
 final class MemoryFileReceiver implements ShardStoreProvider.FileReceiver {

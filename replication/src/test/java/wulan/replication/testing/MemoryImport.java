@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import wulan.replication.ShardStoreProvider;
-import wulan.replication.StoreFile;
-import wulan.replication.backup.StoreExport;
-import wulan.replication.backup.StoreImport;
+import wulan.engineapi.store.ShardStoreProvider;
+import wulan.engineapi.store.StoreExport;
+import wulan.engineapi.store.StoreFile;
+import wulan.engineapi.store.StoreImport;
 
 /** Installs the files of a {@link MemoryExport}. */
 final class MemoryImport implements StoreImport {

@@ -16,23 +16,23 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.Operation;
-import wulan.replication.ShardClock;
-import wulan.replication.ShardStore;
-import wulan.replication.StoreFile;
-import wulan.replication.StoreRefusedException;
-import wulan.replication.StoredDocument;
-import wulan.replication.backup.StoreExport;
+import wulan.engineapi.source.PartialSource;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardClock;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.StoreExport;
+import wulan.engineapi.store.StoreFile;
+import wulan.engineapi.store.StoreRefusedException;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.job.CursorRecord;
-import wulan.replication.source.PartialSource;
-import wulan.replication.source.ValueSelector;
-import wulan.runtime.ByteChunk;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
-import wulan.state.IndexMetadata;
+import wulan.runtime.network.ByteChunk;
+import wulan.state.index.IndexMetadata;
 
 /**
  * A shard store that keeps its documents in memory and each commit in one file. It throws if its

@@ -8,24 +8,24 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.Operation;
-import wulan.replication.ReadFailedException;
-import wulan.replication.ShardStore;
-import wulan.replication.ShardStoreProvider;
-import wulan.replication.StoreFile;
-import wulan.replication.StoreRefusedException;
-import wulan.replication.backup.StoreImport;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.ShardStoreProvider;
+import wulan.engineapi.store.StoreFile;
+import wulan.engineapi.store.StoreImport;
+import wulan.engineapi.store.StoreRefusedException;
 import wulan.replication.testing.MemoryStore.Content;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
 import wulan.runtime.Nanos;
-import wulan.runtime.RecordFile;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
+import wulan.runtime.disk.RecordFile;
 import wulan.simulation.SimulatedMachine;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /**
  * The {@link MemoryStore}s of one simulated process. Their files are on the machine's disk, whose

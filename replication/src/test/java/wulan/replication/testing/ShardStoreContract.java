@@ -20,23 +20,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.write.VersionMarker;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.replication.ShardStore.OperationReader;
-import wulan.replication.ShardStore.PinnedCommit;
-import wulan.replication.ShardStore.RetentionLease;
-import wulan.replication.ShardStoreProvider;
-import wulan.replication.ShardStoreProvider.FileReceiver;
-import wulan.replication.StoreFile;
-import wulan.replication.StoreRefusedException;
-import wulan.replication.StoredDocument;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
+import wulan.engineapi.store.ShardStore.OperationReader;
+import wulan.engineapi.store.ShardStore.PinnedCommit;
+import wulan.engineapi.store.ShardStore.RetentionLease;
+import wulan.engineapi.store.ShardStoreProvider;
+import wulan.engineapi.store.ShardStoreProvider.FileReceiver;
+import wulan.engineapi.store.StoreFile;
+import wulan.engineapi.store.StoreRefusedException;
+import wulan.engineapi.store.StoredDocument;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /**
  * What replication relies on in a {@link ShardStore} and its provider. The simulated and the real

@@ -2,9 +2,9 @@ package wulan.replication.testing;
 
 import wulan.api.query.Query;
 import wulan.api.write.WriteFilter;
-import wulan.replication.FilterCompiler;
+import wulan.engineapi.document.FilterCompiler;
 import wulan.runtime.Json;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** Evaluates filters that are one term query on a top-level field. */
 public final class TermFilterCompiler implements FilterCompiler {

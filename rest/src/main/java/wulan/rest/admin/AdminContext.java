@@ -19,20 +19,20 @@ import wulan.rest.http.RestResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Json;
-import wulan.runtime.Lane;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Request;
-import wulan.runtime.Scheduler;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** What the administrative handlers use of their node. Methods that take a request parse it. */
 public record AdminContext(

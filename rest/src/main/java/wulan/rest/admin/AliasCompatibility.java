@@ -4,13 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.rest.query.WrappedQueries;
+import wulan.dsl.query.WrappedQueries;
 import wulan.runtime.codec.FormatVersions;
-import wulan.state.Alias;
-import wulan.state.CreateIndexRequest;
 import wulan.state.MasterRequest;
 import wulan.state.admin.AliasAction;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.Alias;
+import wulan.state.index.CreateIndexRequest;
 
 /**
  * Refuses a new alias filter that release 0.2.0 cannot parse, until the upgrade is finalized. The

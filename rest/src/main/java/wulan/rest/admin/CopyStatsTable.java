@@ -6,13 +6,13 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.ShardStore;
+import wulan.engineapi.store.ShardStore;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.CopyStatsRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
-import wulan.state.ShardCopy;
+import wulan.state.shard.ShardCopy;
 
 /** The statistics of shard copies, from the data nodes that answered in time. */
 public record CopyStatsTable(Map<ShardId, List<CopyStats>> statsByShard) {

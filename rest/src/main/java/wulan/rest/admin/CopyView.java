@@ -9,11 +9,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * One configured copy of a shard, in OpenSearch's routing states. A relocation is one view.

@@ -7,10 +7,10 @@ import java.util.Locale;
 import java.util.function.Predicate;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** The copy counts and status of a shard, an index or the cluster. */
 public record Health(

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Collection;
 import java.util.HexFormat;
 import wulan.runtime.Json;
-import wulan.state.Alias;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
 
 /** Renders index metadata as OpenSearch does. */
 public final class IndexJson {

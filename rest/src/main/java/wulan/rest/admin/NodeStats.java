@@ -9,16 +9,16 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.Disk;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Request;
 import wulan.runtime.codec.TypeId;
-import wulan.state.NodeInfo;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.state.node.NodeInfo;
 
 /**
  * The resource usage of one node process and its machine.

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** Selects and describes the nodes of a cluster state. */
 public final class Nodes {

@@ -7,9 +7,10 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import wulan.dsl.json.JsonFields;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.Settings;
+import wulan.state.settings.Settings;
 
 /** Converts settings between their flat form and the JSON of requests and responses. */
 public final class SettingsJson {

@@ -16,16 +16,15 @@ import wulan.api.aggregation.AggregationType;
 import wulan.api.aggregation.Bucket;
 import wulan.api.aggregation.DistinctCounter;
 import wulan.api.aggregation.GeoFunction;
-import wulan.api.aggregation.KeyFormatter;
 import wulan.api.aggregation.Rounding;
 import wulan.api.aggregation.TermsRefinement;
+import wulan.dsl.aggregation.BucketLabels;
+import wulan.dsl.aggregation.ValuePrinter;
 import wulan.rest.search.HitsWriter;
 import wulan.runtime.Json;
 
 /** Writes finished aggregation results in OpenSearch's JSON format. */
 public final class AggregationWriter {
-  public static final KeyFormatter KEY_FORMATTER = BucketLabels::formatKey;
-
   private final JsonGenerator generator;
   private final MetricWriter metrics;
   private final boolean typedKeys;

@@ -17,6 +17,8 @@ import wulan.api.aggregation.AggregationType.MetricKind;
 import wulan.api.aggregation.BucketPaths;
 import wulan.api.aggregation.Quantiles;
 import wulan.api.aggregation.ValueFormat;
+import wulan.dsl.aggregation.BucketLabels;
+import wulan.dsl.aggregation.ValuePrinter;
 
 /** Writes the members of metric and pipeline results in OpenSearch's JSON format. */
 record MetricWriter(JsonGenerator generator) {

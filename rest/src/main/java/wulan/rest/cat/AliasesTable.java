@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Objects;
 import wulan.rest.http.RestRequest;
 import wulan.rest.indices.IndexParameters;
-import wulan.state.Alias;
-import wulan.state.IndexOptions;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
 
 /** {@code _cat/aliases}. */
 record AliasesTable() implements CatTable<AliasesTable.Row> {

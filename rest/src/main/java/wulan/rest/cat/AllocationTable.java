@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.ShardStore;
+import wulan.engineapi.store.ShardStore;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyStatsTable;
 import wulan.rest.admin.CopyView;
@@ -17,7 +17,7 @@ import wulan.rest.admin.NodeStats;
 import wulan.rest.admin.Nodes;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.NodeId;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** {@code _cat/allocation}. */
 record AllocationTable(AdminContext context) implements CatTable<AllocationTable.Row> {

@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import wulan.coordinator.search.SearchCoordinator;
-import wulan.coordinator.snapshot.RepositoryClient;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestResponse;
 import wulan.rest.http.RestRouter;
+import wulan.snapshot.service.RepositoryClient;
 
 /** The {@code _cat} endpoints. */
 public final class CatRoutes {

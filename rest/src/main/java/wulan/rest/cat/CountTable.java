@@ -3,9 +3,9 @@ package wulan.rest.cat;
 import java.util.List;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
+import wulan.dsl.search.SearchBodyParser;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestRequest;
-import wulan.rest.search.SearchBodyParser;
 import wulan.runtime.Json;
 
 /** {@code _cat/count}. Fails rather than count only some of the shards. */

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.ShardStore;
+import wulan.engineapi.store.ShardStore;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyStatsTable;
 import wulan.rest.admin.CopyView;
@@ -12,11 +12,11 @@ import wulan.rest.admin.Health;
 import wulan.rest.admin.IndexJson;
 import wulan.rest.http.RestRequest;
 import wulan.rest.indices.IndexParameters;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexOptions;
-import wulan.state.IndexSettings;
-import wulan.state.IndexState;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.IndexState;
 
 /** {@code _cat/indices}. A total is empty, rather than too low, when a copy's part is unknown. */
 record IndicesTable(AdminContext context) implements CatTable<IndicesTable.Row> {

@@ -4,7 +4,7 @@ import java.util.List;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.WulanException;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** {@code _cat/cluster_manager}. */
 record MasterTable(AdminContext context) implements CatTable<NodeInfo> {

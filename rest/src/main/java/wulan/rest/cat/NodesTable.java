@@ -12,7 +12,7 @@ import wulan.rest.admin.Nodes;
 import wulan.rest.cluster.InfoHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Nanos;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** {@code _cat/nodes}. */
 record NodesTable(AdminContext context) implements CatTable<NodesTable.Row> {

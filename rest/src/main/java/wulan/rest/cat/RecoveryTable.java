@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.snapshot.ShardTransfers;
 import wulan.replication.protocol.CopyStats;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyStatsTable;
@@ -16,14 +15,15 @@ import wulan.rest.indices.IndexParameters;
 import wulan.rest.snapshot.RunProgress;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
+import wulan.snapshot.service.ShardTransfers;
 import wulan.state.ClusterState;
-import wulan.state.IndexOptions;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.StagedIndex;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * {@code _cat/recovery}: the running or latest recovery of each shard copy that had one, and the

@@ -10,8 +10,8 @@ import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyView;
 import wulan.rest.http.RestRequest;
 import wulan.rest.indices.IndexParameters;
-import wulan.state.IndexOptions;
-import wulan.state.NodeInfo;
+import wulan.state.index.IndexOptions;
+import wulan.state.node.NodeInfo;
 
 /** {@code _cat/shards}. */
 record ShardsTable(AdminContext context) implements CatTable<ShardsTable.Row> {

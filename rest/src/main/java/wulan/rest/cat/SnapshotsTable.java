@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.repository.SnapshotEntry;
-import wulan.coordinator.snapshot.RepositoryClient;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Nanos;
+import wulan.snapshot.repository.SnapshotEntry;
+import wulan.snapshot.service.RepositoryClient;
 
 /** {@code _cat/snapshots/{repository}}. */
 record SnapshotsTable(AdminContext context, RepositoryClient client)

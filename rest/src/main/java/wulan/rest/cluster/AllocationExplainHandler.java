@@ -6,10 +6,10 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import wulan.dsl.json.JsonFields;
 import wulan.master.shard.ShardDescriptions;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyView;
-import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.Nodes;
 import wulan.rest.admin.StoredShards;
 import wulan.rest.cat.Quantity;
@@ -17,18 +17,18 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Callback;
-import wulan.runtime.Disk;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
-import wulan.state.ClusterSettings;
+import wulan.runtime.disk.Disk;
 import wulan.state.ClusterState;
-import wulan.state.IndexOptions;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
 import wulan.state.admin.AllocationExplanation;
 import wulan.state.admin.ExplainAllocationRequest;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
 
 /** {@code GET /_cluster/allocation/explain}. */
 public record AllocationExplainHandler(AdminContext context) implements RestHandler {

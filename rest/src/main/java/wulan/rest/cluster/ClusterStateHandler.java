@@ -23,16 +23,16 @@ import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexOptions;
-import wulan.state.IndexState;
-import wulan.state.IndexTemplates;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
-import wulan.state.Template;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexState;
+import wulan.state.index.IndexTemplates;
+import wulan.state.index.Template;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** {@code GET /_cluster/state/{metric}/{index}}. */
 public record ClusterStateHandler(AdminContext context) implements RestHandler {

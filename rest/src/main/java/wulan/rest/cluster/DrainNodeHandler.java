@@ -5,7 +5,7 @@ import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.WulanException;
-import wulan.state.ExcludeNodeRequest;
+import wulan.state.node.ExcludeNodeRequest;
 
 /**
  * {@code PUT} and {@code DELETE /_cluster/drain/{node}}: adds a node's name to the excluded names

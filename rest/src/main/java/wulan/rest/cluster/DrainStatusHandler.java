@@ -1,7 +1,7 @@
 package wulan.rest.cluster;
 
 import java.util.List;
-import wulan.coordinator.search.CountContexts;
+import wulan.coordinator.search.protocol.CountContexts;
 import wulan.replication.protocol.CopyStatsResponse;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.Nodes;
@@ -11,13 +11,13 @@ import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
-import wulan.runtime.Lane;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
 import wulan.state.ClusterState;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardRouting;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardRouting;
 
 /**
  * {@code GET /_cluster/drain/{node}}: counts the search contexts that still need a node, and the

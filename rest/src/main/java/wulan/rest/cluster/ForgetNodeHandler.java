@@ -6,7 +6,7 @@ import wulan.rest.admin.Nodes;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.WulanException;
-import wulan.state.ForgetNodeRequest;
+import wulan.state.node.ForgetNodeRequest;
 
 /** {@code DELETE /_nodes/{nodes}}: removes offline nodes from the cluster state. */
 public record ForgetNodeHandler(AdminContext context) implements RestHandler {

@@ -6,8 +6,8 @@ import wulan.rest.admin.SettingsJson;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Json;
-import wulan.state.ClusterSettings;
-import wulan.state.Settings;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 
 /** {@code GET /_cluster/settings}. */
 public record GetClusterSettingsHandler(AdminContext context) implements RestHandler {

@@ -21,11 +21,11 @@ import wulan.runtime.Unit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.IndexOptions;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
 import wulan.state.backup.StagedIndex;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
 
 /** {@code GET /_cluster/health}. */
 public record HealthHandler(AdminContext context) implements RestHandler {

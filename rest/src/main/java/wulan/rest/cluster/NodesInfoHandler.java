@@ -10,12 +10,12 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Json;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.Release;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** {@code GET /_nodes/{node}/{metric}}: the addresses that clients sniff. */
 public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implements RestHandler {

@@ -2,15 +2,15 @@ package wulan.rest.cluster;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import wulan.dsl.json.JsonFields;
 import wulan.rest.admin.AdminContext;
-import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.SettingsJson;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.Settings;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.settings.Settings;
 
 /** {@code PUT /_cluster/settings}. */
 public record PutClusterSettingsHandler(AdminContext context) implements RestHandler {

@@ -7,7 +7,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /**
  * {@code GET} and {@code HEAD /_ready}: tells a load balancer at once whether this node serves

@@ -6,9 +6,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import wulan.dsl.json.JsonFields;
 import wulan.replication.protocol.CopyStats;
 import wulan.rest.admin.AdminContext;
-import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.Nodes;
 import wulan.rest.admin.StoredShards;
 import wulan.rest.http.RestHandler;
@@ -21,15 +21,15 @@ import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
 import wulan.state.MasterRequest;
-import wulan.state.NodeInfo;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.admin.CancelCopyRequest;
 import wulan.state.admin.MoveCopyRequest;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
 import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** {@code POST /_cluster/reroute}. Commands are all parsed first, and then run one at a time. */
 public record RerouteHandler(AdminContext context) implements RestHandler {

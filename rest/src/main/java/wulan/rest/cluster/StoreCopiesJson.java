@@ -13,10 +13,10 @@ import wulan.rest.admin.StoredShards;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.RetainedFiles;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.RetainedFiles;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** Renders which nodes have files of a shard, for an operator who must choose among them. */
 final class StoreCopiesJson {

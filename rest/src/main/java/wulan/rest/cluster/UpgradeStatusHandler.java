@@ -6,7 +6,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Json;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** {@code GET /_cluster/upgrade}: the cluster's format version, and what each node supports. */
 public record UpgradeStatusHandler(AdminContext context) implements RestHandler {

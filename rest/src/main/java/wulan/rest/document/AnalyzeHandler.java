@@ -3,21 +3,21 @@ package wulan.rest.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import wulan.api.document.AnalyzeRequest;
-import wulan.coordinator.document.TextAnalyzer;
+import wulan.dsl.json.JsonOptions;
+import wulan.engineapi.document.TextAnalyzer;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.rest.http.RestRouter;
-import wulan.rest.query.JsonOptions;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.BlockingExecutor;
 import wulan.state.ClusterView;
-import wulan.state.IndexResolver;
+import wulan.state.index.IndexResolver;
 
 /** Serves {@code _analyze} on the node that receives it. */
 public final class AnalyzeHandler implements RestHandler {

@@ -6,7 +6,7 @@ import java.util.List;
 import wulan.api.document.SourceFilter;
 import wulan.coordinator.document.ReadOutcome;
 import wulan.coordinator.document.StoredFieldExtractor;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.StoredDocument;
 import wulan.rest.http.RawJson;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;

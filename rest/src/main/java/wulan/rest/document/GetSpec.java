@@ -11,11 +11,11 @@ import wulan.api.document.DocumentRead;
 import wulan.api.document.SourceFilter;
 import wulan.coordinator.document.ReadOutcome;
 import wulan.coordinator.document.StoredFieldExtractor;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.StoredDocument;
 import wulan.rest.http.FailureWriter;
 import wulan.rest.http.RawJson;
 import wulan.runtime.Failure;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /**
  * One get with the options that shape its response.

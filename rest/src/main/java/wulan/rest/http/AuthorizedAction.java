@@ -5,8 +5,8 @@ import static wulan.rest.admin.AdminContext.continueWith;
 import java.util.Map;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
 import wulan.runtime.Units;
+import wulan.runtime.task.Scheduler;
 
 /**
  * Starts an action only if its client still has the privileges that were checked when the request

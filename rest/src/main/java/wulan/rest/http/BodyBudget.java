@@ -5,9 +5,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import wulan.api.document.ByteSearch;
 import wulan.runtime.Limit;
-import wulan.runtime.MemoryPool;
-import wulan.runtime.NodeMemory;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.NodeMemory;
 
 /**
  * Bounds the size of one request body, and the heap that all bodies take once they are parsed. A

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
-import wulan.runtime.MemoryPool;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryPool;
 
 /** One request, from its headers to its rendered response. One thread uses it at a time. */
 final class HttpExchange {

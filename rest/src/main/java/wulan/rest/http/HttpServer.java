@@ -11,8 +11,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.Scheduler;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.task.Scheduler;
 
 /**
  * The HTTP port.

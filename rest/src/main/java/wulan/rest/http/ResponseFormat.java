@@ -26,8 +26,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
-import wulan.runtime.MemoryPool;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryPool;
 
 /** Renders responses according to the parameters that every request accepts. */
 record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {

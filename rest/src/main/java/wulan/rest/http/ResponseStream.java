@@ -3,7 +3,7 @@ package wulan.rest.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import java.io.OutputStream;
-import wulan.runtime.ResponseBudget;
+import wulan.runtime.memory.ResponseBudget;
 
 /** Writes a response body into a buffer. Not thread-safe. */
 public final class ResponseStream extends OutputStream {

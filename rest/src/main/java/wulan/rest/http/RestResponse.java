@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
-import wulan.runtime.ResponseBudget;
+import wulan.runtime.memory.ResponseBudget;
 
 /** An HTTP response. Its body is rendered later, on any thread, so it captures immutable values. */
 public sealed interface RestResponse {

@@ -5,13 +5,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.rest.admin.JsonFields;
-import wulan.rest.query.QueryParser;
+import wulan.dsl.json.JsonFields;
+import wulan.dsl.query.QueryParser;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
-import wulan.state.IndexNames;
 import wulan.state.admin.AliasAction;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexNames;
 
 /** Parses alias definitions and actions. */
 final class AliasParser {

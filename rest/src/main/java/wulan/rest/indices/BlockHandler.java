@@ -12,11 +12,11 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.IndexBlock;
-import wulan.state.IndexOptions;
-import wulan.state.IndexState;
-import wulan.state.Settings;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexState;
+import wulan.state.settings.Settings;
 
 /**
  * {@code _close}, {@code _open} and {@code _block/{block}}, each of which changes one {@link

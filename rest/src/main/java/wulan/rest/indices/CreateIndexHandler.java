@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import wulan.dsl.json.JsonFields;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyView;
-import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.SettingsJson;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
@@ -18,14 +18,14 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
 import wulan.state.ClusterState;
-import wulan.state.CreateIndexRequest;
-import wulan.state.IndexNames;
-import wulan.state.IndexSettings;
-import wulan.state.IndexState;
-import wulan.state.IndexTemplates;
-import wulan.state.Settings;
+import wulan.state.index.Alias;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexNames;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.IndexState;
+import wulan.state.index.IndexTemplates;
+import wulan.state.settings.Settings;
 
 /** {@code PUT /{index}}. */
 public record CreateIndexHandler(AdminContext context) implements RestHandler {

@@ -5,9 +5,9 @@ import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.WulanException;
-import wulan.state.IndexOptions;
-import wulan.state.IndexResolver;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
 
 /** {@code DELETE /{index}}. */
 public record DeleteIndexHandler(AdminContext context) implements RestHandler {

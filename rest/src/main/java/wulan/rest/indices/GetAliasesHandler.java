@@ -12,9 +12,9 @@ import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
-import wulan.state.Alias;
-import wulan.state.IndexOptions;
-import wulan.state.IndexState;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexState;
 
 /** {@code GET} and {@code HEAD /{index}/_alias/{name}}. */
 public record GetAliasesHandler(AdminContext context) implements RestHandler {

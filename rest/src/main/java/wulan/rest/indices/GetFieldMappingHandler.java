@@ -12,8 +12,8 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
-import wulan.state.IndexOptions;
-import wulan.state.IndexState;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexState;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 

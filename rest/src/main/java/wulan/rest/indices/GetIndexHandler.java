@@ -14,13 +14,13 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
-import wulan.runtime.ResponseBudget;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexOptions;
-import wulan.state.IndexSettings;
-import wulan.state.IndexState;
-import wulan.state.Settings;
+import wulan.runtime.memory.ResponseBudget;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.IndexState;
 import wulan.state.mapping.DateFormat;
+import wulan.state.settings.Settings;
 
 /**
  * {@code GET} of {@code /{index}}, {@code _mapping} and {@code _settings}; {@code HEAD /{index}}.

@@ -6,11 +6,11 @@ import wulan.rest.http.RestRequest;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.state.ClusterSettings;
 import wulan.state.ClusterState;
-import wulan.state.IndexOptions;
-import wulan.state.IndexResolver;
-import wulan.state.IndexState;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
+import wulan.state.settings.ClusterSettings;
 
 /** Parses the request parameters that select indices. */
 public final class IndexParameters {

@@ -3,7 +3,7 @@ package wulan.rest.indices;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Objects;
-import wulan.replication.ShardStore;
+import wulan.engineapi.store.ShardStore;
 import wulan.replication.protocol.CopyStats;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyStatsTable;
@@ -15,8 +15,8 @@ import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.IndexOptions;
-import wulan.state.IndexState;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexState;
 
 /** {@code GET /{index}/_stats}. An active copy that does not report in time counts as failed. */
 public record IndexStatsHandler(AdminContext context) implements RestHandler {

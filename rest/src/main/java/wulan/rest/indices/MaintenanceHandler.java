@@ -8,7 +8,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.state.IndexOptions;
+import wulan.state.index.IndexOptions;
 
 /** {@code _refresh}, {@code _flush} and {@code _forcemerge}. */
 public record MaintenanceHandler(AdminContext context, Function<RestRequest, Plan> parser)

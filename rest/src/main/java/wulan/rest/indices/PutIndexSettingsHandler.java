@@ -6,9 +6,9 @@ import wulan.rest.admin.SettingsJson;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.runtime.WulanException;
-import wulan.state.IndexOptions;
-import wulan.state.Settings;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.IndexOptions;
+import wulan.state.settings.Settings;
 
 /** {@code PUT /{index}/_settings}. */
 public record PutIndexSettingsHandler(AdminContext context) implements RestHandler {

@@ -9,9 +9,9 @@ import wulan.rest.http.RestRequest;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.IndexOptions;
-import wulan.state.IndexResolver;
-import wulan.state.PutMappingRequest;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.PutMappingRequest;
 
 /** {@code PUT /{index}/_mapping}. */
 public record PutMappingHandler(AdminContext context) implements RestHandler {

@@ -5,13 +5,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import wulan.dsl.json.JsonFields;
+import wulan.dsl.json.JsonOptions;
 import wulan.rest.admin.IndexJson;
-import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.SettingsJson;
-import wulan.rest.query.JsonOptions;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.Template;
+import wulan.state.index.Template;
 
 /** Converts templates from and to OpenSearch's JSON. */
 public final class TemplateJson {

@@ -11,9 +11,9 @@ import wulan.rest.http.RestResponse;
 import wulan.rest.http.RestRouter;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.state.IndexTemplates;
-import wulan.state.Template;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.IndexTemplates;
+import wulan.state.index.Template;
 
 /**
  * The endpoints of one kind of template. A template can affect any index, so changing one needs

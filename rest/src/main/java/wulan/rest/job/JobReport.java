@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCounts;
-import wulan.coordinator.job.JobSummary;
+import wulan.jobs.JobSummary;
 import wulan.rest.cat.Quantity;
 import wulan.rest.http.FailureWriter;
 import wulan.rest.http.RestResponse;

@@ -1,10 +1,10 @@
 package wulan.rest.job;
 
-import wulan.coordinator.job.JobService;
-import wulan.coordinator.job.SearchTaskService;
+import wulan.jobs.JobService;
+import wulan.jobs.SearchTaskService;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestRouter;
-import wulan.runtime.Scheduler;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterView;
 
 /** The routes that start jobs, and those of the task API. */

@@ -7,17 +7,17 @@ import java.util.Map;
 import java.util.stream.Stream;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
-import wulan.coordinator.job.JobAction;
-import wulan.coordinator.job.JobParameters;
-import wulan.coordinator.job.JobService;
 import wulan.coordinator.search.SearchScope;
+import wulan.dsl.json.JsonOptions;
+import wulan.dsl.query.QueryParser;
+import wulan.dsl.search.SearchBodyParser;
+import wulan.jobs.JobAction;
+import wulan.jobs.JobParameters;
+import wulan.jobs.JobService;
 import wulan.rest.http.Access;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
-import wulan.rest.query.JsonOptions;
-import wulan.rest.query.QueryParser;
-import wulan.rest.search.SearchBodyParser;
 import wulan.runtime.WulanException;
 
 /** Serves {@code _reindex} within this cluster. */

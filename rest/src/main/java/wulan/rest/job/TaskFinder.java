@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.job.JobService;
-import wulan.coordinator.job.SearchTaskService;
+import wulan.jobs.JobService;
+import wulan.jobs.SearchTaskService;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.Access;
 import wulan.rest.http.Authorizer;
@@ -20,8 +20,8 @@ import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
-import wulan.state.NodeInfo;
 import wulan.state.job.Job;
+import wulan.state.node.NodeInfo;
 
 /**
  * Finds the tasks that a request selects and may see: a job with write access to what it writes to,

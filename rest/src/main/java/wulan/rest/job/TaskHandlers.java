@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import wulan.coordinator.job.JobService;
-import wulan.coordinator.job.SearchTaskService;
+import wulan.jobs.JobService;
+import wulan.jobs.SearchTaskService;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.document.WriteSpec;
 import wulan.rest.http.FailureWriter;
@@ -22,10 +22,10 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
-import wulan.state.NodeInfo;
+import wulan.runtime.task.Scheduler;
 import wulan.state.job.Job;
+import wulan.state.node.NodeInfo;
 
 /** Lists, gets, cancels and rethrottles tasks. */
 record TaskHandlers(

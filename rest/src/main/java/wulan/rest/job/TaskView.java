@@ -3,10 +3,10 @@ package wulan.rest.job;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import wulan.coordinator.job.JobProgress;
-import wulan.coordinator.job.JobService;
-import wulan.coordinator.job.JobSummary;
 import wulan.coordinator.search.RunningSearch;
+import wulan.jobs.JobProgress;
+import wulan.jobs.JobService;
+import wulan.jobs.JobSummary;
 import wulan.rest.http.FailureWriter;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
@@ -14,8 +14,8 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
 import wulan.state.job.Job;
+import wulan.state.node.NodeInfo;
 
 /** A job or a search as the task API shows it. */
 sealed interface TaskView {

@@ -2,14 +2,14 @@ package wulan.rest.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import wulan.api.query.Query;
-import wulan.coordinator.job.JobAction;
-import wulan.coordinator.job.JobService;
+import wulan.dsl.json.JsonOptions;
+import wulan.dsl.query.QueryParser;
+import wulan.dsl.search.SearchBodyParser;
+import wulan.jobs.JobAction;
+import wulan.jobs.JobService;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
-import wulan.rest.query.JsonOptions;
-import wulan.rest.query.QueryParser;
-import wulan.rest.search.SearchBodyParser;
 import wulan.rest.search.SearchParameters;
 import wulan.runtime.WulanException;
 
@@ -29,7 +29,7 @@ record WriteByQueryHandler(JobService jobs, boolean deletes) implements RestHand
       throw WulanException.createValidationError("[_source] of a delete by query must be false");
     }
     JsonNode bodyQuery = JobRequestParser.findQuery(body);
-    Query query = QueryParser.parseUriQuery(request);
+    Query query = SearchParameters.parseUriQuery(request);
     if (query == null) {
       if (bodyQuery == null && deletes) {
         throw WulanException.createValidationError("query is missing");

@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import wulan.api.query.Query;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
+import wulan.dsl.search.SearchBodyParser;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
-import wulan.rest.query.QueryParser;
 import wulan.runtime.WulanException;
 
 /** Serves {@code _count}. */
@@ -37,7 +37,7 @@ final class CountHandler implements RestHandler {
   }
 
   private ThreadSafeAction prepareCount(RestRequest request, ObjectNode json) {
-    Query uriQuery = QueryParser.parseUriQuery(request);
+    Query uriQuery = SearchParameters.parseUriQuery(request);
     SearchRequest search =
         new SearchRequest(
             SearchParameters.parseScope(request),

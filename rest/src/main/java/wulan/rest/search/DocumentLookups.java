@@ -22,19 +22,19 @@ import wulan.coordinator.document.ReadOutcome;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchScope;
 import wulan.coordinator.search.SearchedShard;
+import wulan.dsl.json.JsonOptions;
+import wulan.dsl.query.LikedDocument;
+import wulan.dsl.query.WrappedQueries;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
-import wulan.rest.query.JsonOptions;
-import wulan.rest.query.LikedDocument;
-import wulan.rest.query.WrappedQueries;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
-import wulan.state.IndexMetadata;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexMetadata;
 
 /**
  * Fills in the documents that {@code terms} and {@code more_like_this} queries refer to, before a

@@ -8,18 +8,19 @@ import java.util.Map;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
+import wulan.dsl.json.JsonOptions;
+import wulan.dsl.json.ShardErrors;
+import wulan.dsl.search.SearchBodyParser;
+import wulan.dsl.search.SearchBodyParser.ParsedBody;
 import wulan.rest.http.FailureWriter;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
-import wulan.rest.query.JsonOptions;
-import wulan.rest.query.ShardErrors;
-import wulan.rest.search.SearchBodyParser.ParsedBody;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.runtime.ResponseBudget;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.ResponseBudget;
 
 /** Serves {@code _msearch}: pairs of a header line and a body line, answered independently. */
 final class MultiSearchHandler implements RestHandler {

@@ -5,10 +5,11 @@ import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
+import wulan.coordinator.search.context.ContextId;
+import wulan.dsl.search.SearchBodyParser;
+import wulan.dsl.search.SearchBodyParser.ParsedBody;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
-import wulan.rest.query.QueryParser;
-import wulan.rest.search.SearchBodyParser.ParsedBody;
 import wulan.runtime.Callback;
 import wulan.runtime.WulanException;
 
@@ -38,7 +39,7 @@ final class SearchHandler implements RestHandler {
 
     ParsedBody parsed =
         SearchBodyParser.parseBody(
-            json, QueryParser.parseUriQuery(request), writer.totalAsInteger() || scroll);
+            json, SearchParameters.parseUriQuery(request), writer.totalAsInteger() || scroll);
     SearchRequest search = SearchParameters.parseRequest(request, json, parsed, writer);
     if (!scroll) {
       if (json.has("slice") && parsed.pointInTimeId() == null) {
@@ -69,7 +70,7 @@ final class SearchHandler implements RestHandler {
       coordinator.executeSearch(search, request::isCancelled, callback);
     } else {
       coordinator.searchPointInTime(
-          parsed.pointInTimeId(),
+          ContextId.parseId(parsed.pointInTimeId()),
           parsed.pointInTimeKeepAliveNanos(),
           search,
           request::isCancelled,

@@ -6,22 +6,25 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
+import wulan.api.query.Query;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
-import wulan.coordinator.search.ContextId;
-import wulan.coordinator.search.Preference;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
+import wulan.coordinator.search.context.ContextId;
+import wulan.coordinator.search.routing.Preference;
+import wulan.dsl.json.JsonOptions;
+import wulan.dsl.query.QueryParser;
+import wulan.dsl.search.SearchBodyParser.ParsedBody;
+import wulan.dsl.search.SortParser;
 import wulan.rest.document.SourceParameters;
 import wulan.rest.http.Access;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.RestRequest;
 import wulan.rest.indices.IndexParameters;
-import wulan.rest.query.JsonOptions;
-import wulan.rest.search.SearchBodyParser.ParsedBody;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.IndexOptions;
+import wulan.state.index.IndexOptions;
 
 /** Parses the URL parameters of a search, which {@code _msearch} takes from each header line. */
 public final class SearchParameters {
@@ -112,7 +115,8 @@ public final class SearchParameters {
   static SearchRequest parseRequest(
       RestRequest request, JsonNode json, ParsedBody parsed, SearchResponseWriter writer) {
     SearchScope scope = parseScope(request);
-    ContextId pointInTimeId = parsed.pointInTimeId();
+    ContextId pointInTimeId =
+        parsed.pointInTimeId() == null ? null : ContextId.parseId(parsed.pointInTimeId());
     if (pointInTimeId != null && !scope.equals(SearchScope.createScope(List.of()))) {
       throw WulanException.createValidationError(
           "[indices], [indicesOptions], [routing] and [preference] cannot be used with point in time");
@@ -135,7 +139,7 @@ public final class SearchParameters {
     return new SearchRequest(
         scope,
         parsed.body(),
-        parsed.timeoutNanos(),
+        parsed.timeoutNanos() > 0 ? parsed.timeoutNanos() : SearchRequest.getClientTimeoutNanos(),
         request.getBoolean("allow_partial_search_results", true) && !writer.hidesFailures(),
         useGlobalStatistics,
         getSource(request, json));
@@ -166,5 +170,22 @@ public final class SearchParameters {
       throw WulanException.createIllegalArgument(
           "%s must be >= %d, but [%s] was %d".formatted(label, minimum, name, value));
     }
+  }
+
+  /** Parses {@code q} and its companion URL parameters; returns null without {@code q}. */
+  public static @Nullable Query parseUriQuery(RestRequest request) {
+    String text = request.getString("q");
+    if (text == null) {
+      return null;
+    }
+    ObjectNode options = Json.createObject().put("query", text);
+    options.put("default_field", request.getString("df"));
+    options.put("analyzer", request.getString("analyzer"));
+    options.put("default_operator", request.getString("default_operator"));
+    options.put("analyze_wildcard", request.getBoolean("analyze_wildcard", false));
+    if (request.getString("lenient") != null) {
+      options.put("lenient", request.getBoolean("lenient", false));
+    }
+    return QueryParser.parseQuery(Json.createObject().set("query_string", options));
   }
 }

@@ -18,12 +18,12 @@ import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterView;
 import wulan.state.Credential;
 import wulan.state.MasterClient;
-import wulan.state.PutCredentialRequest;
+import wulan.state.admin.PutCredentialRequest;
 
 /** Creates, lists and deletes credentials under {@code /_security/credentials}. */
 public record CredentialRoutes(

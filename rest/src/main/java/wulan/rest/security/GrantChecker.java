@@ -7,11 +7,11 @@ import org.jspecify.annotations.Nullable;
 import wulan.rest.http.Access;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
-import wulan.state.Alias;
 import wulan.state.ClusterState;
 import wulan.state.Credential;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexState;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
 
 /**
  * Checks requests against the grants of one credential, in one cluster state. A grant on a filtered

@@ -7,15 +7,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
-import wulan.coordinator.repository.SnapshotEntry;
-import wulan.coordinator.snapshot.RepositoryClient;
-import wulan.coordinator.snapshot.SnapshotService;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Ids;
 import wulan.runtime.Json;
+import wulan.snapshot.repository.SnapshotEntry;
+import wulan.snapshot.service.RepositoryClient;
+import wulan.snapshot.service.SnapshotService;
 import wulan.state.ClusterState;
 
 /** {@code GET /_snapshot/{repository}/{snapshot}}. */

@@ -5,9 +5,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import wulan.coordinator.snapshot.SnapshotSchedules;
+import wulan.dsl.json.JsonFields;
 import wulan.rest.admin.AdminContext;
-import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.SettingsJson;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
@@ -18,12 +17,13 @@ import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
+import wulan.snapshot.service.SnapshotSchedules;
 import wulan.state.ClusterState;
-import wulan.state.Setting;
-import wulan.state.Settings;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
+import wulan.state.settings.Setting;
+import wulan.state.settings.Settings;
 
 /** Snapshot policies, in the form of OpenSearch's snapshot management. */
 record PolicyRoutes(AdminContext context) {

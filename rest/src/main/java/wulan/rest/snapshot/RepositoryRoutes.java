@@ -3,9 +3,8 @@ package wulan.rest.snapshot;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.function.Function;
-import wulan.coordinator.snapshot.SnapshotService;
+import wulan.dsl.json.JsonFields;
 import wulan.rest.admin.AdminContext;
-import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.SettingsJson;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
@@ -15,12 +14,13 @@ import wulan.rest.http.RestRouter;
 import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
+import wulan.snapshot.service.SnapshotService;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.Settings;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.RepositoryDefinition;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
 
 /** Registers, lists, verifies, cleans up and unregisters repositories. */
 record RepositoryRoutes(AdminContext context, SnapshotService service) {

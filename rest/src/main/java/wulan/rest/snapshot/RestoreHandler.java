@@ -14,10 +14,8 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import wulan.coordinator.snapshot.RestoreSpec;
-import wulan.coordinator.snapshot.SnapshotService;
+import wulan.dsl.json.JsonFields;
 import wulan.rest.admin.AdminContext;
-import wulan.rest.admin.JsonFields;
 import wulan.rest.admin.SettingsJson;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
@@ -31,12 +29,14 @@ import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.BoundedPattern;
 import wulan.runtime.regex.StepBudget;
+import wulan.snapshot.service.RestoreSpec;
+import wulan.snapshot.service.SnapshotService;
 import wulan.state.ClusterState;
-import wulan.state.Settings;
-import wulan.state.ShardRouting;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.ShardOutcome;
 import wulan.state.backup.StagedIndex;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardRouting;
 
 /** {@code POST /_snapshot/{repository}/{snapshot}/_restore}. */
 record RestoreHandler(AdminContext context, SnapshotService service) implements RestHandler {

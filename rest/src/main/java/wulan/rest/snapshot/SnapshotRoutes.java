@@ -7,10 +7,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
-import wulan.coordinator.repository.SnapshotEntry;
-import wulan.coordinator.snapshot.SnapshotService;
+import wulan.dsl.json.JsonFields;
 import wulan.rest.admin.AdminContext;
-import wulan.rest.admin.JsonFields;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
@@ -21,10 +19,12 @@ import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.snapshot.repository.SnapshotEntry;
+import wulan.snapshot.service.SnapshotService;
 import wulan.state.ClusterState;
-import wulan.state.IndexNames;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.SnapshotSpec;
+import wulan.state.index.IndexNames;
 
 /** The endpoints of repositories, snapshots, restores and snapshot policies. */
 public final class SnapshotRoutes {

@@ -13,9 +13,9 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
 
 /**
  * What the status page shows of the routing of one state version.

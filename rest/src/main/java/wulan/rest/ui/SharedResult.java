@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Callback;
-import wulan.runtime.Scheduler;
+import wulan.runtime.task.Scheduler;
 
 /**
  * A result that is computed once for all callers that wait for it, and then reused for {@code

@@ -10,17 +10,17 @@ import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.CopyStatsRequest;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.RestResponse;
-import wulan.runtime.BlockingExecutor;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Request;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
+import wulan.runtime.task.BlockingExecutor;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /**
  * Collects the data of the status page, at most once a second however many pages are open. It needs

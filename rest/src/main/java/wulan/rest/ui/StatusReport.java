@@ -12,7 +12,7 @@ import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** The body of {@code /_ui/status}. A node that did not answer is absent from the two maps. */
 record StatusReport(

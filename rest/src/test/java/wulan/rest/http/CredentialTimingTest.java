@@ -25,17 +25,17 @@ import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
-import wulan.runtime.NodeMemory;
-import wulan.runtime.Scheduler;
-import wulan.state.Alias;
+import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.Credential;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** Changes the cluster state and the lease between the steps of a request. */
 class CredentialTimingTest {

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Message;
 import wulan.runtime.WulanException;
+import wulan.runtime.network.Message;
 
 /**
  * A message inside another one, which stays encoded until its receiver asks for it. So a malformed

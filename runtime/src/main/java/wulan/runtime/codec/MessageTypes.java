@@ -5,8 +5,8 @@ import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import wulan.runtime.Message;
 import wulan.runtime.codec.VariantCodecs.Subtype;
+import wulan.runtime.network.Message;
 
 /**
  * The message classes that this process can decode. Registering a handler or sending a request

@@ -17,7 +17,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Message;
+import wulan.runtime.network.Message;
 
 /**
  * Derives a binary codec from a type's declaration.

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import wulan.runtime.NodeAddress;
+import wulan.runtime.network.NodeAddress;
 
 /** The options of {@code wulan cluster start}: this machine's share of a cluster. */
 public final class ClusterOptions {

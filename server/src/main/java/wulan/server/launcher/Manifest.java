@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import wulan.runtime.NodeAddress;
-import wulan.runtime.NodeMemory;
 import wulan.runtime.Units;
+import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.network.NodeAddress;
 
 /** The content of {@code cluster.json}. */
 public record Manifest(List<NodeProcess> nodes) {

@@ -16,7 +16,7 @@ import java.util.Locale;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import wulan.coordinator.cluster.ClusterStats;
-import wulan.coordinator.search.ShardSearchService;
+import wulan.coordinator.search.shard.ShardSearchService;
 import wulan.engine.store.file.BlockCache;
 import wulan.master.service.MasterStats;
 import wulan.replication.ReplicationStats;
@@ -25,8 +25,8 @@ import wulan.rest.http.RequestObserver;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestResponse;
 import wulan.rest.http.RestRouter;
-import wulan.runtime.Lane;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.network.Lane;
 import wulan.server.runtime.ProcessRuntime;
 
 /** A node's Prometheus metrics, served at {@code /_metrics}. Thread-safe. */

@@ -11,7 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.function.Function;
-import wulan.runtime.NodeFormat;
+import wulan.runtime.disk.NodeFormat;
 
 /** A node's data directory, locked against other processes until it is closed. */
 public record DataDirectory(FileDisk disk, NodeFormat format, FileChannel lockChannel)

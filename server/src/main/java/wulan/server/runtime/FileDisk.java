@@ -14,9 +14,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Disk;
-import wulan.runtime.DiskFile;
-import wulan.runtime.DiskReserve;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
+import wulan.runtime.disk.DiskReserve;
 
 /**
  * A directory of the real file system.

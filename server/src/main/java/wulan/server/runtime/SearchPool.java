@@ -7,13 +7,13 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.BlockingExecutor;
-import wulan.runtime.BlockingJob;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
-import wulan.runtime.PriorityExecutor;
-import wulan.runtime.Scheduler;
 import wulan.runtime.WulanException;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.runtime.task.BlockingJob;
+import wulan.runtime.task.PriorityExecutor;
+import wulan.runtime.task.Scheduler;
 
 /**
  * The threads of shard searches. A task that uses more CPU time than a slice becomes a <em>long

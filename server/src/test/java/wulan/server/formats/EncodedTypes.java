@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import wulan.runtime.Message;
 import wulan.runtime.codec.Declarations;
+import wulan.runtime.network.Message;
 
 /** Finds every type that the product encodes, by reading its class files. */
 final class EncodedTypes {

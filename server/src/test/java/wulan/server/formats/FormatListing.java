@@ -13,11 +13,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Message;
 import wulan.runtime.codec.Declarations;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.Since;
+import wulan.runtime.network.Message;
 
 /** Describes, in one line for each type, everything that determines its bytes in one version. */
 record FormatListing(int version) {

@@ -3,8 +3,6 @@ package wulan.server.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.master.protocol.MasterCalls;
@@ -17,21 +15,17 @@ class FormatListingTest {
   /** The last format version that a release has written. Its listing never changes. */
   private static final int LAST_RELEASED_VERSION = 3;
 
-  private static Path getListingPath(int version) {
-    return Path.of("src/test/resources/formats/version-" + version + ".txt");
-  }
-
   @Test
   void keepsEveryReleasedFormat() throws IOException {
     for (int version = FormatVersions.FIRST; version <= LAST_RELEASED_VERSION; version++) {
-      List<String> lines = Files.readAllLines(getListingPath(version));
+      List<String> lines = ListingFiles.readListing(version);
       assertThat(lines).isNotEmpty();
       for (String line : lines) {
         Class<?> type = EncodedTypes.TYPES_BY_NAME.get(line.substring(0, line.indexOf(' ')));
         assertThat(type == null ? "no such type" : new FormatListing(version).describeType(type))
             .as(
-                "the released format version %d: mark an addition with @Since; after a rename, change only the names in %s",
-                version, getListingPath(version))
+                "the released format version %d: mark an addition with @Since; after a rename, change only the names in its listing",
+                version)
             .isEqualTo(line);
       }
     }
@@ -42,13 +36,13 @@ class FormatListingTest {
     int version = FormatVersions.getLatest();
     List<String> lines = new FormatListing(version).describeAllTypes();
     if (Boolean.getBoolean("wulan.formats.update") && version > LAST_RELEASED_VERSION) {
-      Files.write(getListingPath(version), lines);
+      ListingFiles.writeListing(version, lines);
     }
     assertThat(lines)
         .as(
             "format version %d; if the change is intended, run this test with -Dwulan.formats.update",
             version)
-        .containsExactlyElementsOf(Files.readAllLines(getListingPath(version)));
+        .containsExactlyElementsOf(ListingFiles.readListing(version));
   }
 
   @Test

@@ -22,13 +22,13 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.StoreFile;
+import wulan.engineapi.store.StoreFile;
 import wulan.runtime.Json;
-import wulan.runtime.Message;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.Declarations;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.network.Message;
 
 /** Creates values of stored types in which no two components are equal, and prints them. */
 final class RecordSamples {

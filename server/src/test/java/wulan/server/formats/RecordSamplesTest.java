@@ -73,7 +73,7 @@ class RecordSamplesTest {
   }
 
   private static List<String> listTypeNames(int version) throws IOException {
-    return listNames(Files.readAllLines(DIRECTORY.resolve("version-" + version + ".txt")));
+    return listNames(ListingFiles.readListing(version));
   }
 
   private static List<String> listNames(List<String> lines) {

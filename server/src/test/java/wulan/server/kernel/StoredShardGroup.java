@@ -15,21 +15,21 @@ import java.util.stream.IntStream;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
-import wulan.coordinator.search.NodeSearcher.Shard;
-import wulan.coordinator.search.SearchJob;
+import wulan.dsl.search.SearchBodyParser;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.search.LuceneNodeSearcher;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.ShardSnapshot;
-import wulan.replication.Operation;
-import wulan.replication.ShardStore;
-import wulan.rest.search.SearchBodyParser;
+import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** Real stores and their searcher. It calls only methods that release 0.1.0 has too. */
 public final class StoredShardGroup implements ShardGroup {

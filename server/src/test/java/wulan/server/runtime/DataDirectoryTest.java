@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import wulan.runtime.DiskFile;
-import wulan.runtime.DiskReserve;
+import wulan.runtime.disk.DiskFile;
+import wulan.runtime.disk.DiskReserve;
 
 class DataDirectoryTest {
   @Test

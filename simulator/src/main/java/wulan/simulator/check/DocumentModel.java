@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.Json;
 
 /** The sequential specification of one document, written independently of the primary's code. */

@@ -9,8 +9,8 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.state.ClusterState;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Checks that every copy in the latest in-sync set has each committed operation on disk (P1). This

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.Operation;
-import wulan.replication.job.CursorTable;
+import wulan.engineapi.store.JobRecordIds;
+import wulan.engineapi.store.Operation;
 import wulan.replication.testing.MemoryStore;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
@@ -77,7 +77,7 @@ public final class GuaranteeChecker implements ClusterObserver {
         && getHistory(shardId).addOperation(operation)) {
       checkDurability(shardId, operation.seqNo());
       // The documents of jobs have no token, and their client checks them.
-      String token = CursorTable.isRecordId(operation.id()) ? null : operation.routing();
+      String token = JobRecordIds.isRecordId(operation.id()) ? null : operation.routing();
       Operation earlier = token == null ? null : operationsByToken.put(token, operation);
       checkCondition(
           earlier == null,

@@ -12,7 +12,7 @@ import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.api.search.SearchResponse;
 import wulan.api.write.WriteResult;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.ShardId;
 import wulan.simulator.history.ClientHistory;
 import wulan.simulator.history.RefreshCall;

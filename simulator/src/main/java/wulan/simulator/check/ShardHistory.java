@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.ShardId;
 
 /**

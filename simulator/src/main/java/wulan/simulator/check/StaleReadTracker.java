@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 import wulan.runtime.ShardId;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.state.ClusterState;
-import wulan.state.IndexSettings;
-import wulan.state.IndexState;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.IndexState;
 
 /**
  * Finds the searches that may miss an acknowledged write: those that read an index with a refresh

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteResult;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Failure;
 

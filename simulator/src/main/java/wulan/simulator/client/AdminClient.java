@@ -17,14 +17,14 @@ import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.engine.FlatDocuments;
 import wulan.simulator.history.ClientHistory;
 import wulan.state.ClusterState;
-import wulan.state.CreateIndexRequest;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
-import wulan.state.PutMappingRequest;
-import wulan.state.Settings;
 import wulan.state.admin.MetadataRequest;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.index.PutMappingRequest;
+import wulan.state.settings.Settings;
 
 /**
  * Changes metadata, and checks that no node serves from a state that lacks an acknowledged change

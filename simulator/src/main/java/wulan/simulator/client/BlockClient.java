@@ -20,12 +20,12 @@ import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.history.ClientHistory;
 import wulan.state.ClusterState;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
 import wulan.state.MasterClient;
-import wulan.state.Settings;
 import wulan.state.admin.MetadataRequest.UpdateIndexSettings;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
 
 /**
  * Blocks the writes of one index at a time, and checks that no document changes from the

@@ -23,10 +23,10 @@ import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.coordinator.document.ReadOutcome;
-import wulan.coordinator.search.Preference;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
-import wulan.replication.StoredDocument;
+import wulan.coordinator.search.routing.Preference;
+import wulan.engineapi.store.StoredDocument;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.ShardId;
@@ -39,9 +39,9 @@ import wulan.simulator.history.GetCall;
 import wulan.simulator.history.RefreshCall;
 import wulan.simulator.history.SearchCall;
 import wulan.simulator.history.WriteCall;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexOptions;
-import wulan.state.IndexResolver;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
 
 /**
  * Sends writes, gets, refreshes and searches for indices that are never deleted, and records them.

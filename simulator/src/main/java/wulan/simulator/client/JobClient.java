@@ -23,11 +23,11 @@ import wulan.api.query.Query;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.coordinator.document.ReadOutcome;
-import wulan.coordinator.job.JobAction;
-import wulan.coordinator.job.JobParameters;
-import wulan.coordinator.job.JobService;
-import wulan.coordinator.job.JobSummary;
 import wulan.coordinator.search.SearchScope;
+import wulan.jobs.JobAction;
+import wulan.jobs.JobParameters;
+import wulan.jobs.JobService;
+import wulan.jobs.JobSummary;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
@@ -37,11 +37,11 @@ import wulan.simulator.check.VersionLedger;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.history.ClientHistory;
-import wulan.state.Alias;
 import wulan.state.ClusterState;
-import wulan.state.CreateIndexRequest;
-import wulan.state.Settings;
+import wulan.state.index.Alias;
+import wulan.state.index.CreateIndexRequest;
 import wulan.state.job.Job;
+import wulan.state.settings.Settings;
 
 /**
  * Runs jobs on indices of its own, while it edits and reads their documents: a live reindex behind

@@ -9,18 +9,18 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import wulan.api.document.WriteOptions;
 import wulan.api.write.RefreshPolicy;
-import wulan.coordinator.search.Preference;
+import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
-import wulan.state.ClusterSettings;
-import wulan.state.CreateIndexRequest;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexSettings;
-import wulan.state.Settings;
-import wulan.state.ShardRouting;
 import wulan.state.admin.MoveCopyRequest;
+import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
+import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Sends random requests to random nodes, isolated and paused ones included. Each run draws its own

@@ -16,10 +16,6 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteResult;
-import wulan.coordinator.repository.Repository;
-import wulan.coordinator.repository.RepositoryRoot;
-import wulan.coordinator.repository.SnapshotEntry;
-import wulan.coordinator.snapshot.RestoreSpec;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Json;
@@ -32,19 +28,23 @@ import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.history.ClientHistory;
 import wulan.simulator.history.WriteCall;
+import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.RepositoryRoot;
+import wulan.snapshot.repository.SnapshotEntry;
+import wulan.snapshot.service.RestoreSpec;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
-import wulan.state.Settings;
-import wulan.state.ShardCopy;
-import wulan.state.ShardRouting;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.BackupState;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.SnapshotSpec;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Takes, deletes and restores snapshots through random nodes. It checks that each restored shard is

@@ -23,10 +23,10 @@ import wulan.simulator.check.GuaranteeChecker;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.history.ClientCall;
 import wulan.simulator.history.ClientHistory;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexResolver;
-import wulan.state.Settings;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexResolver;
+import wulan.state.settings.Settings;
 
 /**
  * Creates and deletes one index name again and again, also implicitly by writes. It checks that a

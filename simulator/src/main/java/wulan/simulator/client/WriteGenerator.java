@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import wulan.api.write.WriteItem;
 import wulan.runtime.Json;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
 
 /**
  * Draws write items. Conditions come from the results that clients have seen, so that many hold.

@@ -9,9 +9,9 @@ import wulan.master.service.MasterStats;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
-import wulan.state.IndexState;
-import wulan.state.NodeInfo;
-import wulan.state.ShardRouting;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Says what keeps a simulated cluster from being fully recovered. Each method returns null if

@@ -2,7 +2,7 @@ package wulan.simulator.cluster;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;

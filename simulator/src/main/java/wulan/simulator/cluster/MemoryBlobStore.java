@@ -14,10 +14,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import wulan.coordinator.repository.BlobStore;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulator.check.Checks;
+import wulan.snapshot.repository.BlobStore;
 import wulan.state.backup.RepositoryDefinition;
 
 /** The repository of a simulated cluster. A call can fail before or after it takes effect. */

@@ -2,10 +2,10 @@ package wulan.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import wulan.coordinator.NodeServices;
 import wulan.master.service.MasterStats;
-import wulan.runtime.Lane;
+import wulan.node.NodeServices;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.network.Lane;
 import wulan.simulator.engine.MemoryEngine;
 import wulan.simulator.engine.MemorySearcher;
 import wulan.state.ClusterState;

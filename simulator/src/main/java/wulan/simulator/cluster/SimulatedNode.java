@@ -11,19 +11,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.api.aggregation.KeyFormatter;
 import wulan.api.query.Query;
-import wulan.coordinator.NodeServices;
+import wulan.node.NodeServices;
 import wulan.replication.testing.TermFilterCompiler;
-import wulan.runtime.CorruptDataException;
-import wulan.runtime.NodeAddress;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulator.engine.FlatDocuments;
 import wulan.simulator.engine.MemoryEngine;
 import wulan.simulator.engine.MemorySearcher;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /** A machine with a fixed name, zone and roles, and the process that currently runs on it. */
 public final class SimulatedNode {

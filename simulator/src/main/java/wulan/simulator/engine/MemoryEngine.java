@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.replication.testing.MemoryStore;
 import wulan.replication.testing.MemoryStoreProvider;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedMachine;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** The shard stores of one simulated process, whose operations are checked against the mapping. */
 public final class MemoryEngine extends MemoryStoreProvider {

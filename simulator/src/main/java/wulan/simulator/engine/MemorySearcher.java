@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.api.search.Hits;
-import wulan.coordinator.search.NodeSearcher;
-import wulan.coordinator.search.PartialResult;
-import wulan.coordinator.search.ScoreStatistics;
-import wulan.coordinator.search.SearchJob;
-import wulan.replication.Operation;
+import wulan.engineapi.search.NodeSearcher;
+import wulan.engineapi.search.PartialResult;
+import wulan.engineapi.search.ScoreStatistics;
+import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
 

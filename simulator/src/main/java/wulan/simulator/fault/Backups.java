@@ -13,8 +13,8 @@ import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
-import wulan.state.NodeReport;
+import wulan.state.node.NodeInfo;
+import wulan.state.node.NodeReport;
 
 /**
  * Takes copies of disks at random times, and knows which of them the masters can tell from the

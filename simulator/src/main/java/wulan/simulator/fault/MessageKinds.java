@@ -8,8 +8,8 @@ import java.util.Set;
 import wulan.master.protocol.MasterCalls;
 import wulan.master.protocol.RequestCodec;
 import wulan.replication.protocol.WriteRequest;
-import wulan.runtime.Message;
-import wulan.runtime.Rpc;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Rpc;
 
 /** Names messages by what they carry, and lists the kinds that a run has sent so far. */
 public final class MessageKinds {

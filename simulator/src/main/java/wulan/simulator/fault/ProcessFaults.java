@@ -6,17 +6,17 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import wulan.master.service.MasterService;
 import wulan.runtime.Callback;
-import wulan.runtime.Lane;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.network.Lane;
 import wulan.simulation.CpuModel;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
-import wulan.state.MarkShuttingDownRequest;
 import wulan.state.MasterClient;
+import wulan.state.node.MarkShuttingDownRequest;
 
 /** Faults that stop, pause or slow down processes, or change their clocks. */
 final class ProcessFaults {

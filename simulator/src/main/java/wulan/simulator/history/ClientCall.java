@@ -1,8 +1,8 @@
 package wulan.simulator.history;
 
 import wulan.runtime.ShardId;
-import wulan.state.DocumentRouting;
-import wulan.state.IndexMetadata;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
 
 /** A request as its client saw it. Times are ticks of one logical clock. */
 public abstract sealed class ClientCall permits WriteCall, GetCall, RefreshCall, SearchCall {

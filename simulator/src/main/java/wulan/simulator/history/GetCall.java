@@ -1,8 +1,8 @@
 package wulan.simulator.history;
 
 import org.jspecify.annotations.Nullable;
-import wulan.replication.StoredDocument;
-import wulan.state.IndexMetadata;
+import wulan.engineapi.store.StoredDocument;
+import wulan.state.index.IndexMetadata;
 
 /** A get that returned a document, or that found none. */
 public final class GetCall extends ClientCall {

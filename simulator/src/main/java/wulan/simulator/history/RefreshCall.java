@@ -1,7 +1,7 @@
 package wulan.simulator.history;
 
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /**
  * A successful refresh of the shard of one document, explicit or by a write's {@code refresh}

@@ -3,7 +3,7 @@ package wulan.simulator.history;
 import java.util.Set;
 import wulan.api.search.SearchResponse;
 import wulan.runtime.ShardId;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** An answered search for all documents of one index. */
 public final class SearchCall extends ClientCall {

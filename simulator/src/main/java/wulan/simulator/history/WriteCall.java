@@ -7,7 +7,7 @@ import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Failure;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** One write item. Its routing value is unique, and so identifies the operation that it causes. */
 public final class WriteCall extends ClientCall {

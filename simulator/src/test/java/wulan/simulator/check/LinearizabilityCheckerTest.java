@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
-import wulan.replication.Operation;
-import wulan.replication.StoredDocument;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.StoredDocument;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
@@ -17,9 +17,9 @@ import wulan.runtime.ShardId;
 import wulan.simulator.history.ClientCall;
 import wulan.simulator.history.GetCall;
 import wulan.simulator.history.WriteCall;
-import wulan.state.IndexMetadata;
-import wulan.state.Settings;
+import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** Each history has the committed writes "first" and "second" of one document, in this order. */
 class LinearizabilityCheckerTest {

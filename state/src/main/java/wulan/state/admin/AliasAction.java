@@ -3,7 +3,7 @@ package wulan.state.admin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.TypeId;
-import wulan.state.Alias;
+import wulan.state.index.Alias;
 
 /** One step of an atomic alias update. The master resolves the index expression. */
 public sealed interface AliasAction {

@@ -2,10 +2,10 @@ package wulan.state.admin;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import wulan.runtime.Disk;
-import wulan.runtime.Message;
 import wulan.runtime.NodeId;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.network.Message;
 
 /**
  * The allocator's view of one shard.

@@ -1,11 +1,11 @@
 package wulan.state.admin;
 
 import java.util.Map;
-import wulan.runtime.Message;
 import wulan.runtime.Nanos;
-import wulan.runtime.Request;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
 
 /**
  * What placement needs to know about one data node beyond its heartbeats.

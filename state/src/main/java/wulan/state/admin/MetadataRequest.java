@@ -4,8 +4,8 @@ import java.util.List;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.codec.TypeId;
 import wulan.state.MasterRequest;
-import wulan.state.Settings;
-import wulan.state.Template;
+import wulan.state.index.Template;
+import wulan.state.settings.Settings;
 
 /**
  * A client's change of index or cluster metadata. A request with a {@code requestId} takes effect

@@ -3,9 +3,9 @@ package wulan.state.admin;
 import java.util.Map;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
-import wulan.runtime.Request;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Request;
 
 /** The shard searches that one data node ran for each index since its previous report. */
 @TypeId(215)

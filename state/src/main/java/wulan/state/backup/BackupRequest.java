@@ -8,10 +8,10 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
-import wulan.state.IndexMetadata;
 import wulan.state.MasterRequest;
-import wulan.state.Settings;
-import wulan.state.Template;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.Template;
+import wulan.state.settings.Settings;
 
 /** A change of the {@link BackupState} that the master is asked for. Each can be repeated. */
 public sealed interface BackupRequest extends MasterRequest {

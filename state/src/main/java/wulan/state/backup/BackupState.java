@@ -16,10 +16,10 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.IndexMetadata;
-import wulan.state.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.backup.BackupChange.EndRun;
+import wulan.state.index.IndexMetadata;
+import wulan.state.shard.ShardRouting;
 
 /**
  * The part of the cluster state that describes repositories, policies, and running snapshots and

@@ -2,8 +2,8 @@ package wulan.state.backup;
 
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
-import wulan.state.Setting;
-import wulan.state.Settings;
+import wulan.state.settings.Setting;
+import wulan.state.settings.Settings;
 
 /**
  * A registered snapshot repository. Its settings hold no secret.

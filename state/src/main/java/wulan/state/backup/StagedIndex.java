@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
-import wulan.state.IndexState;
+import wulan.state.index.IndexState;
 
 /**
  * A restored index that will replace a closed one. It is closed and hidden, and has a temporary

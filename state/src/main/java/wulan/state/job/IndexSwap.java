@@ -4,9 +4,9 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
 import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
-import wulan.state.IndexBlock;
-import wulan.state.IndexMetadata;
-import wulan.state.IndexState;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
 
 /**
  * The part that an index has in a live reindex.

@@ -3,10 +3,10 @@ package wulan.state.job;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Message;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.network.Message;
 
 /**
  * A long operation that survives the restart of any node. The masters know who runs it and whether

@@ -6,7 +6,6 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
-import wulan.state.ShardRouting;
 
 /**
  * An operator's choice of the files on {@code nodeId}, which can be none, as the shard's content.

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
-import wulan.state.TermStart;
 
 /**
  * A primary's compare-and-set of the in-sync set. Refused unless the sender is the primary of

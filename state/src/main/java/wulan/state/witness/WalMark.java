@@ -1,10 +1,10 @@
 package wulan.state.witness;
 
-import wulan.runtime.Message;
 import wulan.runtime.NodeId;
-import wulan.runtime.Request;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
 import wulan.state.ClusterState;
 
 /** The highest WAL position that one of the {@link WalWitnesses} has of a process, or 0. */

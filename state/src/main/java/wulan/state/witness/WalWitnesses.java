@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
-import wulan.state.NodeInfo;
+import wulan.state.node.NodeInfo;
 
 /**
  * The nodes that store the WAL position of the process {@code bootId}, which holds or has held the

@@ -10,7 +10,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.StoreRefusedException;
+import wulan.engineapi.store.StoreRefusedException;
 
 /**
  * A new file of chunks, each of which can be read as soon as it is appended. The chunks that the

@@ -3,7 +3,7 @@ package wulan.engine.store.file;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.apache.lucene.util.ArrayUtil;
-import wulan.replication.StoreFile;
+import wulan.engineapi.store.StoreFile;
 
 /** Computes the checksums of the blocks of a section or a file from its bytes, given in order. */
 public final class BlockChecksums {

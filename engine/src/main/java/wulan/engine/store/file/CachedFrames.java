@@ -7,8 +7,8 @@ import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.replication.ReadFailedException;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.runtime.disk.CorruptDataException;
 
 /**
  * A copy of a file's range of frames in the {@link BlockCache}, which saves a system call for each

@@ -1,11 +1,11 @@
 package wulan.engine.store.file;
 
-import static wulan.replication.StoreFile.BLOCK_BYTES;
+import static wulan.engineapi.store.StoreFile.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import wulan.replication.StoreFile;
+import wulan.engineapi.store.StoreFile;
 
 /**
  * The end of every segment and value file, and of each committed prefix of an appended file: the

@@ -5,7 +5,7 @@ import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataOutput;
-import wulan.runtime.CorruptDataException;
+import wulan.runtime.disk.CorruptDataException;
 
 /** The kind of a store file and the version that this release writes, as its header names them. */
 public record FileFormat(String name, int version) {

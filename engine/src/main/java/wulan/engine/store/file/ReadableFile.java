@@ -7,8 +7,8 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.util.zip.CRC32C;
-import wulan.replication.ReadFailedException;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.runtime.disk.CorruptDataException;
 
 /**
  * An open file that is read with positional reads and never mapped, so that a read error is an

@@ -4,8 +4,8 @@ import java.io.IOException;
 import org.apache.lucene.util.IOSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.replication.ReadFailedException;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.runtime.disk.CorruptDataException;
 
 /** Reads data that a store can obtain in two ways. */
 public final class RedundantRead {

@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.replication.StoreRefusedException;
+import wulan.engineapi.store.StoreRefusedException;
 
 /**
  * The files of an open store. It names new files, and deletes each one when no reader, commit or

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.replication.ReadFailedException;
+import wulan.engineapi.store.ReadFailedException;
 
 /**
  * The last failed read of each file of a shard, until a retry of that read succeeds or the file is

@@ -5,8 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.Operation;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.Operation;
 
 /**
  * Bounds what a corrupt tombstone had. Its versions are lost, but the next intact record is at

@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.source.PartialSource;
+import wulan.engineapi.source.PartialSource;
+import wulan.engineapi.store.CorruptRecordException;
 
 /**
  * Chooses the dictionary of the new segments of one index on this node. Its shards share one, so

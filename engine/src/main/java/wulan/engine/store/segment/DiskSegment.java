@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.format.StoredIndex;
+import wulan.engine.legacy.DecodedLuceneIndex;
+import wulan.engine.legacy.Layout2Format;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.ByteSource;
@@ -34,12 +36,11 @@ import wulan.engine.store.file.ReferenceCount;
 import wulan.engine.store.file.RingCache;
 import wulan.engine.store.file.SectionEntry;
 import wulan.engine.store.file.StoreFiles;
-import wulan.engine.store.tail.DecodedLuceneIndex;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.LostDocumentException;
-import wulan.replication.Operation;
-import wulan.replication.ReadFailedException;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.LostDocumentException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.runtime.disk.CorruptDataException;
 
 /**
  * A segment in one immutable file; see {@link SegmentLayout} and {@link Layout2Format}. A corrupt

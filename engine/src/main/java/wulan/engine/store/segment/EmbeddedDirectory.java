@@ -13,8 +13,8 @@ import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.Section;
 
 /** The read-only Lucene files inside a segment file of layout 2, each of which is a section. */
-final class EmbeddedDirectory extends BaseDirectory {
-  static final String SECTION_PREFIX = "lucene/";
+public final class EmbeddedDirectory extends BaseDirectory {
+  public static final String SECTION_PREFIX = "lucene/";
 
   private final BlockFile file;
 

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param length the length of the JSON
  * @param dictionary what {@code storedBytes} are compressed with, or null if they are the JSON
  */
-record Head(byte[] storedBytes, int length, @Nullable HeadDictionary dictionary) {
-  static Head wrapJson(byte[] json) {
+public record Head(byte[] storedBytes, int length, @Nullable HeadDictionary dictionary) {
+  public static Head wrapJson(byte[] json) {
     return new Head(json, json.length, null);
   }
 

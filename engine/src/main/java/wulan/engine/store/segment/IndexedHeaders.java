@@ -13,7 +13,7 @@ import org.apache.lucene.index.TermsEnum;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.store.MetaFields;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 
 /** Reads from a segment's index what a corrupt record header had. */
 final class IndexedHeaders {

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.store.MetaFields.Defect;
 import wulan.engine.store.value.ValueFileSet;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.Operation;
-import wulan.replication.source.PartialSource;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.PartialSource;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.Operation;
 
 /**
  * Reads the part of a record's source that is indexed.

@@ -13,9 +13,9 @@ import org.apache.lucene.store.IndexOutput;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.BlockFileWriter;
 import wulan.engine.store.file.LostFrames;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.Operation;
-import wulan.replication.StoreRefusedException;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.StoreRefusedException;
 
 /** Carries the corrupt records of a merge's inputs into its result, which lists them as lost. */
 final class LostRecordMerger {

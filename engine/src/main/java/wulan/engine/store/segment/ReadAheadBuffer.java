@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.ReadableFile;
-import wulan.replication.ReadFailedException;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.runtime.disk.CorruptDataException;
 
 /** Serves the reads of a scan in ascending order with few system calls. One thread. */
 final class ReadAheadBuffer implements ByteSource {

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.RingCache;
-import wulan.runtime.NodeMemory;
+import wulan.runtime.memory.NodeMemory;
 
 /**
  * The decompressed records that were read most recently from any segment file of this process.

@@ -17,24 +17,24 @@ import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.Compression;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.value.ValueReference;
-import wulan.replication.Operation;
-import wulan.replication.source.OmittedValue;
-import wulan.replication.source.ValueDigest;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.source.OmittedValue;
+import wulan.engineapi.source.ValueDigest;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.disk.CorruptDataException;
 
 /**
  * Encodes a record as the length and the checksum of its header, the header and the head. The
  * header has the head's checksum and the references to the large values. So a document with a
  * corrupt head can still be found, overwritten and deleted.
  */
-final class RecordFormat {
+public final class RecordFormat {
   /** A read without the head requests this much first, which covers an ordinary header. */
   private static final int HEADER_READ_BYTES = 512;
 
   /** A record keeps only whether its operation had a wall time, which marks format 1. */
-  static final long FORMAT_1_WALL_MILLIS = 1;
+  public static final long FORMAT_1_WALL_MILLIS = 1;
 
   private static final int PREFIX_LENGTH = 2 * Integer.BYTES;
   private static final int MAX_FIXED_HEADER_LENGTH = 128;
@@ -194,7 +194,7 @@ final class RecordFormat {
   }
 
   /** Returns a prefix of a record, or all of it if {@code whole}, with a verified header. */
-  static byte[] readWithHeader(ByteSource source, long offset, int length, boolean whole)
+  public static byte[] readWithHeader(ByteSource source, long offset, int length, boolean whole)
       throws IOException {
     byte[] bytes = source.readBytes(offset, whole ? length : Math.min(length, HEADER_READ_BYTES));
     int headerLength = readHeaderLength(bytes);
@@ -215,12 +215,13 @@ final class RecordFormat {
   }
 
   /** Returns an input at the first field of a result of {@link #readWithHeader}. */
-  static ByteArrayDataInput openHeader(byte[] bytes) {
+  public static ByteArrayDataInput openHeader(byte[] bytes) {
     return new ByteArrayDataInput(bytes, PREFIX_LENGTH, bytes.length - PREFIX_LENGTH);
   }
 
   /** Returns the verified head of the document {@code id}. */
-  static byte[] copyHead(byte[] bytes, int start, int length, int expectedChecksum, String id)
+  public static byte[] copyHead(
+      byte[] bytes, int start, int length, int expectedChecksum, String id)
       throws CorruptDataException {
     int checksum = ReadableFile.computeChecksum(bytes, start, length);
     if (checksum != expectedChecksum) {
@@ -234,7 +235,7 @@ final class RecordFormat {
   /**
    * Reads {@code length} bytes of UTF-8 from {@code fields}, which is an input of {@code bytes}.
    */
-  static String readString(ByteArrayDataInput fields, byte[] bytes, int length) {
+  public static String readString(ByteArrayDataInput fields, byte[] bytes, int length) {
     String text = new String(bytes, fields.getPosition(), length, UTF_8);
     fields.skipBytes(length);
     return text;

@@ -17,8 +17,8 @@ import wulan.engine.store.file.BlockFile;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.SectionEntry;
 import wulan.engine.store.file.StoreDirectory;
-import wulan.replication.Operation;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.Operation;
+import wulan.runtime.disk.CorruptDataException;
 
 /**
  * Supplies the tables or the dictionary of a segment whose parity cannot restore them. A segment of

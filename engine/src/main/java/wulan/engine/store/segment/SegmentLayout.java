@@ -14,7 +14,7 @@ import wulan.runtime.codec.RecordCodec;
  * @param headBytes the total length of the heads before compression
  * @param dictionaryPopulationCount how many heads the samples of the dictionary were drawn from
  */
-record SegmentLayout(
+public record SegmentLayout(
     int recordCount,
     int tombstoneCount,
     int docCount,

@@ -9,7 +9,7 @@ import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileSet;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 
 /**
  * Replaces a segment whose index is corrupt, by indexing its records again.

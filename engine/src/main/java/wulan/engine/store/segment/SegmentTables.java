@@ -20,13 +20,13 @@ import wulan.engine.store.file.Section;
  * half), each record's offset, each record's document, and each document's record. Layout 2 has
  * each document's sequence number after the offsets.
  */
-final class SegmentTables {
+public final class SegmentTables {
   /** Confirms a record whose hash matches. */
   interface RecordTest {
     boolean matchesRecord(int record) throws IOException;
   }
 
-  static final String SECTION = "tables";
+  public static final String SECTION = "tables";
 
   private final SegmentLayout layout;
   private final RandomAccessInput input;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.LiveDocuments;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
-import wulan.replication.LostDocumentException;
+import wulan.engineapi.store.LostDocumentException;
 
 /**
  * A segment at one point in time. Immutable.

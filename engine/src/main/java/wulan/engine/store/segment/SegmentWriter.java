@@ -17,9 +17,9 @@ import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.file.BlockFileWriter;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.value.ValueAppender;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.Operation;
-import wulan.replication.job.CursorTable;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.JobRecordIds;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.codec.FormatVersions;
 
 /**
@@ -49,7 +49,7 @@ public final class SegmentWriter {
     public static final TombstoneExpiry ALL = new TombstoneExpiry(Long.MAX_VALUE, Long.MAX_VALUE);
 
     boolean coversTombstone(Operation tombstone) {
-      return coversPosition(tombstone) && !CursorTable.isRecordId(tombstone.id());
+      return coversPosition(tombstone) && !JobRecordIds.isRecordId(tombstone.id());
     }
 
     boolean coversPosition(Operation operation) {

@@ -14,18 +14,18 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueFileSet;
 import wulan.engine.store.value.ValueReference;
-import wulan.replication.Operation;
-import wulan.replication.source.OmittedValue;
-import wulan.replication.source.PartialSource;
-import wulan.replication.source.ValueDigest;
-import wulan.replication.source.ValueSelector;
+import wulan.engineapi.source.OmittedValue;
+import wulan.engineapi.source.PartialSource;
+import wulan.engineapi.source.ValueDigest;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.Operation;
 import wulan.runtime.Limit;
-import wulan.runtime.MemoryPool;
+import wulan.runtime.memory.MemoryPool;
 
 /** A write or a tombstone as a segment has it. Immutable. */
 public final class StoredRecord {
   /** The source in the header of a write. */
-  static final byte[] NO_SOURCE = new byte[0];
+  public static final byte[] NO_SOURCE = new byte[0];
 
   /** A read of fewer bytes reserves no memory. */
   private static final long MIN_RESERVED_BYTES = 1 << 20;
@@ -34,7 +34,7 @@ public final class StoredRecord {
   private final @Nullable Head head;
   private final List<StoredValue> values;
 
-  StoredRecord(Operation header, @Nullable Head head, List<StoredValue> values) {
+  public StoredRecord(Operation header, @Nullable Head head, List<StoredValue> values) {
     this.header = header;
     this.head = head;
     this.values = values;

@@ -1,7 +1,7 @@
 package wulan.engine.store.segment;
 
 import wulan.engine.store.value.ValueReference;
-import wulan.replication.source.OmittedValue;
+import wulan.engineapi.source.OmittedValue;
 
 /**
  * A large value of a record.

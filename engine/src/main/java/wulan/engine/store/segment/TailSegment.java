@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.tail.TailIndex;
-import wulan.replication.Operation;
+import wulan.engineapi.store.Operation;
 import wulan.state.mapping.Mapping;
 
 /** The segment on the heap that receives a store's operations. The store guards its writes. */

@@ -16,9 +16,9 @@ import wulan.engine.index.TermTable;
  * A column whose values are decoded on demand into softly referenced pages. However many values it
  * has, it retains only about four bytes of heap for each document.
  */
-final class PagedColumn extends Column {
+public final class PagedColumn extends Column {
   /** Decodes values. Thread-safe. */
-  interface ValueDecoder {
+  public interface ValueDecoder {
     /** Fills {@code values} with those of the documents {@code [fromDoc, toDoc)}, in order. */
     void decodeValues(int fromDoc, int toDoc, long[] values) throws IOException;
   }
@@ -35,7 +35,8 @@ final class PagedColumn extends Column {
   private final @Nullable TermTable terms;
 
   /** Takes ownership of {@code starts}, which has an element for each document and one more. */
-  PagedColumn(int[] starts, int pageLength, ValueDecoder decoder, @Nullable TermTable terms) {
+  public PagedColumn(
+      int[] starts, int pageLength, ValueDecoder decoder, @Nullable TermTable terms) {
     this.starts = starts;
     this.pageLength = pageLength;
     this.decoder = decoder;

@@ -14,7 +14,7 @@ import wulan.engine.index.TermTable;
  * Any number of long values for each document, in append-only arrays whose size depends only on the
  * number of values. One thread writes.
  */
-final class ValueColumn {
+public final class ValueColumn {
   private long[] values = new long[4];
 
   /** The documents with a value. A document's index in this array is its <em>rank</em>. */
@@ -36,7 +36,7 @@ final class ValueColumn {
   private int docCount;
 
   /** Adds a value to the current document. */
-  void addValue(long value) {
+  public void addValue(long value) {
     values = TailArrays.growArray(values, valueCount + 1);
     values[valueCount++] = value;
   }
@@ -63,7 +63,7 @@ final class ValueColumn {
   }
 
   /** Assigns the values added since the last call, if there are any, to {@code doc}. */
-  void finishDocument(int doc) {
+  public void finishDocument(int doc) {
     if (valueCount > starts[docCount]) {
       extendBounds(doc >> DocSet.BLOCK_SHIFT, values[starts[docCount]], values[valueCount - 1]);
       docs = TailArrays.growArray(docs, docCount + 1);
@@ -96,7 +96,7 @@ final class ValueColumn {
    * Returns the finished documents, or null if none has a value. With {@code terms}, the added
    * values are its term IDs.
    */
-  @Nullable Column createView(TermDictionary.@Nullable View terms) {
+  public @Nullable Column createView(TermDictionary.@Nullable View terms) {
     return docCount == 0 ? null : new View(this, terms);
   }
 

@@ -15,9 +15,9 @@ import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.value.ValueFile;
-import wulan.replication.ReadFailedException;
-import wulan.replication.ShardStoreProvider;
-import wulan.replication.StoreFile;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.engineapi.store.ShardStoreProvider;
+import wulan.engineapi.store.StoreFile;
 
 /**
  * Receives a commit's files beside the shard's store, which stays intact until the installation.

@@ -3,7 +3,7 @@ package wulan.engine.store.transfer;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static wulan.runtime.ByteChunk.ALIGNMENT;
+import static wulan.runtime.network.ByteChunk.ALIGNMENT;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,8 +12,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import wulan.replication.ReadFailedException;
-import wulan.runtime.ByteChunk;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.runtime.network.ByteChunk;
 
 /**
  * Reads and writes large ranges of files with direct I/O, which evicts nothing from the page cache

@@ -1,6 +1,6 @@
 package wulan.engine.store.transfer;
 
-import static wulan.replication.StoreFile.BLOCK_BYTES;
+import static wulan.engineapi.store.StoreFile.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,10 +12,10 @@ import org.apache.lucene.util.IOConsumer;
 import wulan.engine.store.file.ChecksumTable;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.StoreDirectory;
-import wulan.replication.ReadFailedException;
-import wulan.replication.StoreFile;
-import wulan.runtime.ByteChunk;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.engineapi.store.StoreFile;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.network.ByteChunk;
 
 /**
  * Reads whole store files, and checks them against their block checksums. A {@code throttle}

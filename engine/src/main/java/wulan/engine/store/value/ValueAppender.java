@@ -14,7 +14,7 @@ import wulan.engine.store.file.AppendableFile;
 import wulan.engine.store.file.Compression;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.file.SyncSchedule;
-import wulan.replication.StoreRefusedException;
+import wulan.engineapi.store.StoreRefusedException;
 
 /**
  * Appends values to new files, where they can be read at once. It never appends to a file of an

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.StoreFiles;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.LostDocumentException;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.LostDocumentException;
 
 /**
  * Copies the live values of some files into one new file, without decompressing them. Used once.

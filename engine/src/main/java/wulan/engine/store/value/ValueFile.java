@@ -22,9 +22,9 @@ import wulan.engine.store.file.ReferenceCount;
 import wulan.engine.store.file.Section;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
-import wulan.replication.CorruptRecordException;
-import wulan.replication.LostDocumentException;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.CorruptRecordException;
+import wulan.engineapi.store.LostDocumentException;
+import wulan.runtime.disk.CorruptDataException;
 
 /**
  * An open file of frames, each a checksum and one compressed value. An appended file needs no

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import wulan.engine.store.file.Compression;
 import wulan.engine.store.file.ReferenceCount;
-import wulan.runtime.CorruptDataException;
+import wulan.runtime.disk.CorruptDataException;
 
 /** The value files of a store at one time, and one reference to each. Immutable. */
 public final class ValueFileSet implements AutoCloseable {

@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.Compression;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.StoreDirectory;
-import wulan.replication.source.ValueDigest;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.source.ValueDigest;
+import wulan.runtime.disk.CorruptDataException;
 
 /**
  * Finds values by their digests, after the record with their references has become corrupt. It can

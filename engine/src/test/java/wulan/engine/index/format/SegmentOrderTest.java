@@ -29,7 +29,7 @@ import wulan.engine.index.Postings;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.store.TestIndices;
 import wulan.runtime.Nanos;
-import wulan.state.IndexMetadata;
+import wulan.state.index.IndexMetadata;
 
 /** A segment's order follows the observed searches, and changes when they do. */
 class SegmentOrderTest {

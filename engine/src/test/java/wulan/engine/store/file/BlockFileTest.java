@@ -23,8 +23,8 @@ import org.apache.lucene.store.IndexOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.store.TestIndices;
-import wulan.replication.ReadFailedException;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.ReadFailedException;
+import wulan.runtime.disk.CorruptDataException;
 
 class BlockFileTest {
   private static final FileFormat FORMAT = new FileFormat("Test", 1);

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.runtime.CorruptDataException;
+import wulan.runtime.disk.CorruptDataException;
 
 class SectionParityTest {
   private static final FileFormat FORMAT = new FileFormat("Test", 1);

@@ -2,7 +2,7 @@ package wulan.engine.store.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static wulan.replication.StoreFile.BLOCK_BYTES;
+import static wulan.engineapi.store.StoreFile.BLOCK_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,9 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.SyncingStream;
-import wulan.replication.StoreFile;
-import wulan.runtime.ByteChunk;
-import wulan.runtime.CorruptDataException;
+import wulan.engineapi.store.StoreFile;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.runtime.network.ByteChunk;
 
 /** The block checksums of a file, from its writer to the receiver of a commit. */
 class CommitTransferTest {

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import wulan.runtime.ByteChunk;
+import wulan.runtime.network.ByteChunk;
 
 class CopyIoTest {
   @TempDir Path directory;

@@ -1,0 +1,502 @@
+package wulan.coordinator.search.context;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.SearchResponse;
+import wulan.api.search.ShardFailure;
+import wulan.coordinator.search.SearchFailures;
+import wulan.coordinator.search.SearchLoopView;
+import wulan.coordinator.search.SearchRequest;
+import wulan.coordinator.search.SearchScope;
+import wulan.coordinator.search.SearchServices;
+import wulan.coordinator.search.SearchTask;
+import wulan.coordinator.search.phase.ClientSortValues;
+import wulan.coordinator.search.phase.ScatterRound;
+import wulan.coordinator.search.phase.SearchExecution;
+import wulan.coordinator.search.protocol.ContextMessages;
+import wulan.coordinator.search.protocol.ContextMessages.CheckDelivery;
+import wulan.coordinator.search.protocol.ContextMessages.ContextInfo;
+import wulan.coordinator.search.protocol.ContextMessages.ContextList;
+import wulan.coordinator.search.protocol.ContextMessages.ContinueScroll;
+import wulan.coordinator.search.protocol.ContextMessages.Delivery;
+import wulan.coordinator.search.protocol.ContextMessages.DeliveryStatus;
+import wulan.coordinator.search.protocol.ContextMessages.SearchPointInTime;
+import wulan.coordinator.search.protocol.ContextMessages.SelectContexts;
+import wulan.coordinator.search.protocol.SearchMessages.OpenContext;
+import wulan.coordinator.search.routing.SearchPeer;
+import wulan.coordinator.search.routing.SearchTargets;
+import wulan.coordinator.search.shard.ReaderContexts;
+import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Ids;
+import wulan.runtime.Json;
+import wulan.runtime.Limit;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.ResponseBudget;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.index.IndexBlock;
+
+/**
+ * The scrolls and points in time that this node has opened. Each has one reader for every shard, or
+ * it does not open. A scroll is a point in time with a position. Search loop only.
+ */
+public final class SearchContexts {
+
+  private static final long OPEN_TIMEOUT_NANOS = Nanos.ofSeconds(30);
+  private static final long PIN_RENEWAL_INTERVAL_NANOS = Nanos.ofSeconds(10);
+  private static final long DELIVERY_CHECK_TIMEOUT_NANOS = Nanos.ofSeconds(5);
+
+  private static final class Context {
+    final ContextId id;
+    final SearchTargets targets;
+    final ReaderLeases leases;
+    final long creationMillis;
+    long keepAliveNanos;
+    Cancellable expiryTimer = () -> {};
+    int runningSearchCount;
+
+    /** Null for a point in time. */
+    @Nullable ScrollPosition position;
+
+    /** Holds the size of a scroll's search. */
+    MemoryPool.@Nullable Reservation memory;
+
+    Context(ContextId id, SearchTargets targets, long creationMillis, Lane lane) {
+      this.leases = new ReaderLeases(lane, targets);
+      this.id = id;
+      this.targets = targets;
+      this.creationMillis = creationMillis;
+    }
+
+    ContextInfo toInfo() {
+      return new ContextInfo(id, targets.shards().size(), creationMillis, keepAliveNanos);
+    }
+  }
+
+  private final NodeId localNodeId;
+  private final Lane lane;
+  private final SearchServices services;
+  private final ClusterView view;
+  private final Map<ContextId, Context> contexts = new LinkedHashMap<>();
+  private int openingCount;
+
+  public SearchContexts(NodeId localNodeId, SearchServices services, SearchLoopView clusterView) {
+    this.localNodeId = localNodeId;
+    this.lane = services.lane();
+    this.services = services;
+    this.view = clusterView.view();
+    lane.rpc()
+        .registerAbortableHandler(
+            ContinueScroll.class,
+            (sender, request, isAborted, reply) ->
+                this.<SearchResponse>runTask(
+                    isAborted, reply, (task, done) -> continueScroll(task, sender, request, done)));
+    lane.network().registerHandler(Delivery.class, (_, delivery) -> recordDelivery(delivery));
+    lane.rpc()
+        .registerAbortableHandler(
+            SearchPointInTime.class,
+            (_, request, isAborted, reply) ->
+                this.<SearchResponse>runTask(
+                    isAborted, reply, (task, done) -> searchPointInTime(task, request, done)));
+    lane.rpc()
+        .registerHandler(
+            SelectContexts.class, (_, request, reply) -> reply.onSuccess(selectContexts(request)));
+    clusterView.addIndexListener(
+        state ->
+            contexts.values().stream()
+                .filter(
+                    context ->
+                        context.targets.indices().stream()
+                            .anyMatch(index -> state.getIndex(index.metadata().uuid()) == null))
+                .toList()
+                .forEach(this::closeContext));
+  }
+
+  public int getCount() {
+    return contexts.size() + openingCount;
+  }
+
+  public static WulanException createMissingFailure(ContextId id) {
+    return SearchFailures.createSearchFailure(
+        List.of(new ShardFailure("", 0, null, SearchFailures.createContextMissing(id.formatId()))),
+        1);
+  }
+
+  public void openPointInTime(
+      SearchScope scope,
+      SearchTargets targets,
+      long keepAliveNanos,
+      Callback<ContextInfo> callback) {
+    openContext(
+        scope,
+        targets,
+        keepAliveNanos,
+        callback.onResult(context -> callback.onSuccess(context.toInfo())));
+  }
+
+  /** Returns {@code targets} with readers that are held until {@code task} ends. */
+  public void pinReaders(
+      SearchTask task, SearchScope scope, SearchTargets targets, Callback<SearchTargets> callback) {
+    openContext(
+        scope,
+        targets,
+        0,
+        callback.onResult(
+            context -> {
+              contexts.remove(context.id); // No client can list or close it.
+              renewPin(context);
+              task.addEndListener(_ -> closeContext(context));
+              callback.onSuccess(context.targets);
+            }));
+  }
+
+  private void renewPin(Context context) {
+    context.expiryTimer.cancelTask();
+    context.leases.extendLeases(PIN_RENEWAL_INTERVAL_NANOS);
+    context.expiryTimer =
+        lane.scheduler().scheduleTask(PIN_RENEWAL_INTERVAL_NANOS, () -> renewPin(context));
+  }
+
+  public void openScroll(
+      SearchTask task,
+      SearchRequest request,
+      SearchTargets targets,
+      long keepAliveNanos,
+      Callback<SearchResponse> callback) {
+    MemoryPool.Reservation memory = MemoryPool.SEARCH_STATE.createReservation();
+    Callback<Context> opened =
+        Callback.createCallback(
+            context -> {
+              context.memory = memory;
+              context.position = new ScrollPosition(request);
+              searchPage(
+                  task,
+                  context,
+                  context.position.getFirstPage(),
+                  null,
+                  Callback.createCallback(
+                      callback::onSuccess,
+                      failure -> {
+                        closeContext(context);
+                        callback.onFailure(failure);
+                      }));
+            },
+            failure -> {
+              memory.close();
+              callback.onFailure(failure);
+            });
+    try {
+      // The parsed search, which the scroll keeps, is no larger than its JSON tree.
+      memory.reserveBytes(request.source() == null ? 0 : Json.estimateBytes(request.source()));
+      openContext(request.scope(), targets, keepAliveNanos, opened);
+    } catch (WulanException failure) {
+      opened.onFailure(failure);
+    }
+  }
+
+  private void openContext(
+      SearchScope scope, SearchTargets targets, long keepAliveNanos, Callback<Context> callback) {
+    checkKeepAlive(keepAliveNanos);
+    if (contexts.size() + openingCount >= Limit.CONTEXT_COUNT.getCount()) {
+      throw ReaderContexts.createLimitFailure();
+    }
+    Scheduler scheduler = lane.scheduler();
+
+    ContextId id =
+        new ContextId(
+            localNodeId,
+            Ids.generateId(scheduler.getRandom()),
+            ContextId.describeScope(scope, targets));
+    // A hedged request can leave readers on a node that is not used; they expire unless renewed.
+    OpenContext operation = new OpenContext(id.number(), OPEN_TIMEOUT_NANOS * 2);
+    openingCount++;
+    new ScatterRound(
+            services,
+            new SearchTask(),
+            targets,
+            new ResponseBudget(),
+            scheduler.getNanos() + OPEN_TIMEOUT_NANOS,
+            _ -> operation,
+            outcome -> {
+              openingCount--;
+              Map<Integer, SearchPeer> peersByOrdinal = new TreeMap<>();
+              outcome
+                  .parts()
+                  .forEach(
+                      part ->
+                          part.shards()
+                              .forEach(
+                                  shard -> peersByOrdinal.put(shard.getOrdinal(), part.peer())));
+              Context context =
+                  new Context(
+                      id,
+                      targets.withContext(id.number(), peersByOrdinal),
+                      scheduler.getWallMillis(),
+                      lane);
+              if (outcome.failures().isEmpty()) {
+                contexts.put(id, context);
+                renewContext(context, keepAliveNanos);
+                callback.onSuccess(context);
+              } else {
+                closeContext(context);
+                callback.onFailure(
+                    SearchFailures.createSearchFailure(
+                        outcome.failures(), targets.shards().size()));
+              }
+            })
+        .startRound(targets.shards(), null);
+  }
+
+  /** Serves a call as a task that is not listed, because the calling node lists the search. */
+  private <T> void runTask(
+      BooleanSupplier isAborted, Callback<T> reply, BiConsumer<SearchTask, Callback<T>> action) {
+    SearchTask task = new SearchTask();
+    Callback<T> done = services.tasks().trackTask(task, null, isAborted, reply);
+    try {
+      action.accept(task, done);
+    } catch (WulanException failure) {
+      done.onFailure(failure);
+    }
+  }
+
+  private void continueScroll(
+      SearchTask task,
+      NodeIdentity sender,
+      ContinueScroll request,
+      Callback<SearchResponse> reply) {
+    ScrollPosition position = requireNonNull(getContext(request.id(), true).position);
+    if (request.pageNumber() > 0) {
+      servePage(task, sender, request, position.selectPageAfter(request.pageNumber()), reply);
+      return;
+    }
+    long arrivalPageNumber = position.getLastPageNumber();
+    checkDeliveries(
+        request.id(),
+        position.listPendingRecipients().iterator(),
+        reply.onResult(
+            _ -> {
+              try {
+                ScrollPosition.Page page = position.findPageForFirstId(arrivalPageNumber);
+                if (page == null) {
+                  // Either page could be wrong.
+                  closeContext(getContext(request.id(), true));
+                  throw createMissingFailure(request.id());
+                }
+                servePage(task, sender, request, page, reply);
+              } catch (WulanException failure) {
+                reply.onFailure(failure);
+              }
+            }));
+  }
+
+  /** Asks the node of each of {@code recipients} whether it has delivered its page. */
+  private void checkDeliveries(
+      ContextId id, Iterator<ScrollPosition.Recipient> recipients, Callback<Unit> callback) {
+    if (!recipients.hasNext()) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    ScrollPosition.Recipient recipient = recipients.next();
+    lane.rpc()
+        .callNode(
+            recipient.node(),
+            new CheckDelivery(id, recipient.requestId()),
+            DELIVERY_CHECK_TIMEOUT_NANOS,
+            callback.onResult(
+                delivery -> {
+                  recordDelivery(delivery);
+                  if (delivery.status() == DeliveryStatus.DELIVERED) {
+                    callback.onSuccess(Unit.INSTANCE);
+                  } else {
+                    checkDeliveries(id, recipients, callback);
+                  }
+                }));
+  }
+
+  private void recordDelivery(Delivery delivery) {
+    Context context = contexts.get(delivery.id());
+    if (context != null && context.position != null) {
+      context.position.recordDelivery(delivery);
+    }
+  }
+
+  private void servePage(
+      SearchTask task,
+      NodeIdentity sender,
+      ContinueScroll request,
+      ScrollPosition.Page page,
+      Callback<SearchResponse> reply) {
+    Context context = getContext(request.id(), true);
+    boolean lastPage = request.keepAliveNanos() == ContextMessages.KEEP_ALIVE_UNCHANGED;
+    renewContext(context, request.keepAliveNanos());
+    searchPage(
+        task,
+        context,
+        page,
+        new ScrollPosition.Recipient(sender.address(), request.requestId()),
+        reply.onResult(
+            response -> {
+              if (lastPage) {
+                closeContext(context);
+              }
+              reply.onSuccess(response);
+            }));
+  }
+
+  private void searchPage(
+      SearchTask task,
+      Context context,
+      ScrollPosition.Page page,
+      ScrollPosition.@Nullable Recipient recipient,
+      Callback<SearchResponse> callback) {
+    ScrollPosition position = requireNonNull(context.position);
+    searchContext(
+        task,
+        context,
+        page.request(),
+        context.creationMillis,
+        callback.onResult(
+            response ->
+                callback.onSuccess(position.recordPage(context.id, page, recipient, response))));
+  }
+
+  private void searchPointInTime(
+      SearchTask task, SearchPointInTime request, Callback<SearchResponse> reply) {
+    Context context = getContext(request.id(), false);
+    context.targets.checkResultWindow(request.request().body().hits(), false);
+    renewContext(context, request.keepAliveNanos());
+    ClientSortValues converter =
+        ClientSortValues.createConverter(context.targets, request.request());
+    searchContext(
+        task,
+        context,
+        converter.convertRequest(request.request()),
+        lane.scheduler().getWallMillis(),
+        converter.convertResponses(
+            reply.onResult(
+                response -> reply.onSuccess(response.withContextId(context.id.formatId())))));
+  }
+
+  private void searchContext(
+      SearchTask task,
+      Context context,
+      SearchRequest request,
+      long nowMillis,
+      Callback<SearchResponse> callback) {
+    SearchRequest completeRequest =
+        new SearchRequest(
+            request.scope(),
+            request.body(),
+            request.timeoutNanos(),
+            false,
+            request.useGlobalStatistics());
+    context.runningSearchCount++;
+    Runnable completeSearch =
+        () -> {
+          context.runningSearchCount--;
+          scheduleExpiry(context);
+        };
+    SearchExecution.executeSearch(
+        services,
+        this,
+        task,
+        context.targets,
+        completeRequest,
+        nowMillis,
+        callback.runBefore(completeSearch));
+  }
+
+  private ContextList selectContexts(SelectContexts request) {
+    List<Context> selected =
+        contexts.values().stream()
+            .filter(
+                context ->
+                    (context.position != null) == request.scrolls()
+                        && (request.ids() == null || request.ids().contains(context.id)))
+            .toList();
+    if (request.close()) {
+      selected.forEach(this::closeContext);
+    }
+    return new ContextList(selected.stream().map(Context::toInfo).toList());
+  }
+
+  /** Throws if the context is missing, or if one of its indices is closed or blocks reads. */
+  private Context getContext(ContextId id, boolean scroll) {
+    Context context = contexts.get(id);
+    if (context == null || (context.position != null) != scroll) {
+      throw createMissingFailure(id);
+    }
+    ClusterState state = view.getState();
+    context.targets.indices().stream()
+        .map(index -> state.getIndex(index.metadata().uuid()))
+        .filter(Objects::nonNull)
+        .forEach(index -> IndexBlock.checkReadable(index.metadata()));
+    return context;
+  }
+
+  private void renewContext(Context context, long keepAliveNanos) {
+    if (keepAliveNanos != ContextMessages.KEEP_ALIVE_UNCHANGED) {
+      checkKeepAlive(keepAliveNanos);
+      // A point in time is shared by clients, so one of them cannot shorten it.
+      context.keepAliveNanos =
+          context.position == null
+              ? Math.max(context.keepAliveNanos, keepAliveNanos)
+              : keepAliveNanos;
+    }
+
+    scheduleExpiry(context);
+  }
+
+  private void scheduleExpiry(Context context) {
+    context.expiryTimer.cancelTask();
+    if (contexts.containsKey(context.id)) {
+      context.leases.extendLeases(context.keepAliveNanos);
+      context.expiryTimer =
+          lane.scheduler()
+              .scheduleTask(
+                  context.keepAliveNanos,
+                  () -> {
+                    if (context.runningSearchCount == 0) {
+                      closeContext(context);
+                    }
+                  });
+    }
+  }
+
+  private void closeContext(Context context) {
+    contexts.remove(context.id);
+    context.expiryTimer.cancelTask();
+    context.leases.closeLeases();
+    if (context.memory != null) {
+      context.memory.close();
+    }
+  }
+
+  private static void checkKeepAlive(long keepAliveNanos) {
+    if (keepAliveNanos < 0 || keepAliveNanos > Limit.KEEP_ALIVE.getValue()) {
+      throw WulanException.createIllegalArgument(
+          "Keep alive for request (%dms) is too large or negative. It must be at most (%dms). This limit can be set by changing the %s cluster level setting."
+              .formatted(
+                  Nanos.toMillis(keepAliveNanos),
+                  Nanos.toMillis(Limit.KEEP_ALIVE.getValue()),
+                  Limit.KEEP_ALIVE));
+    }
+  }
+}

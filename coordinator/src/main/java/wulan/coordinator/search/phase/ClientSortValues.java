@@ -1,0 +1,150 @@
+package wulan.coordinator.search.phase;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hit;
+import wulan.api.search.HitContent;
+import wulan.api.search.SearchAfter;
+import wulan.api.search.SearchResponse;
+import wulan.api.search.SortKey;
+import wulan.coordinator.search.SearchRequest;
+import wulan.coordinator.search.routing.SearchTargets;
+import wulan.runtime.Callback;
+import wulan.runtime.Json;
+import wulan.state.mapping.FieldMapping;
+import wulan.state.mapping.FieldType;
+import wulan.state.mapping.Mapping;
+
+/**
+ * Converts between the sort values of hits and those that a client sees, so that a value which
+ * returns in {@code search_after} names the same position.
+ *
+ * @param hasMixedTypes whether a sort field has different numeric types in the searched indices.
+ *     The float 4.9 and the double 4.9 differ, so floats are then shown with all their digits
+ * @param seqNoBits the bits of the sequence number in a client's {@code _shard_doc}, which stays
+ *     below 2^53 for clients whose numbers are doubles
+ */
+public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int seqNoBits) {
+  private static final int DOUBLE_PRECISION_BITS = 53;
+  private static final int HIT_SEQ_NO_BITS = SortKey.ShardDoc.SEQ_NO_BITS;
+
+  public static ClientSortValues createConverter(SearchTargets targets, SearchRequest request) {
+    List<SortKey> sort = request.body().hits().sort();
+    boolean hasMixedTypes = false;
+    int seqNoBits = HIT_SEQ_NO_BITS;
+    for (SortKey key : sort) {
+      hasMixedTypes |= targets.indices().size() > 1 && countNumericTypes(targets, key) > 1;
+      if (key instanceof SortKey.ShardDoc && !targets.shards().isEmpty()) {
+        int ordinalBits =
+            Integer.SIZE - Integer.numberOfLeadingZeros(targets.shards().getLast().getOrdinal());
+        seqNoBits = Math.min(HIT_SEQ_NO_BITS, DOUBLE_PRECISION_BITS - ordinalBits);
+      }
+    }
+    return new ClientSortValues(sort, hasMixedTypes, seqNoBits);
+  }
+
+  private static long countNumericTypes(SearchTargets targets, SortKey key) {
+    if (key instanceof SortKey.Nested nested) {
+      return countNumericTypes(targets, nested.key());
+    }
+    return key instanceof SortKey.Field field && field.numericType() == null
+        ? targets.indices().stream()
+            .map(index -> findValueType(index.metadata().mapping(), field.field()))
+            .filter(Objects::nonNull)
+            .distinct()
+            .count()
+        : 0;
+  }
+
+  /** Returns {@code LONG}, {@code FLOAT} or {@code DOUBLE}, or null if the field is no number. */
+  private static @Nullable FieldType findValueType(Mapping mapping, @Nullable String path) {
+    FieldMapping field = path == null ? null : mapping.getField(path);
+    if (field == null) {
+      return null;
+    }
+    return switch (field.type().getFamily()) {
+      case ALIAS -> findValueType(mapping, field.findString("path"));
+      case INTEGRAL, BOOLEAN, DATE -> FieldType.LONG;
+      case FLOATING_POINT -> field.type() == FieldType.DOUBLE ? FieldType.DOUBLE : FieldType.FLOAT;
+      case STRING, IP, BINARY, GEO_POINT, CONTAINER -> null;
+    };
+  }
+
+  /** Returns {@code request} with its {@code search_after} in the terms of hits. */
+  public SearchRequest convertRequest(SearchRequest request) {
+    SearchAfter after = request.body().searchAfter();
+    if (after == null || isIdentity()) {
+      return request;
+    }
+    List<@Nullable Object> values = new ArrayList<>(after.sortValues());
+    for (int i = 0; i < values.size(); i++) {
+      if (sort.get(i) instanceof SortKey.ShardDoc
+          && String.valueOf(values.get(i)).matches("\\d{1,16}")) {
+        long value = Long.parseLong(String.valueOf(values.get(i)));
+        values.set(i, shiftOrdinal(value, seqNoBits, HIT_SEQ_NO_BITS));
+      }
+    }
+    return request.withBody(
+        request
+            .body()
+            .withSearchAfter(
+                hasMixedTypes && after.allowsRounding()
+                    ? SearchAfter.ofExactValues(values)
+                    : after.withValues(values)));
+  }
+
+  /** Returns a callback that passes responses with the client's values to {@code callback}. */
+  public Callback<SearchResponse> convertResponses(Callback<SearchResponse> callback) {
+    return isIdentity()
+        ? callback
+        : callback.onResult(
+            response ->
+                callback.onSuccess(
+                    response.withHits(
+                        response.hits().hits().stream().map(this::convertHit).toList())));
+  }
+
+  private boolean isIdentity() {
+    return !hasMixedTypes && seqNoBits == HIT_SEQ_NO_BITS;
+  }
+
+  private Hit convertHit(Hit hit) {
+    List<@Nullable Object> values = new ArrayList<>(hit.sortValues());
+    for (int i = 0; i < values.size(); i++) {
+      if (sort.get(i) instanceof SortKey.ShardDoc && values.get(i) instanceof Long value) {
+        values.set(i, shiftOrdinal(value, HIT_SEQ_NO_BITS, seqNoBits));
+      } else if (hasMixedTypes
+          && !(sort.get(i) instanceof SortKey.Score)
+          && values.get(i) instanceof Float value) {
+        values.set(i, value.doubleValue());
+      }
+    }
+    return replaceFormattedNumbers(hit.withSortValues(values));
+  }
+
+  /** A hit that is also sorted by an IP address has all its sort values in its content. */
+  private static Hit replaceFormattedNumbers(Hit hit) {
+    HitContent content = hit.content();
+    JsonNode extras = content == null ? null : content.extras();
+    if (content == null || extras == null || !extras.has("sort")) {
+      return hit;
+    }
+    ObjectNode newExtras = extras.deepCopy();
+    ArrayNode formattedValues = newExtras.withArrayProperty("sort");
+    for (int i = 0; i < formattedValues.size(); i++) {
+      if (hit.sortValues().get(i) instanceof Number number) {
+        formattedValues.set(i, Json.MAPPER.<JsonNode>valueToTree(number));
+      }
+    }
+    return hit.withContent(content.withExtras(newExtras));
+  }
+
+  private static long shiftOrdinal(long shardDoc, int oldSeqNoBits, int newSeqNoBits) {
+    return ((shardDoc >>> oldSeqNoBits) << newSeqNoBits) + (shardDoc & ((1L << oldSeqNoBits) - 1));
+  }
+}

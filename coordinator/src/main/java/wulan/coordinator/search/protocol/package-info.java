@@ -1,0 +1,2 @@
+/** The messages of searches, scrolls and points in time. */
+package wulan.coordinator.search.protocol;

@@ -1,0 +1,189 @@
+package wulan.coordinator.search.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
+import wulan.runtime.task.Scheduler;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
+
+/**
+ * The active copies of each shard, cached until the routing or the nodes change. Search loop only.
+ */
+public final class CopyDirectory {
+  /** A copy that is in sync in the process of {@code peer}. */
+  public record Copy(SearchPeer peer, boolean primary) {}
+
+  private record Layout(IndexState index, List<List<Copy>> copiesByShard) {}
+
+  private final NodeId localNodeId;
+  private final ClusterView clusterView;
+  private final Map<NodeId, SearchPeer> peers = new HashMap<>();
+  private final Map<String, HostDelay> delaysByHost = new HashMap<>();
+  private final Map<IndexUuid, Layout> layouts = new HashMap<>();
+
+  /** The processes that have joined since the first search, and have had no active copy yet. */
+  private final Set<NodeId> coldNodeIds = new HashSet<>();
+
+  /** When a search first waited for a copy of each restarted process. */
+  private final Map<NodeIdentity, Long> firstWaitNanosByProcess = new HashMap<>();
+
+  private final OfflinePeers offlinePeers;
+  private final Scheduler scheduler;
+  private ClusterState state = ClusterState.EMPTY;
+
+  public CopyDirectory(
+      NodeId localNodeId, ClusterView clusterView, Scheduler scheduler, OfflinePeers offlinePeers) {
+    this.offlinePeers = offlinePeers;
+    this.scheduler = scheduler;
+    this.localNodeId = localNodeId;
+    this.clusterView = clusterView;
+  }
+
+  /**
+   * Returns the copies of each shard of {@code uuid} in the latest state; empty if it is deleted.
+   */
+  public List<List<Copy>> getCopiesByShard(IndexUuid uuid) {
+    dropOutdatedEntries();
+    IndexState index = state.getIndex(uuid);
+    if (index == null) {
+      return List.of();
+    }
+    Layout layout = layouts.get(uuid);
+    if (layout == null || layout.index() != index) {
+      layout = new Layout(index, index.shards().stream().map(this::listActiveCopies).toList());
+      layouts.put(uuid, layout);
+    }
+    return layout.copiesByShard();
+  }
+
+  /** Returns whether the latest state has the process of {@code peer} online. */
+  public boolean isOnline(SearchPeer peer) {
+    NodeInfo node = clusterView.getState().getNode(peer.getNode().getId());
+    return node != null && node.online() && node.identity().equals(peer.getNode().identity());
+  }
+
+  /**
+   * Returns the copies of {@code shardId} that would be active if their nodes were online. It uses
+   * the state of the last {@link #getCopiesByShard}, so that no copy is missing from both lists.
+   *
+   * @param confirmedState the state whose in-sync set counts, or null for that state
+   */
+  public List<Copy> listOfflineCopies(ShardId shardId, @Nullable ClusterState confirmedState) {
+    ShardRouting routing = getRouting(confirmedState == null ? state : confirmedState, shardId);
+    List<Copy> copies = new ArrayList<>(0);
+    for (ShardCopy copy : routing.copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (node != null && !node.online() && copy.isVerifiedIn(node.identity().bootId())) {
+        copies.add(
+            new Copy(
+                offlinePeers.getPeer(node), copy.allocationId() == routing.primaryAllocationId()));
+      }
+    }
+    return copies;
+  }
+
+  /**
+   * Returns whether all in-sync copies of {@code shardId} have restarted and are online, so that
+   * one is about to become active. That holds for {@code maxWaitNanos} after a search first asks,
+   * so a shard that stays red does not delay every search.
+   */
+  public boolean checkActivating(ShardId shardId, long maxWaitNanos) {
+    List<NodeIdentity> processes = new ArrayList<>(2);
+    for (ShardCopy copy : getRouting(state, shardId).copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (!copy.isInSync() || copy.isOnOldDisk(state)) {
+        continue;
+      } else if (node == null || !node.online() || copy.isInSyncSince(node.identity().bootId())) {
+        return false;
+      }
+      processes.add(node.identity());
+    }
+    long nowNanos = scheduler.getNanos();
+    boolean activating = false;
+    for (NodeIdentity process : processes) {
+      activating |=
+          nowNanos - firstWaitNanosByProcess.computeIfAbsent(process, _ -> nowNanos) < maxWaitNanos;
+    }
+    return activating;
+  }
+
+  private static ShardRouting getRouting(ClusterState source, ShardId shardId) {
+    IndexState index = source.getIndex(shardId.index());
+    return index == null ? ShardRouting.UNASSIGNED : index.shards().get(shardId.number());
+  }
+
+  private void dropOutdatedEntries() {
+    ClusterState latest = clusterView.getState();
+    if (latest.nodes() != state.nodes()) {
+      updatePeers(latest);
+      delaysByHost
+          .values()
+          .retainAll(
+              peers.values().stream().map(SearchPeer::getHostDelay).collect(Collectors.toSet()));
+      layouts.clear();
+    } else if (latest.indexNames() != state.indexNames()) {
+      layouts.keySet().removeIf(uuid -> latest.getIndex(uuid) == null);
+    }
+    state = latest;
+  }
+
+  private void updatePeers(ClusterState latest) {
+    for (NodeInfo node : latest.nodes().values()) {
+      if (!state.nodes().isEmpty() && state.findProcess(node.identity()) == null) {
+        coldNodeIds.add(node.getId());
+      }
+    }
+    firstWaitNanosByProcess.keySet().removeIf(process -> latest.findProcess(process) == null);
+    coldNodeIds.retainAll(latest.nodes().keySet());
+    peers
+        .values()
+        .removeIf(
+            peer -> {
+              NodeInfo node = latest.findProcess(peer.getNode().identity());
+              if (node != null) {
+                peer.updateNode(node);
+              }
+              return node == null || !node.online();
+            });
+  }
+
+  private SearchPeer createPeer(NodeId id) {
+    NodeInfo node = requireNonNull(state.getNode(id));
+    SearchPeer peer =
+        new SearchPeer(
+            node,
+            id.equals(localNodeId),
+            delaysByHost.computeIfAbsent(node.getAddress().host(), _ -> new HostDelay()));
+    if (coldNodeIds.remove(id)) {
+      peer.beginSlowStart(scheduler.getNanos());
+    }
+    return peer;
+  }
+
+  private List<Copy> listActiveCopies(ShardRouting routing) {
+    List<Copy> copies = new ArrayList<>();
+    for (ShardCopy copy : routing.copies()) {
+      if (copy.isActive(state)) {
+        SearchPeer peer = peers.computeIfAbsent(copy.nodeId(), this::createPeer);
+        copies.add(new Copy(peer, copy.allocationId() == routing.primaryAllocationId()));
+      }
+    }
+    return copies;
+  }
+}

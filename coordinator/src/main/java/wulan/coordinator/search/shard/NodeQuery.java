@@ -1,0 +1,157 @@
+package wulan.coordinator.search.shard;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import wulan.api.aggregation.DeferredHit;
+import wulan.api.search.Hit;
+import wulan.api.search.SearchBody;
+import wulan.coordinator.search.phase.HitQuota;
+import wulan.coordinator.search.protocol.SearchMessages.RunQuery;
+import wulan.engineapi.search.NodeSearcher;
+import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.PartialResult;
+import wulan.engineapi.search.SearchJob;
+import wulan.runtime.Callback;
+import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.memory.MemoryPool;
+
+/** Searches a node's shards for one request and fetches the hits of its quota. */
+public final class NodeQuery {
+  /**
+   * {@code job} is the job as it was run, with the quota's limit; {@code rankedHits} have no
+   * content.
+   */
+  public record Outcome(
+      SearchJob job,
+      EncodedMessage result,
+      long resultBytes,
+      List<Hit> rankedHits,
+      boolean fullyFetched,
+      boolean truncated,
+      boolean hasDeferredHits) {}
+
+  private final NodeSearcher searcher;
+  private final RunQuery query;
+  private final List<Shard> shards;
+  private final ShardsWork work;
+  private final Function<PartialResult, EncodedMessage> encoder;
+
+  /** Holds the results of subsets of the shards until they are merged. */
+  private final MemoryPool.Reservation unmergedMemory = MemoryPool.AGGREGATIONS.createReservation();
+
+  public NodeQuery(
+      NodeSearcher searcher,
+      RunQuery query,
+      List<Shard> shards,
+      ShardsWork work,
+      Function<PartialResult, EncodedMessage> encoder) {
+    this.encoder = encoder;
+    this.searcher = searcher;
+    this.query = query;
+    this.shards = shards;
+    this.work = work;
+  }
+
+  /**
+   * Splits the shards among {@code taskCount} pool tasks. Calls back when no task is left running.
+   */
+  public void runQuery(int taskCount, Callback<Outcome> outcomeCallback) {
+    Callback<Outcome> callback = outcomeCallback.runBefore(unmergedMemory::close);
+    if (taskCount == 1) {
+      work.submitTask(
+          () -> {
+            SearchJob job = query.job().toJob();
+            return fetchQuota(job, searchShards(job, shards));
+          },
+          callback);
+      return;
+    }
+    // Results are merged in shard order, so that floating-point sums do not depend on timing.
+    Map<Integer, List<PartialResult>> resultsByTask = new TreeMap<>();
+    for (int i = 0; i < taskCount; i++) {
+      int taskIndex = i;
+      List<Shard> subset =
+          shards.subList(i * shards.size() / taskCount, (i + 1) * shards.size() / taskCount);
+      Consumer<List<PartialResult>> addResults =
+          results -> {
+            resultsByTask.put(taskIndex, results);
+            if (resultsByTask.size() == taskCount) {
+              work.submitTask(
+                  () ->
+                      fetchQuota(
+                          query.job().toJob(),
+                          resultsByTask.values().stream().flatMap(List::stream).toList()),
+                  callback);
+            }
+          };
+      work.submitTask(
+          () -> searchShards(query.job().toJob(), subset),
+          Callback.createCallback(
+              addResults,
+              failure -> {
+                subset.forEach(
+                    shard -> work.getFailures().put(shard.ordinal(), failure.getFailure()));
+                addResults.accept(List.of());
+              }));
+    }
+  }
+
+  private SearchJob applyQuota(SearchJob job) {
+    SearchBody body = job.body();
+    HitQuota quota = query.quota();
+    return quota.limit() < body.hits().getLimit() || quota.countLimit() < body.totalHitsLimit()
+        ? job.withBody(
+            body.withLimits(quota.limit(), Math.min(quota.countLimit(), body.totalHitsLimit())))
+        : job;
+  }
+
+  private List<PartialResult> searchShards(SearchJob fullJob, List<Shard> subset) {
+    SearchJob job = applyQuota(fullJob);
+    return work.runIsolatingFailures(
+        subset,
+        !job.body().aggregations().isEmpty(),
+        someShards -> {
+          PartialResult result = searcher.searchShards(job, someShards, work::checkDeadline);
+          if (someShards.size() < shards.size()) {
+            unmergedMemory.reserveBytes(result.estimateBytes());
+          }
+          return result;
+        });
+  }
+
+  private Outcome fetchQuota(SearchJob fullJob, List<PartialResult> results) throws IOException {
+    SearchJob job = applyQuota(fullJob);
+    HitQuota quota = query.quota();
+    PartialResult result = PartialResult.mergeResults(job.body(), results);
+    // The fetch can wait for its turn among the long searches.
+    long rankedBytes = result.estimateBytes();
+    work.getBudget().reserveBytes(rankedBytes);
+    List<Hit> hits = new ArrayList<>(result.hits().hits());
+    int fetchEnd = Math.min(quota.fetchEnd(), hits.size());
+    List<Hit> fetchedHits =
+        quota.fetchStart() >= fetchEnd
+            ? List.of()
+            : searcher.fetchHits(
+                job, shards, hits.subList(quota.fetchStart(), fetchEnd), work::checkDeadline);
+    for (int i = 0; i < fetchedHits.size(); i++) {
+      hits.set(quota.fetchStart() + i, fetchedHits.get(i));
+    }
+    PartialResult fetchedResult = result.withHits(hits);
+    long resultBytes = fetchedResult.estimateBytes();
+    work.getBudget().releaseBytes(rankedBytes);
+    work.getBudget().reserveBytes(resultBytes);
+    return new Outcome(
+        job,
+        encoder.apply(fetchedResult),
+        resultBytes,
+        result.hits().hits(),
+        fetchedHits.size() == hits.size(),
+        quota.limit() < fullJob.body().hits().getLimit() && hits.size() == quota.limit(),
+        job.defersTopHits() && !DeferredHit.listHits(result.aggregations()).isEmpty());
+  }
+}

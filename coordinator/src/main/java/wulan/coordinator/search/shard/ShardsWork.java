@@ -1,0 +1,155 @@
+package wulan.coordinator.search.shard;
+
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.coordinator.search.SearchFailures;
+import wulan.coordinator.search.admission.SearchQueue;
+import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Limit;
+import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
+import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.memory.ResponseBudget;
+import wulan.runtime.task.BlockingExecutor;
+import wulan.runtime.task.Scheduler;
+
+/**
+ * The pool tasks of one request to a data node: its deadline, its result size and its failed
+ * shards. Thread-safe.
+ */
+public final class ShardsWork {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardsWork.class);
+
+  /** How long a request may keep outdated segments while the node is over its memory limit. */
+  private static final long MAX_PINNING_NANOS = Nanos.ofMillis(100);
+
+  /** Work on a list of shards that includes all of them or throws. */
+  @FunctionalInterface
+  interface Task<T> {
+    T runTask(List<Shard> shards) throws IOException;
+  }
+
+  private final Scheduler scheduler;
+  private final SearchQueue queue;
+  private final IndexUuid index;
+  private final BooleanSupplier isAborted;
+  private final long deadlineNanos;
+  private final Map<Integer, Failure> failures = Collections.synchronizedMap(new TreeMap<>());
+  private final ResponseBudget budget = new ResponseBudget();
+  private final AtomicLong runNanos = new AtomicLong();
+  private final long pinningEndNanos;
+  private volatile boolean rejected;
+  private volatile List<Shard> latestShards = List.of();
+
+  /** The tasks count toward the queue of {@code index}. */
+  public ShardsWork(
+      Scheduler scheduler,
+      SearchQueue queue,
+      IndexUuid index,
+      BooleanSupplier isAborted,
+      long deadlineNanos) {
+    this.queue = queue;
+    this.index = index;
+    this.isAborted = isAborted;
+    this.scheduler = scheduler;
+    this.deadlineNanos = deadlineNanos;
+    this.pinningEndNanos = scheduler.getNanos() + MAX_PINNING_NANOS;
+  }
+
+  /** Returns whether the node is short of heap that releasing {@code shards} can free. */
+  static boolean isPinningScarceMemory(List<Shard> shards) {
+    return NodeMemory.isOverLimit()
+        && shards.stream().anyMatch(shard -> shard.reader().pinsMemory());
+  }
+
+  /** Sets the shards whose readers only this request keeps. */
+  void setLatestShards(List<Shard> shards) {
+    latestShards = shards;
+  }
+
+  /** Returns the budget that holds the result until it is sent. */
+  ResponseBudget getBudget() {
+    return budget;
+  }
+
+  /** Returns the failures by shard ordinal. */
+  public Map<Integer, Failure> getFailures() {
+    return failures;
+  }
+
+  /** Returns the time for which tasks have run, summed over threads. */
+  long getRunNanos() {
+    return runNanos.get();
+  }
+
+  /** Runs {@code task} in the pool, and then {@code callback} on the search loop. */
+  <T> void submitTask(BlockingExecutor.Task<T> task, Callback<T> callback) {
+    queue.submitTask(
+        index,
+        () -> {
+          long startNanos = scheduler.getNanos();
+          try {
+            return task.runTask();
+          } finally {
+            runNanos.addAndGet(scheduler.getNanos() - startNanos);
+          }
+        },
+        callback);
+  }
+
+  /** Lets other tasks run if this one is long, and throws if the result is no longer needed. */
+  void checkDeadline() {
+    if (isAborted.getAsBoolean()) {
+      throw SearchFailures.createAbandonment();
+    } else if (scheduler.getNanos() > deadlineNanos) {
+      throw SearchFailures.createTimeout().toException();
+    } else if (rejected
+        || (scheduler.getNanos() > pinningEndNanos && isPinningScarceMemory(latestShards))) {
+      rejected = true; // A caller that catches the failure checks again, and must get it again.
+      throw new WulanException(
+          429,
+          "circuit_breaking_exception",
+          "the search keeps outdated segments on the heap while this node exceeds "
+              + Limit.RESERVED_MEMORY);
+    }
+    long waitNanos = queue.yieldThread();
+    if (waitNanos > 0) {
+      runNanos.addAndGet(-waitNanos);
+    }
+  }
+
+  /**
+   * Runs {@code task} on all shards at once, or after a failure on each one by itself.
+   *
+   * @param isSmallerByShard whether one shard needs less memory, so that a 429 is worth that too
+   */
+  <T> List<T> runIsolatingFailures(List<Shard> shards, boolean isSmallerByShard, Task<T> task) {
+    try {
+      checkDeadline();
+      return List.of(task.runTask(shards));
+    } catch (IOException | RuntimeException exception) {
+      Failure failure =
+          SearchFailures.truncateReasons(WulanException.convertException(exception).getFailure());
+      if (shards.size() == 1 || (failure.status() == 429 && !isSmallerByShard)) {
+        if (!(exception instanceof WulanException)) {
+          LOG.warn("searching shard {} failed", shards.getFirst().id(), exception);
+        }
+        shards.forEach(shard -> failures.put(shard.ordinal(), failure));
+        return List.of();
+      }
+    }
+    return shards.stream()
+        .flatMap(shard -> runIsolatingFailures(List.of(shard), false, task).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,93 @@
+package wulan.engineapi.search;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.DeferredHit;
+import wulan.api.query.Query;
+import wulan.api.search.Hit;
+import wulan.runtime.ShardId;
+import wulan.state.index.IndexMetadata;
+
+/**
+ * Searches the shard copies of one node. Thread-safe. Every method but {@link #acquireReader}
+ * blocks, and either includes all given shards or throws. Shards are in ascending ordinal order.
+ */
+public interface NodeSearcher {
+  /** A reference-counted, immutable view of one copy. Thread-safe; never blocks. */
+  interface ShardReader {
+    /** Returns about how many documents a search has to consider. */
+    long getDocumentCount();
+
+    /** Returns whether the reader keeps heap that the copy itself no longer needs. */
+    default boolean pinsMemory() {
+      return false;
+    }
+
+    void retainReference();
+
+    void releaseReference();
+  }
+
+  /**
+   * A shard to search.
+   *
+   * @param ordinal the {@link Hit#shardOrdinal} of its hits
+   * @param index the same for all shards of one index, and not older than any of their readers
+   * @param filter the alias filter, the same for all shards of one index
+   */
+  record Shard(
+      int ordinal, ShardId id, IndexMetadata index, @Nullable Query filter, ShardReader reader) {
+    public Shard withIndex(IndexMetadata newIndex) {
+      return new Shard(ordinal, id, newIndex, filter, reader);
+    }
+  }
+
+  /**
+   * Returns the copy as of its last refresh, to be released by the caller, or null if it is not
+   * open.
+   */
+  @Nullable ShardReader acquireReader(ShardId shardId);
+
+  /**
+   * Returns a reader of the shard's copy, at or past the shard's own reader, that costs little heap
+   * when it is kept for minutes. The caller releases both.
+   */
+  default ShardReader acquireLongLivedReader(Shard shard) throws IOException {
+    shard.reader().retainReference();
+    return shard.reader();
+  }
+
+  /**
+   * Returns the best hits, without content, and the aggregations of {@code shards}. Calls {@code
+   * checkDeadline}, which throws once the result is no longer needed, at least once for each shard,
+   * and after every few thousand documents or terms, so that its exception ends the search within
+   * milliseconds.
+   */
+  PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+      throws IOException;
+
+  /**
+   * Returns {@code hits}, which {@link #searchShards} found in {@code shards}, with their content.
+   * Calls {@code checkDeadline} for each hit.
+   */
+  List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
+      throws IOException;
+
+  /**
+   * As {@link #fetchHits}, for the hits that {@link #searchShards} left without content because of
+   * {@link SearchJob#defersTopHits}. A searcher that leaves none is never asked.
+   */
+  default List<Hit> fetchTopHits(
+      SearchJob job, List<Shard> shards, List<DeferredHit> hits, Runnable checkDeadline)
+      throws IOException {
+    throw new UnsupportedOperationException("this searcher defers no hits");
+  }
+
+  /**
+   * Returns the statistics of the fields and terms that the job's query scores with. Calls {@code
+   * checkDeadline} as {@link #searchShards} does.
+   */
+  ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+      throws IOException;
+}

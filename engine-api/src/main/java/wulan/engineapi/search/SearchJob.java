@@ -1,0 +1,37 @@
+package wulan.engineapi.search;
+
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.SearchBody;
+import wulan.runtime.codec.Since;
+import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+
+/**
+ * What every node of one search executes.
+ *
+ * @param nowMillis the value of {@code now} in date math
+ * @param statistics the statistics to score with, or null for each shard's own
+ * @param defersTopHits whether a node can return hits of {@code top_hits} without their content
+ * @param hashesDoubles whether {@code cardinality} hashes a float as the double of its value, which
+ *     all nodes of the search must do alike
+ */
+@TypeId(790)
+public record SearchJob(
+    SearchBody body,
+    long nowMillis,
+    @Nullable ScoreStatistics statistics,
+    @Since(value = 3, droppable = true) boolean defersTopHits,
+    @Since(value = 3, droppable = true) boolean hashesDoubles)
+    implements Message {
+  public SearchJob(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics) {
+    this(body, nowMillis, statistics, false, true);
+  }
+
+  public SearchJob withOptions(boolean newDefersTopHits, boolean newHashesDoubles) {
+    return new SearchJob(body, nowMillis, statistics, newDefersTopHits, newHashesDoubles);
+  }
+
+  public SearchJob withBody(SearchBody newBody) {
+    return new SearchJob(newBody, nowMillis, statistics, defersTopHits, hashesDoubles);
+  }
+}

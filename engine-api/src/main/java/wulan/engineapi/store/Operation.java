@@ -1,0 +1,160 @@
+package wulan.engineapi.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.api.write.VersionMarker;
+import wulan.engineapi.source.OmittedValue;
+import wulan.engineapi.source.PartialSource;
+import wulan.runtime.codec.Since;
+
+/**
+ * One resolved write in a shard's history. Sequence numbers are contiguous from 0.
+ *
+ * @param source the document as JSON, without {@code omittedValues}; null for a delete
+ * @param mappingVersion the mapping version that the primary validated {@code source} against
+ * @param wallMillis the primary's wall clock in format 1, and 0 in later formats
+ * @param externalVersion the last external version that the ID was written with, or {@link
+ *     #NO_EXTERNAL_VERSION}. Format 1 has none, so there it is {@code version}
+ * @param elapsedMillis the time of the {@link ShardClock}, which is 0 in format 1
+ * @param omittedValues the large values that the ID's previous version has too. An operation that
+ *     omits any is a <em>patch</em>
+ * @param externalWrite whether this write carried {@code externalVersion}, although earlier writes
+ *     had raised {@code version} above it. See {@link StoredDocument#isExternalWrite}
+ * @param marker null unless a job has written this operation
+ */
+public record Operation(
+    long primaryTerm,
+    long seqNo,
+    String id,
+    @Nullable String routing,
+    long version,
+    byte @Nullable [] source,
+    long mappingVersion,
+    long wallMillis,
+    @Since(value = 2, defaultValue = "-2") long externalVersion,
+    @Since(2) long elapsedMillis,
+    @Since(2) List<OmittedValue> omittedValues,
+    @Since(value = 3, droppable = true) boolean externalWrite,
+    @Since(3) @Nullable VersionMarker marker) {
+  /** The external version of an ID that has only had unversioned writes. */
+  public static final long NO_EXTERNAL_VERSION = -1;
+
+  private static final long FORMAT_1_EXTERNAL_VERSION = -2;
+  private static final long HEADER_BYTES = 64;
+
+  /** Creates an operation of the current format that omits no value. */
+  public Operation(
+      long primaryTerm,
+      long seqNo,
+      String id,
+      @Nullable String routing,
+      long version,
+      byte @Nullable [] source,
+      long mappingVersion,
+      long externalVersion,
+      long elapsedMillis) {
+    this(
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        source,
+        mappingVersion,
+        0,
+        externalVersion,
+        elapsedMillis,
+        List.of(),
+        false,
+        null);
+  }
+
+  @Override
+  public long externalVersion() {
+    return externalVersion == FORMAT_1_EXTERNAL_VERSION ? version : externalVersion;
+  }
+
+  public boolean isDelete() {
+    return source == null;
+  }
+
+  /** Returns about the size of this operation in a message. */
+  public long estimateBytes() {
+    return HEADER_BYTES + countKeyLength() + (source == null ? 0 : source.length);
+  }
+
+  /** Returns the length of the ID and the routing. The routing of a job's cursors can be large. */
+  public int countKeyLength() {
+    return id.length() + (routing == null ? 0 : routing.length());
+  }
+
+  public boolean isPatch() {
+    return !omittedValues.isEmpty();
+  }
+
+  /** Requires a write. */
+  public PartialSource getPartialSource() {
+    return new PartialSource(requireNonNull(source), omittedValues);
+  }
+
+  /** Returns this write with the same document in another form. */
+  public Operation withSource(PartialSource newSource) {
+    return new Operation(
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        newSource.json(),
+        mappingVersion,
+        wallMillis,
+        externalVersion,
+        elapsedMillis,
+        newSource.omittedValues(),
+        externalWrite,
+        marker);
+  }
+
+  /** Returns this operation with {@link #externalWrite} set, which needs format version 3. */
+  public Operation markExternalWrite() {
+    return new Operation(
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        source,
+        mappingVersion,
+        wallMillis,
+        externalVersion,
+        elapsedMillis,
+        omittedValues,
+        true,
+        marker);
+  }
+
+  /** Returns this operation with {@code newMarker}, which needs format version 3. */
+  public Operation withMarker(VersionMarker newMarker) {
+    return new Operation(
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        source,
+        mappingVersion,
+        wallMillis,
+        externalVersion,
+        elapsedMillis,
+        omittedValues,
+        externalWrite,
+        newMarker);
+  }
+
+  /** Returns whether a primary that wrote format 1 validated this operation. */
+  public boolean isFormat1() {
+    return wallMillis != 0;
+  }
+}

@@ -1,0 +1,2 @@
+/** The collectors of bucket aggregations other than {@code terms}. */
+package wulan.engine.aggregation.bucket;

@@ -1,0 +1,2 @@
+/** The collectors of metric aggregations. */
+package wulan.engine.aggregation.metric;

@@ -1,0 +1,2 @@
+/** Reads the field values that aggregations collect. */
+package wulan.engine.aggregation.source;

@@ -1,0 +1,253 @@
+package wulan.jobs;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.api.job.JobCursor;
+import wulan.api.job.JobPosition;
+import wulan.api.query.Query;
+import wulan.api.write.WriteFilter;
+import wulan.api.write.WriteItem;
+import wulan.coordinator.document.DocumentCoordinator;
+import wulan.coordinator.document.JobWrite;
+import wulan.engineapi.store.Operation;
+import wulan.jobs.JobMessages.BatchResult;
+import wulan.jobs.JobMessages.RunBatch;
+import wulan.replication.protocol.ScanRequest;
+import wulan.runtime.Callback;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.job.Job;
+
+/**
+ * Reads and writes the batches of the source shards whose primary is on this node, so that
+ * documents do not pass through a job's owner. Data loop only.
+ */
+final class BatchWorker {
+  /** Each batch holds a few megabytes at most. */
+  private static final int MAX_BATCH_COUNT = 48;
+
+  private final JobContext context;
+  private final MatchLists matchLists;
+  private int batchCount;
+
+  BatchWorker(JobContext context, long maxMatchBytes) {
+    this.context = context;
+    this.matchLists = new MatchLists(context, maxMatchBytes);
+  }
+
+  void dropEndedJobs(ClusterState state) {
+    matchLists.dropEndedJobs(state);
+  }
+
+  void runBatch(RunBatch request, Callback<BatchResult> reply) {
+    if (batchCount >= MAX_BATCH_COUNT) {
+      throw WulanException.createRejection(
+          "this node already runs " + MAX_BATCH_COUNT + " batches of jobs");
+    }
+    batchCount++;
+    Callback<BatchResult> done =
+        Callback.createCallback(
+            result -> {
+              batchCount--;
+              if (result.complete()) {
+                matchLists.dropList(request);
+              }
+              reply.onSuccess(result);
+            },
+            failure -> {
+              batchCount--;
+              reply.onFailure(failure);
+            });
+    context
+        .clusterView()
+        .awaitState(
+            state -> state.version() >= request.stateVersion(),
+            JobContext.CALL_TIMEOUT_NANOS,
+            JobContext.continueWith(
+                done,
+                state ->
+                    new Batch(getDefinition(state, request.jobId()), request, done).readItems()));
+  }
+
+  private DocumentJob getDefinition(ClusterState state, long jobId) {
+    Job job = state.jobs().running().get(jobId);
+    if (job == null) {
+      throw JobService.createMissingFailure(Long.toString(jobId));
+    }
+    return context.getDefinition(job);
+  }
+
+  /** One request, from its read until every shard has executed its writes. */
+  private final class Batch {
+    private final DocumentJob job;
+    private final RunBatch request;
+    private final Callback<BatchResult> callback;
+    private final DocumentJob.JobStream stream;
+    private final List<JobWrite.Item> items = new ArrayList<>();
+    private int evictionCount;
+    private boolean routed;
+
+    Batch(DocumentJob job, RunBatch request, Callback<BatchResult> callback) {
+      this.job = job;
+      this.request = request;
+      this.callback = callback;
+      this.stream = job.streams().get(request.streamIndex());
+    }
+
+    void readItems() {
+      IndexBlock.checkReadable(context.requireIndex(stream.shardId().index()));
+      long afterSeqNo = request.after().seqNo();
+      if (job.parameters().action() instanceof JobAction.Mirror mirror) {
+        copyOperations(
+            new ScanRequest.Changes(afterSeqNo, mirror.sourceFilter(), stream.startSeqNo()), true);
+      } else if (request.tombstones()) {
+        copyOperations(
+            job.parameters()
+                .selectTombstones(
+                    job.aliasFilters(),
+                    context.clusterView().getState().formatVersion(),
+                    afterSeqNo),
+            true);
+      } else {
+        matchLists.readPage(job, request, JobContext.continueWith(callback, this::handleMatches));
+      }
+    }
+
+    private void handleMatches(MatchLists.Page page) {
+      WriteFilter filter =
+          job.findFilter(stream.shardId().index(), context.scheduler().getWallMillis());
+      JobCursor cursor = page.laterCursor();
+      if (cursor != null) {
+        callback.onSuccess(
+            new BatchResult(
+                cursor.position(),
+                false,
+                0,
+                Map.of(stream.shardId().number(), cursor),
+                List.of(),
+                false));
+      } else if (page.matches().isEmpty()) {
+        writeItems(request.after(), page.complete(), null);
+      } else if (job.parameters().action() instanceof JobAction.Copy copy) {
+        boolean matchesAll = filter != null && filter.query() instanceof Query.MatchAll;
+        copyOperations(
+            new ScanRequest.Documents(
+                page.matches(), matchesAll ? null : filter, copy.sourceFilter()),
+            page.complete());
+      } else {
+        for (ScanRequest.Match match : page.matches()) {
+          items.add(
+              new JobWrite.Item(
+                  stream.shardId().number(),
+                  -1,
+                  JobItems.convertMatch(job.parameters().action(), match)));
+        }
+        writeItems(JobPosition.ofId(page.matches().getLast().id()), page.complete(), filter);
+      }
+    }
+
+    private void copyOperations(ScanRequest.Selection selection, boolean lastSelection) {
+      ShardCalls.scanShard(
+          context,
+          stream.shardId(),
+          selection,
+          request.maxCount(),
+          JobContext.continueWith(
+              callback,
+              scan -> {
+                IndexMetadata destination = context.requireIndex(requireNonNull(job.destination()));
+                boolean mirrors = selection instanceof ScanRequest.Changes;
+                if (mirrors
+                    && scan.droppedSeqNo()
+                        > Math.max(request.after().seqNo(), stream.startSeqNo())) {
+                  throw new WulanException(
+                      409,
+                      "illegal_state_exception",
+                      "shard %s has dropped a tombstone that was not copied; raise [index.gc_deletes] and start again"
+                          .formatted(stream.shardId()));
+                }
+                for (Operation operation : scan.operations()) {
+                  addOperation(
+                      destination,
+                      operation,
+                      selection instanceof ScanRequest.Documents ? -1 : operation.seqNo());
+                }
+                writeItems(
+                    request.after().advanceTo(scan.end()), scan.complete() && lastSelection, null);
+              }));
+    }
+
+    private void addOperation(IndexMetadata destination, Operation operation, long seqNo) {
+      WriteItem item =
+          JobItems.convertOperation(
+              job,
+              operation,
+              operation.seqNo() > stream.startSeqNo()
+                  && context.clusterView().getState().formatVersion() >= 3);
+      if (item == null) {
+        return;
+      }
+      String routing = item.routing();
+      if (routing == null && destination.mapping().isRoutingRequired() && !operation.isDelete()) {
+        throw DocumentCoordinator.createRoutingMissing(destination, item.id());
+      }
+      int shardNumber =
+          DocumentRouting.computeShardNumber(destination, requireNonNullElse(routing, item.id()));
+      items.add(new JobWrite.Item(shardNumber, seqNo, item));
+      // A later operation can have replaced a copied version whose routing leads to another shard.
+      routed |= routing != null;
+      if ((routing != null || request.evictsUnrouted())
+          && operation.seqNo() > stream.startSeqNo()
+          && job.parameters().action() instanceof JobAction.Mirror) {
+        IndexMetadata source = context.requireIndex(stream.shardId().index());
+        boolean splits =
+            source.shardCount() != destination.shardCount()
+                || DocumentRouting.getRoutingShardCount(source)
+                    != DocumentRouting.getRoutingShardCount(destination);
+        for (int number = 0; splits && number < destination.shardCount(); number++) {
+          if (number != shardNumber) {
+            items.add(new JobWrite.Item(number, seqNo, JobItems.createEviction(operation)));
+            evictionCount++;
+          }
+        }
+      }
+    }
+
+    private void writeItems(JobPosition end, boolean complete, @Nullable WriteFilter filter) {
+      context
+          .documents()
+          .writeJobBatch(
+              new JobWrite(
+                  context.requireIndex(
+                      requireNonNullElse(job.destination(), stream.shardId().index())),
+                  request.jobId(),
+                  request.streamIndex(),
+                  request.after(),
+                  items,
+                  filter,
+                  job.parameters().requiredCopyCount(),
+                  request.delays(),
+                  stream.shardId()),
+              JobContext.CALL_TIMEOUT_NANOS * 2 / 3,
+              job.parameters().timeoutNanos(),
+              callback.onResult(
+                  result ->
+                      callback.onSuccess(
+                          new BatchResult(
+                              end,
+                              complete,
+                              items.size() - evictionCount,
+                              result.cursors(),
+                              result.failures(),
+                              routed))));
+    }
+  }
+}

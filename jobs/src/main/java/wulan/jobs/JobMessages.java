@@ -1,0 +1,61 @@
+package wulan.jobs;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.api.job.ItemFailure;
+import wulan.api.job.JobCursor;
+import wulan.api.job.JobDelays;
+import wulan.api.job.JobPosition;
+import wulan.runtime.codec.Since;
+import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+import wulan.runtime.network.Request;
+
+/** The messages between the nodes that take part in a job. Sent over the data lane. */
+final class JobMessages {
+  private JobMessages() {}
+
+  /** Asks the owner of a job for its progress. */
+  @TypeId(7361)
+  record GetProgress(long stateVersion, long jobId) implements Request<JobProgress> {}
+
+  /**
+   * Asks the node of a source primary to read and write the next batch of a stream. Safe to repeat.
+   *
+   * @param after every shard has executed the stream's writes up to here
+   * @param quota the quota of the stream, less its deletes. Only nodes of release 0.2.0 read it
+   * @param tombstones whether a reindex has copied its documents, and continues with tombstones
+   * @param evictsUnrouted whether a live reindex can have copied a document with a routing, which
+   *     an operation without one can replace
+   */
+  @TypeId(7362)
+  record RunBatch(
+      long stateVersion,
+      long jobId,
+      int streamIndex,
+      JobPosition after,
+      int maxCount,
+      long quota,
+      boolean tombstones,
+      @Since(value = 3, droppable = true) boolean evictsUnrouted,
+      @Since(value = 3, droppable = true) @Nullable JobDelays delays)
+      implements Request<BatchResult> {}
+
+  /**
+   * The outcome of a batch that every shard has executed.
+   *
+   * @param complete whether the stream had no more to read
+   * @param cursors of the shards that the batch wrote to, by shard number
+   * @param routed whether the batch has copied an operation with a routing
+   */
+  @TypeId(7363)
+  record BatchResult(
+      JobPosition end,
+      boolean complete,
+      int itemCount,
+      Map<Integer, JobCursor> cursors,
+      List<ItemFailure> failures,
+      @Since(value = 3, droppable = true) boolean routed)
+      implements Message {}
+}

@@ -1,0 +1,78 @@
+package wulan.jobs;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import wulan.api.query.Query;
+import wulan.coordinator.search.SearchScope;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexOptions;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexResolver.SearchTarget;
+import wulan.state.index.IndexState;
+
+/** Compares what the names of a write by query select now with what they did in its plan. */
+record JobScope(DocumentJob job, Function<JsonNode, Query> filterParser) {
+  /** Throws a 409 unless the names still select each document that the job can write. */
+  void checkScope(ClusterState state) {
+    SearchScope scope = job.parameters().scope();
+    Map<IndexUuid, SearchTarget> targets = new HashMap<>();
+    IndexResolver.resolveAliasRestrictions(
+            state, scope.indices(), IndexOptions.LENIENT, scope.routingValues())
+        .forEach(target -> targets.put(target.index().metadata().uuid(), target));
+    Map<IndexUuid, Set<Integer>> shardNumbers = new LinkedHashMap<>();
+    for (ShardId shardId : job.listWrittenShards(state)) {
+      shardNumbers.computeIfAbsent(shardId.index(), _ -> new HashSet<>()).add(shardId.number());
+    }
+    shardNumbers.forEach(
+        (uuid, numbers) -> {
+          IndexState index = state.getIndex(uuid);
+          SearchTarget target = targets.get(uuid);
+          if (index != null
+              && (target == null
+                  || !selectsShards(target, numbers)
+                  || !hasPlannedFilters(target))) {
+            throw new WulanException(
+                409,
+                "illegal_state_exception",
+                "an alias in [%s] %s [%s] %s; start the job again"
+                    .formatted(
+                        scope.toIndexExpression(),
+                        target == null ? "was removed from" : "has another filter or routing on",
+                        index.metadata().name(),
+                        target == null
+                            ? "while the job wrote to it"
+                            : "than when the job started"));
+          }
+        });
+  }
+
+  private static boolean selectsShards(SearchTarget target, Set<Integer> shardNumbers) {
+    List<String> routingValues = target.routingValues();
+    return routingValues == null
+        || routingValues.stream()
+            .map(value -> DocumentRouting.computeShardNumber(target.index().metadata(), value))
+            .collect(Collectors.toSet())
+            .containsAll(shardNumbers);
+  }
+
+  /** The planned filter is a disjunction, so a further alias or a removed filter only widens it. */
+  private boolean hasPlannedFilters(SearchTarget target) {
+    return target.filters().isEmpty()
+        || (job.aliasFilters().get(target.index().metadata().uuid()) instanceof Query.Bool planned
+            && target.filters().stream()
+                .map(filterParser)
+                .collect(Collectors.toSet())
+                .containsAll(planned.should()));
+  }
+}

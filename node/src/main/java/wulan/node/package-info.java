@@ -1,0 +1,2 @@
+/** Constructs and connects the deterministic modules of one node. */
+package wulan.node;

@@ -1,0 +1,2 @@
+/** Parses the JSON of aggregations, and prints the bucket keys that their paths can name. */
+package wulan.dsl.aggregation;

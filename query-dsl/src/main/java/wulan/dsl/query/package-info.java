@@ -1,0 +1,2 @@
+/** Parses the JSON of queries into {@link wulan.api.query.Query} values. */
+package wulan.dsl.query;

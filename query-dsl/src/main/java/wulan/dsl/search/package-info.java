@@ -1,0 +1,2 @@
+/** Parses a search body: its hits, sort keys, highlighting and rescoring. */
+package wulan.dsl.search;

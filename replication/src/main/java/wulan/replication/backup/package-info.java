@@ -1,0 +1,2 @@
+/** Gives snapshots and restores access to the stores of a node's copies. */
+package wulan.replication.backup;

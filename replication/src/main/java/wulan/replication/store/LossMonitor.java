@@ -1,0 +1,123 @@
+package wulan.replication.store;
+
+import java.util.Iterator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.engineapi.store.ShardStore;
+import wulan.replication.ReplicationContext;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.runtime.Unit;
+
+/** Counts and logs the lost documents of an open store. Data loop only. */
+public final class LossMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(LossMonitor.class);
+  private static final long CHECK_INTERVAL_NANOS = Nanos.ofSeconds(5);
+
+  /** A repair that fails on a corrupt value has read the header of every record. */
+  private static final long REPAIR_INTERVAL_NANOS = Nanos.ofSeconds(30);
+
+  private static final int MAX_LOGGED_ID_COUNT = 100;
+
+  private final ReplicationContext context;
+  private final ShardId shardId;
+  private final ShardStore store;
+  private final StoreDriver driver;
+  private boolean checking;
+  private long nextCheckNanos;
+  private long nextRepairNanos;
+  private int lostDocumentCount;
+
+  LossMonitor(ReplicationContext context, ShardId shardId, ShardStore store, StoreDriver driver) {
+    this.context = context;
+    this.shardId = shardId;
+    this.store = store;
+    this.driver = driver;
+  }
+
+  public int getLostDocumentCount() {
+    return lostDocumentCount;
+  }
+
+  void handleTick(long nowNanos) {
+    if (checking || nowNanos < nextCheckNanos) {
+      return;
+    }
+    nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+    if (!store.mayHaveLostDocuments()) {
+      lostDocumentCount = 0;
+      return;
+    }
+    checking = true;
+    driver.runTask(
+        context.backgroundExecutor,
+        ShardStore::listLostDocuments,
+        Callback.createCallback(
+            ids -> {
+              checking = false;
+              if (!ids.isEmpty() && ids.size() != lostDocumentCount) {
+                LOG.error(
+                    "shard {} of [{}]: {} documents are lost, so overwrite or delete them: {}",
+                    shardId,
+                    driver.getIndex().name(),
+                    ids.size(),
+                    ids.stream().limit(MAX_LOGGED_ID_COUNT).toList());
+              }
+              lostDocumentCount = ids.size();
+            },
+            _ -> checking = false));
+  }
+
+  /**
+   * Throws a {@link StoreFailures#REFUSED} failure if a live document is lost, or if the store has
+   * a fault. It then starts a repair, which clears a fault that affects no live document.
+   */
+  public void checkDocumentsIntact() {
+    // The fault is read first, because recording a loss clears it.
+    ShardStore.Fault fault = store.findFault();
+    if (fault != null) {
+      startRepair();
+      throw StoreFailures.createRefusal("the primary is damaged: " + fault.description());
+    } else if (store.mayHaveLostDocuments()) {
+      throw StoreFailures.createRefusal("the primary has lost documents, which its log names");
+    }
+  }
+
+  /** Reads all committed files, so that {@link #checkDocumentsIntact} knows of their corruption. */
+  public void verifyFiles(Callback<Unit> callback) {
+    verifyNextFile(store.listCommittedFiles().iterator(), callback);
+  }
+
+  /** Each file has its own task, because closing the store waits for the running one. */
+  private void verifyNextFile(Iterator<String> names, Callback<Unit> callback) {
+    if (!names.hasNext()) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    String name = names.next();
+    driver.runTask(
+        context.copyExecutor,
+        _ -> {
+          store.verifyFile(name);
+          return Unit.INSTANCE;
+        },
+        callback.onResult(_ -> verifyNextFile(names, callback)));
+  }
+
+  /** An export rewrites damaged files, and records no document as lost. */
+  private void startRepair() {
+    if (context.scheduler.getNanos() < nextRepairNanos) {
+      return;
+    }
+    nextRepairNanos = Long.MAX_VALUE;
+    Runnable onEnd = () -> nextRepairNanos = context.scheduler.getNanos() + REPAIR_INTERVAL_NANOS;
+    driver.runTask(
+        context.backgroundExecutor,
+        _ -> {
+          store.exportLastCommit().close();
+          return Unit.INSTANCE;
+        },
+        Callback.createCallback(_ -> onEnd.run(), _ -> onEnd.run()));
+  }
+}

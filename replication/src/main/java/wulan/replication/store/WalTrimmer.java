@@ -1,0 +1,87 @@
+package wulan.replication.store;
+
+import java.util.Collection;
+import wulan.replication.ReplicationContext;
+import wulan.replication.log.ShardLog;
+import wulan.replication.protocol.CopyStats;
+import wulan.replication.shard.LocalCopy;
+import wulan.replication.shard.Primary;
+import wulan.wal.WriteAheadLog;
+
+/**
+ * Keeps the node's WAL at its length: releases the oldest segment, after committing or rewriting
+ * what the copies still need of it. Data loop only.
+ */
+public final class WalTrimmer {
+  /** Recoveries can make the WAL this many times as long as it otherwise is. */
+  private static final int MAX_LEASED_FACTOR = 4;
+
+  /** At the flood stage, the space of older segments is worth more than a catch-up from them. */
+  private static final int FLOOD_STAGE_SEGMENT_COUNT = 2;
+
+  private final ReplicationContext context;
+  private final WriteAheadLog wal;
+  private final Collection<LocalCopy> copies;
+
+  /** {@code copies} is a live view of the node's copies. */
+  public WalTrimmer(ReplicationContext context, Collection<LocalCopy> copies) {
+    this.context = context;
+    this.wal = context.nodeLog.getWal();
+    this.copies = copies;
+  }
+
+  public void trimWal() {
+    boolean floodStage = context.diskMonitor.isAtFloodStage();
+    int retainedCount =
+        floodStage ? FLOOD_STAGE_SEGMENT_COUNT : context.options.retainedSegmentCount();
+    int excessCount = wal.getSegmentCount() - retainedCount;
+    if (excessCount <= 0) {
+      return;
+    }
+    // Committing all copies at once would delay requests, so they take turns while the WAL allows.
+    int commitQuota = excessCount * excessCount;
+    boolean leasesApply = !floodStage && wal.getSegmentCount() <= MAX_LEASED_FACTOR * retainedCount;
+    long position = wal.getOldestSegmentEnd();
+    // A rewrite cannot free what earlier ones fill, or a long one would make the next due at once.
+    int reclaimableCount = excessCount - context.nodeLog.countRewriteSegments();
+    boolean pinned = false;
+    for (LocalCopy copy : copies) {
+      Primary primary = copy.getPrimary();
+      pinned |= leasesApply && primary != null && primary.recoveries.retainsLogBefore(position);
+      if (!needsLogBefore(copy, position)) {
+        continue;
+      }
+      pinned = true;
+      StoreDriver store = copy.getStore();
+      boolean committable = copy.log.getCommitPoint() > copy.log.getFlushedSeqNo();
+      if (store != null && committable && commitQuota-- > 0) {
+        store.requestFlush();
+      }
+      if (!floodStage && reclaimableCount > 0) {
+        rewriteLog(copy, store != null && committable, reclaimableCount > retainedCount);
+      }
+    }
+    if (!pinned) {
+      context.nodeLog.releaseOldestSegment(this::trimWal);
+    }
+  }
+
+  /** Files that are not assigned keep their log too, because it can hold acknowledged writes. */
+  private static boolean needsLogBefore(LocalCopy copy, long position) {
+    return copy.log.isUnflushedBefore(position)
+        && (copy.getAssignment() != null || copy.log.isRewritable());
+  }
+
+  /** Moves the entries that no commit will take soon to the head of the WAL. */
+  private void rewriteLog(LocalCopy copy, boolean commitExpected, boolean overdue) {
+    ShardLog log = copy.log;
+    if (commitExpected || copy.getPhase() == CopyStats.Phase.OPENING) {
+      if (overdue) {
+        // A rewrite lengthens the WAL, so a large log waits for its commit.
+        log.rewriteUnflushed(context.nodeLog.getRewriteBatchBytes(), context.backgroundExecutor);
+      }
+    } else if (copy.getStore() != null || overdue) {
+      log.rewriteUnflushed(Long.MAX_VALUE, context.backgroundExecutor);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Opens, feeds, commits and discards the store of a shard copy. */
+package wulan.replication.store;

@@ -1,0 +1,70 @@
+package wulan.replication.write;
+
+import org.jspecify.annotations.Nullable;
+import wulan.api.write.RefreshPolicy;
+import wulan.replication.protocol.WriteRequest;
+import wulan.runtime.Limit;
+import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
+import wulan.runtime.memory.ResponseBudget;
+
+/** What the shards of one {@link WriteRequest} share. It does not retain their items. */
+public final class WriteCall {
+  private static final long MAX_COMMIT_NANOS = Nanos.ofSeconds(5);
+
+  /** A request with this many items for the node is a batch already, and waits for no other. */
+  private static final int MIN_UNPACED_ITEM_COUNT = 8;
+
+  final long requestId;
+  final AttemptTable.Origin origin;
+  public final RefreshPolicy refresh;
+  final int requiredCopyCount;
+  final boolean imported;
+  final boolean paced;
+  public final long deadlineNanos;
+
+  /** No further part of a request starts after this, so that it has the time to be committed. */
+  final long lastPartNanos;
+
+  /** Counts the sources that the updates return. */
+  public final ResponseBudget responseBudget = new ResponseBudget();
+
+  private final WriteRequest.@Nullable SourceLimit sourceLimit;
+
+  /** The part of the node's in-flight bytes that this call holds. Data loop only. */
+  long inFlightBytes;
+
+  /** The shards of a paced call that are admitted and unanswered. Data loop only. */
+  int queuedShardCount;
+
+  public WriteCall(WriteRequest request, AttemptTable.Origin origin, long deadlineNanos) {
+    this.origin = origin;
+    this.requestId = request.requestId();
+    this.imported = request.imported();
+    int itemCount = 0;
+    for (WriteRequest.Shard shard : request.shards()) {
+      itemCount += shard.items().size();
+    }
+    this.paced = !imported && itemCount < MIN_UNPACED_ITEM_COUNT;
+    this.refresh = request.refresh();
+    this.requiredCopyCount = request.requiredCopyCount();
+    this.deadlineNanos = deadlineNanos;
+    this.lastPartNanos = deadlineNanos - Math.min(request.timeoutNanos() / 10, MAX_COMMIT_NANOS);
+    this.sourceLimit = request.sourceLimit();
+  }
+
+  /**
+   * Counts a returned source, or throws if this node or the coordinator has no room. Thread-safe.
+   */
+  synchronized void reserveSource(long byteCount) {
+    long heldBytes = responseBudget.getHeldBytes();
+    if (sourceLimit != null
+        && heldBytes + byteCount > sourceLimit.maxBytes()
+        && (heldBytes > 0 || !sourceLimit.admitsFirst())) {
+      throw WulanException.createRejection(
+          "the returned sources exceed %d bytes, this node's share of %s and %s; send the rejected items again"
+              .formatted(sourceLimit.maxBytes(), Limit.RESPONSE_SIZE, Limit.RESPONSE_MEMORY));
+    }
+    responseBudget.reserveBytes(byteCount);
+  }
+}

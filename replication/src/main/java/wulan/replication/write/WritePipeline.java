@@ -1,0 +1,538 @@
+package wulan.replication.write;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardClock;
+import wulan.replication.ReplicationContext;
+import wulan.replication.group.ReplicationGroup;
+import wulan.replication.log.LogEntry;
+import wulan.replication.log.ShardLog;
+import wulan.replication.log.TermHistory;
+import wulan.replication.protocol.ShardFailures;
+import wulan.replication.protocol.WriteResponse;
+import wulan.replication.shard.DiskMonitor;
+import wulan.replication.store.StoreDriver;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Nanos;
+import wulan.runtime.NodeId;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryPool;
+import wulan.state.ClusterState;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexState;
+import wulan.state.job.IndexSwap;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardRouting;
+
+/**
+ * Executes the writes of one primary. One batch of requests is resolved at a time, off the loop;
+ * any number of resolved requests wait for the commit point. A request that reads more stored
+ * documents than a batch can hold is executed in parts, between which other requests run. So is an
+ * import, whose parts the node's {@link ImportWindow} schedules. Data loop only.
+ */
+public final class WritePipeline {
+  private static final long MAX_SHARED_TASK_BYTES = 16 << 10;
+
+  /** The size of the items and the stored sources that a batch of small writes processes. */
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+
+  private static final long MEMORY_POLL_NANOS = Nanos.ofMillis(10);
+
+  private final ReplicationContext context;
+  private final ReplicationGroup group;
+  private final ShardLog log;
+  private final StoreDriver store;
+  private final ShardClock clock;
+  private final WriteAdmission admission;
+  private final RetryFilter retryFilter;
+  private final MappingUpdater mappingUpdater;
+  private final WriteAcknowledger acknowledger;
+  private final UnappliedOperations unapplied = new UnappliedOperations();
+  private final WriteQueue smallWrites;
+  private final WriteQueue imports;
+  private final ImportParts importParts;
+  private final Set<PendingWrite> unansweredWrites = new LinkedHashSet<>();
+  private boolean batchScheduled;
+  private boolean resolving;
+  private boolean awaitingCapacity;
+  private boolean paused;
+
+  public WritePipeline(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
+    this.context = context;
+    this.group = group;
+    this.log = group.log;
+    this.store = store;
+    this.clock = new ShardClock(context.scheduler.getNanos());
+    this.smallWrites =
+        new WriteQueue(log, WriteQueue.SMALL_WRITE_DELAY_FACTOR, context.scheduler.getNanos());
+    this.imports = new WriteQueue(log, 1, context.scheduler.getNanos());
+    this.importParts = new ImportParts(context, group, store, this::resolveNextBatch);
+    this.admission = new WriteAdmission(context);
+    this.retryFilter = new RetryFilter(group.shardId, log);
+    this.mappingUpdater = new MappingUpdater(context, group.shardId.index());
+    this.acknowledger =
+        new WriteAcknowledger(context, group, store, admission, this::completeWrite);
+  }
+
+  public void submitWrite(PendingWrite write) {
+    Failure rejection = admission.admitWrite(write);
+    if (rejection != null) {
+      write.completeWrite(new WriteResponse.NotExecuted(rejection));
+      return;
+    }
+    unansweredWrites.add(write);
+    write.arrivalNanos = context.scheduler.getNanos();
+    getQueue(write).addLast(write);
+    if (write.call.paced && write.call.queuedShardCount++ == 0) {
+      context.pacer.recordArrival();
+    }
+    if (!write.call.imported || store.applier.isRecentlySearched()) {
+      context.importWindow.recordInteractiveRequest();
+    }
+    if (isPaced(write)) {
+      scheduleNextBatch();
+    } else {
+      resolveNextBatch();
+    }
+  }
+
+  /** Returns the latest operation on {@code id}, committed or not, unless the store has it. */
+  public @Nullable Operation findUnapplied(String id) {
+    return unapplied.findLatest(id);
+  }
+
+  /** Stops or resumes the execution of queued writes. */
+  public void setPaused(boolean newPaused) {
+    paused = newPaused;
+    resolveNextBatch();
+  }
+
+  /** A new cluster state can end the hold of a swap. */
+  public void handleNewState() {
+    resolveNextBatch();
+  }
+
+  /**
+   * Returns whether an unanswered write satisfies {@code condition}, and a copy without the request
+   * IDs up to {@code seqNo} could not verify its retry. A job's retry needs only its cursor.
+   */
+  public boolean hasUnverifiableWrite(long seqNo, Predicate<PendingWrite> condition) {
+    return unansweredWrites.stream()
+        .filter(write -> write.jobId == 0 && write.request.knownCommitPoint() < seqNo)
+        .anyMatch(condition);
+  }
+
+  public boolean isDrained() {
+    return !resolving && log.getCommitPoint() == log.getLastSeqNo();
+  }
+
+  /**
+   * Calls back once the whole current log is committed. If this node has applied a write block, no
+   * operation follows on any primary until the block is lifted: a later term begins in a later
+   * state, so its primary has applied the block too.
+   */
+  public void awaitDrain(long deadlineNanos, Callback<Unit> callback) {
+    group.awaitVisibility(log.getLastSeqNo(), deadlineNanos, callback);
+  }
+
+  public void handleStoreProgress() {
+    unapplied.removeThrough(store.getAppliedSeqNo());
+  }
+
+  /** Releases the memory of the batches up to {@code seqNo}. */
+  public void releaseRewrittenBatches(long seqNo) {
+    unapplied.releaseMemory(seqNo);
+  }
+
+  /** Refuses the queued writes whose deadline is at or before {@code nowNanos}. */
+  public void refuseExpired(long nowNanos, String reason) {
+    context.importWindow.releaseExpiredParts();
+    for (WriteQueue queue : List.of(smallWrites, imports)) {
+      queue
+          .removeMatching(write -> write.call.deadlineNanos <= nowNanos)
+          .forEach(write -> refuseAsNotPrimary(write, reason));
+    }
+  }
+
+  private WriteQueue getQueue(PendingWrite write) {
+    return write.call.imported ? imports : smallWrites;
+  }
+
+  private boolean isIdle() {
+    return smallWrites.isEmpty() && imports.isEmpty();
+  }
+
+  private boolean hasCapacity() {
+    long backlogBytes = log.getCachedBytes();
+    return group.isActive()
+        && (backlogBytes == 0
+            || (backlogBytes < context.options.maxBacklogBytes() / 4 && !context.isBacklogFull()))
+        && !unapplied.isIndexingCostAtLimit()
+        && !group.hasCongestedReplica();
+  }
+
+  private void scheduleNextBatch() {
+    if (!batchScheduled) {
+      batchScheduled = true;
+      context.pacer.scheduleTask(
+          () -> {
+            batchScheduled = false;
+            resolveNextBatch();
+          });
+    }
+  }
+
+  /** An import goes first if it has a part, because the window already limits its share. */
+  private void resolveNextBatch() {
+    if (resolving) {
+      return;
+    }
+    ImportWindow.Part part = importParts.takePart();
+    boolean runnable = !awaitingCapacity && !paused && !isHeld() && !isIdle() && !group.isClosed();
+    if (runnable && !hasCapacity()) {
+      runnable = false;
+      awaitCapacity();
+    }
+    if (part != null && runnable && !imports.isEmpty()) {
+      resolveBatch(imports, part);
+    } else {
+      if (runnable && areSmallWritesDue()) {
+        resolveBatch(smallWrites, null);
+      }
+      if (part != null) {
+        part.releasePart();
+      } else if (runnable && !imports.isEmpty()) {
+        importParts.requestPart();
+      }
+    }
+  }
+
+  private boolean areSmallWritesDue() {
+    return !smallWrites.isEmpty()
+        && (!batchScheduled || !isPaced(smallWrites.getFirst()) || !isPaced(smallWrites.getLast()));
+  }
+
+  private static boolean isPaced(PendingWrite write) {
+    return write.call.paced && write.bytes <= MAX_SHARED_TASK_BYTES;
+  }
+
+  /** {@code part} is null for small writes. */
+  private void resolveBatch(WriteQueue queue, ImportWindow.@Nullable Part part) {
+    resolving = true;
+    shedLoad(queue);
+    List<PendingWrite> batch =
+        takeBatch(queue, part == null ? ShardLog.BATCH_BYTES : part.maxBytes);
+    long bytes = 0;
+    boolean filtered = false;
+    Map<String, Operation> latestOperations = new HashMap<>();
+    for (PendingWrite write : batch) {
+      bytes += write.bytes;
+      filtered |= write.request.filter() != null;
+      unapplied.copyLatest(write.listRemainingItems(), latestOperations);
+    }
+    IndexMetadata index = store.getIndex();
+    ClusterState state = context.clusterView.getState();
+    TermHistory terms = log.getTerms();
+    long nextSeqNo = log.getLastSeqNo() + 1;
+    long nowNanos = context.scheduler.getNanos();
+    long wallMillis = context.scheduler.getWallMillis();
+    boolean lastCopy = isLastActiveCopy(state);
+    MemoryPool.Reservation rewrittenBytes = MemoryPool.UPDATES.createReservation();
+    long maxBytes =
+        Math.min(
+            part == null ? MAX_BATCH_BYTES : part.maxBytes, context.options.maxInFlightBytes() / 4);
+    if (part != null) {
+      part.setBytes(Math.min(bytes, maxBytes));
+    }
+    store.runTask(
+        part != null
+            ? context.importExecutor
+            : bytes <= MAX_SHARED_TASK_BYTES && !filtered
+                ? context.batchingExecutor
+                : context.writeExecutor,
+        shardStore ->
+            new WriteResolver(
+                    context.documents,
+                    context.filters,
+                    new WriteResolver.ShardView(
+                        group.shardId,
+                        index,
+                        group.primaryTerm,
+                        clock.readMillis(shardStore, nowNanos),
+                        wallMillis,
+                        shardStore,
+                        latestOperations,
+                        state,
+                        terms,
+                        lastCopy),
+                    nextSeqNo,
+                    maxBytes,
+                    rewrittenBytes)
+                .resolveBatch(batch),
+        Callback.createCallback(
+            result -> {
+              long appendedBytes = log.getAppendedBytes();
+              finishBatch(batch, result, index.mapping().version(), part != null);
+              if (part != null) {
+                importParts.holdUntilIndexed(part, log.getAppendedBytes() - appendedBytes);
+              }
+              if (result.indexingBytes() > 0 && store.getAppliedSeqNo() < log.getLastSeqNo()) {
+                unapplied.addIndexingCost(log.getLastSeqNo(), result.indexingBytes());
+              }
+              group.addIndexingCost(result.indexingBytes());
+              holdUntilApplied(rewrittenBytes);
+              continueAfterBatch(result.memoryExhausted());
+            },
+            failure -> {
+              rewrittenBytes.close();
+              if (part != null) {
+                part.releasePart();
+              }
+              refuseBatch(batch, failure.getFailure());
+              continueAfterBatch(false);
+            }));
+  }
+
+  private boolean isLastActiveCopy(ClusterState state) {
+    ShardRouting routing = state.getShard(group.shardId);
+    return routing != null && routing.listActiveCopies(state).size() <= 1;
+  }
+
+  private void shedLoad(WriteQueue queue) {
+    long nowNanos = context.scheduler.getNanos();
+    for (PendingWrite write : queue.shedLoad(nowNanos, context.clusterView.getState())) {
+      context.rejectedWriteCount++;
+      refuseWrite(
+          write,
+          ShardFailures.createOverloaded(
+              group.shardId, Nanos.toMillis(nowNanos - write.arrivalNanos)));
+    }
+  }
+
+  private void holdUntilApplied(MemoryPool.Reservation reservation) {
+    if (reservation.isPooled()
+        && !group.isClosed()
+        && store.getAppliedSeqNo() < log.getLastSeqNo()) {
+      unapplied.holdMemory(log.getLastSeqNo(), reservation);
+      store.requestApply(log.getLastSeqNo());
+    } else {
+      reservation.close();
+    }
+  }
+
+  /** Any shard of the node can release update memory, so a shortage is polled. */
+  private void continueAfterBatch(boolean memoryExhausted) {
+    resolving = false;
+    if (memoryExhausted) {
+      awaitingCapacity = true;
+      context.scheduler.scheduleTask(MEMORY_POLL_NANOS, this::resumeWithCapacity);
+    }
+    resolveNextBatch();
+  }
+
+  private void awaitCapacity() {
+    awaitingCapacity = true;
+    store.requestApply(log.getLastSeqNo());
+    group.awaitCondition(
+        () -> isIdle() || hasCapacity(),
+        Long.MAX_VALUE,
+        // A failure means that the term has ended, which refuses the queue.
+        Callback.createCallback(_ -> resumeWithCapacity(), _ -> {}));
+  }
+
+  private void resumeWithCapacity() {
+    awaitingCapacity = false;
+    resolveNextBatch();
+  }
+
+  /**
+   * Two attempts of one request are never in one batch, so the second finds the first's entries.
+   */
+  private List<PendingWrite> takeBatch(WriteQueue queue, long maxBytes) {
+    List<PendingWrite> batch = new ArrayList<>();
+    Set<Long> requestIds = new HashSet<>();
+    long nowNanos = context.scheduler.getNanos();
+    Failure block = findWriteBlock();
+    long bytes = 0;
+    while (!queue.isEmpty()
+        && bytes < maxBytes
+        && requestIds.add(queue.getFirst().call.requestId)) {
+      PendingWrite write = queue.removeFirst();
+      if (!context.attempts.admitAttempt(write, context.clusterView.getState().version())) {
+        refuseAsNotPrimary(write, "a later attempt of the request may have been executed");
+        continue;
+      }
+      WriteResponse.Outcome outcome = retryFilter.filterAttempt(write, nowNanos);
+      Failure swapRefusal = IndexSwap.findWriteRefusal(getLatestIndex(), write.jobId);
+      if (outcome != null) {
+        completeWrite(write, outcome);
+      } else if (swapRefusal != null) {
+        failRemainingItems(write, swapRefusal);
+      } else if (block != null) {
+        failRemainingItems(write, block);
+      } else if (write.call.deadlineNanos <= nowNanos) {
+        refuseAsNotPrimary(write, "timed out in the write queue");
+      } else if (!acknowledger.hasRequiredCopies(write)) {
+        refuseAsNotPrimary(write, acknowledger.describeShortage(write));
+      } else {
+        batch.add(write);
+        bytes += write.bytes;
+      }
+    }
+    return batch;
+  }
+
+  /** Returns whether the swap of a live reindex makes writes wait. */
+  private boolean isHeld() {
+    return IndexSwap.holdsWrites(getLatestIndex());
+  }
+
+  private IndexMetadata getLatestIndex() {
+    IndexState index = context.clusterView.getState().getIndex(group.shardId.index());
+    return index == null ? store.getIndex() : index.metadata();
+  }
+
+  private @Nullable Failure findWriteBlock() {
+    ClusterState state = context.clusterView.getState();
+    IndexState index = state.getIndex(group.shardId.index());
+    if (index == null) {
+      return null;
+    }
+    Failure block = IndexBlock.findWriteBlock(index.metadata());
+    NodeId fullNodeId = block == null ? group.findFullNode() : null;
+    NodeInfo fullNode = fullNodeId == null ? null : state.getNode(fullNodeId);
+    return fullNode == null
+        ? block
+        : DiskMonitor.createWriteRefusal(index.metadata().name(), fullNode.name());
+  }
+
+  /** The items that this attempt or an earlier one has executed keep their results. */
+  private void failRemainingItems(PendingWrite write, Failure failure) {
+    if (write.request.retry() || retryFilter.hasWritten(write)) {
+      write.failRemainingItems(failure);
+      acknowledger.acknowledgeWrite(write, true);
+    } else {
+      refuseWrite(write, failure);
+    }
+  }
+
+  private void refuseBatch(List<PendingWrite> batch, Failure failure) {
+    for (PendingWrite write : batch) {
+      if (group.isClosed()) {
+        refuseAsNotPrimary(write, failure.reason());
+      } else {
+        refuseWrite(write, failure);
+      }
+    }
+  }
+
+  /**
+   * Appends the entries of a batch, unless a block or a hold has been applied since it was taken.
+   */
+  private void finishBatch(
+      List<PendingWrite> batch,
+      WriteResolver.BatchResult result,
+      long mappingVersion,
+      boolean imported) {
+    if (group.isClosed()) {
+      batch.forEach(write -> refuseAsNotPrimary(write, "the term has ended on this node"));
+      return;
+    }
+    List<WriteResolver.Resolution> resolutions =
+        findWriteBlock() == null && !isHeld() ? result.resolutions() : List.of();
+    batch
+        .subList(resolutions.size(), batch.size())
+        .reversed()
+        .forEach(write -> getQueue(write).addFirst(write));
+    List<LogEntry> entries = new ArrayList<>();
+    for (int i = 0; i < resolutions.size(); i++) {
+      if (resolutions.get(i) instanceof WriteResolver.Resolved resolved) {
+        retryFilter.recordResults(batch.get(i), resolved, entries);
+      }
+    }
+    if (!entries.isEmpty()) {
+      entries.forEach(entry -> unapplied.addOperation(entry.operation()));
+      context.writtenOperationCount += entries.size();
+      group.appendEntries(entries, imported);
+    }
+    for (int i = 0; i < resolutions.size(); i++) {
+      PendingWrite write = batch.get(i);
+      if (resolutions.get(i) instanceof WriteResolver.MappingNeeded needed) {
+        updateMapping(write, needed, mappingVersion);
+      } else if (write.listRemainingItems().isEmpty()) {
+        acknowledger.acknowledgeWrite(write, entries.isEmpty());
+      } else if (context.scheduler.getNanos() >= write.call.lastPartNanos) {
+        failRemainingItems(
+            write,
+            WulanException.createRejection(
+                    "the request's [timeout] ended before this item was executed; send it again")
+                .getFailure());
+      } else {
+        getQueue(write).addLast(write);
+      }
+    }
+  }
+
+  private void updateMapping(
+      PendingWrite write, WriteResolver.MappingNeeded needed, long mappingVersion) {
+    Runnable resume =
+        () -> {
+          if (group.isClosed()) {
+            refuseAsNotPrimary(write, "the term has ended on this node");
+          } else {
+            getQueue(write).addFirst(write);
+            resolveNextBatch();
+          }
+        };
+    mappingUpdater.updateMapping(
+        write,
+        needed,
+        mappingVersion,
+        Callback.createCallback(
+            _ -> resume.run(),
+            failure -> {
+              if (write.canFailItemsAlone() && failure.getFailure().isRetryable()) {
+                write.mappingFailure = failure.getFailure();
+                resume.run();
+              } else {
+                refuseWrite(write, failure.getFailure());
+              }
+            }));
+  }
+
+  private void refuseAsNotPrimary(PendingWrite write, String reason) {
+    refuseWrite(write, ShardFailures.createNotPrimary(group.shardId, reason));
+  }
+
+  /**
+   * An attempt is not "not executed" if it has written a part, or if the log has it because the
+   * network repeated it.
+   */
+  private void refuseWrite(PendingWrite write, Failure failure) {
+    if (retryFilter.hasWritten(write)) {
+      acknowledger.completeAsUnknown(write, failure.reason());
+    } else {
+      completeWrite(write, new WriteResponse.NotExecuted(failure));
+    }
+  }
+
+  private void completeWrite(PendingWrite write, WriteResponse.Outcome outcome) {
+    unansweredWrites.remove(write);
+    admission.releaseBytes(write, write.bytes);
+    if (write.call.paced && --write.call.queuedShardCount == 0) {
+      context.pacer.recordCompletion();
+    }
+    write.completeWrite(outcome);
+  }
+}

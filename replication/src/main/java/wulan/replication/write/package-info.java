@@ -1,0 +1,5 @@
+/**
+ * A primary's write path: admission, version checks, resolution into operations and
+ * acknowledgement.
+ */
+package wulan.replication.write;

@@ -1,4 +1,0 @@
-package wulan.runtime;
-
-/** A message that {@link Rpc} answers with a {@code R}. */
-public interface Request<R extends Message> extends Message {}

@@ -1,0 +1,2 @@
+/** The disk interface, and small durable records on it. */
+package wulan.runtime.disk;

@@ -1,0 +1,127 @@
+package wulan.runtime.memory;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicLong;
+import wulan.runtime.Limit;
+import wulan.runtime.WulanException;
+
+/**
+ * Divides the memory of one node among its purposes.
+ *
+ * <p>Request bodies, responses, aggregations, updates and tail segments each have a limit of their
+ * own, but reserve from one shared part of the heap, {@link Limit#RESERVED_MEMORY}. The rest is for
+ * the writes on the node's primaries. The verified blocks and the recently read records of the
+ * stores are outside the heap.
+ *
+ * @param heapBytes the maximum size of the heap
+ * @param blockCacheBytes the memory for verified index blocks
+ */
+public record NodeMemory(long heapBytes, long blockCacheBytes) {
+  /** What the JVM needs beside its heap: code, thread stacks and network buffers. */
+  private static final long RUNTIME_BYTES = 256 << 20;
+
+  public static final long MIN_BLOCK_CACHE_BYTES = 32 << 20;
+  private static final long MAX_BACKLOG_BYTES = 48 << 20;
+  private static final long MAX_WORD_CACHE_BYTES = 64 << 20;
+
+  /** Static, as the heap belongs to the process. */
+  private static final AtomicLong RESERVED_BYTES = new AtomicLong();
+
+  /**
+   * Returns the budgets of this process. In a container, the JVM reports its limit as the total.
+   */
+  public static NodeMemory measureProcess() {
+    return divideMemory(Runtime.getRuntime().maxMemory(), measureTotalBytes());
+  }
+
+  /** Returns the memory of the machine, or the limit of the container. */
+  public static long measureTotalBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /**
+   * Gives the block cache 60% of the memory outside the JVM, and leaves the rest to the page cache,
+   * which holds the sources.
+   */
+  public static NodeMemory divideMemory(long heapBytes, long totalBytes) {
+    return new NodeMemory(
+        heapBytes,
+        Math.max(MIN_BLOCK_CACHE_BYTES, (totalBytes - heapBytes - RUNTIME_BYTES) / 5 * 3));
+  }
+
+  /**
+   * Adds {@code byteCount}, which can be negative, to the shared part of the heap. Returns false if
+   * that part is then over its limit; a caller that can refuse its work subtracts the bytes again.
+   */
+  public static boolean addReservedBytes(long byteCount) {
+    return RESERVED_BYTES.addAndGet(byteCount) <= Limit.RESERVED_MEMORY.getValue();
+  }
+
+  /** Returns whether memory that cannot be refused has taken the shared part over its limit. */
+  public static boolean isOverLimit() {
+    return RESERVED_BYTES.get() > Limit.RESERVED_MEMORY.getValue();
+  }
+
+  public static long getReservedBytes() {
+    return RESERVED_BYTES.get();
+  }
+
+  /** Returns the 429 for a reservation of {@code byteCount} that the shared part cannot take. */
+  public static WulanException createRejection(long byteCount) {
+    return new WulanException(
+        429,
+        "circuit_breaking_exception",
+        "the request needs at least [%d] bytes, but this node has reserved [%d] of the [%d] of %s"
+            .formatted(
+                byteCount,
+                getReservedBytes(),
+                Limit.RESERVED_MEMORY.getValue(),
+                Limit.RESERVED_MEMORY));
+  }
+
+  /** Returns the heap above which tail segments are flushed. Writers wait at twice as much. */
+  public long getTailBytes() {
+    return heapBytes / 8;
+  }
+
+  /** Returns the memory outside the heap for recently read records of the stores. */
+  public long getRecordCacheBytes() {
+    return Math.min(heapBytes / 8, blockCacheBytes / 4);
+  }
+
+  /** Returns the most heap that the uploads of snapshots take for their lists of large values. */
+  public long getSnapshotBytes() {
+    return heapBytes / 5;
+  }
+
+  /** Returns the limit of the writes that the node coordinates, which are also request bodies. */
+  public long getCoordinatedWriteBytes() {
+    return heapBytes / 8;
+  }
+
+  /** Returns the limit of the unanswered writes on the node's primaries. */
+  public long getInFlightWriteBytes() {
+    return heapBytes / 5;
+  }
+
+  /** Returns the most heap that the tokens of recently analyzed words can take. */
+  public long getWordCacheBytes() {
+    return Math.min(MAX_WORD_CACHE_BYTES, heapBytes / 32);
+  }
+
+  /** Returns the most heap that indexing one committed document can take. */
+  public long getDocumentIndexingBytes() {
+    return heapBytes / 2;
+  }
+
+  /** Returns the most heap for the characters that a character filter adds to one text. */
+  public long getCharFilterBytes() {
+    return heapBytes / 16;
+  }
+
+  /** Returns the limit of the logged operations that are not yet in a store. */
+  public long getBacklogBytes() {
+    return Math.min(MAX_BACKLOG_BYTES, heapBytes / 12);
+  }
+}

@@ -1,0 +1,98 @@
+package wulan.runtime.memory;
+
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Limit;
+import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
+
+/**
+ * Bounds what one request gathers on one node, and what all requests gather together; see
+ * journal/request-memory.md. Its owner closes it when it passes the result on. Thread-safe.
+ */
+public final class ResponseBudget implements AutoCloseable {
+  private static final long SEND_POLL_INTERVAL_NANOS = Nanos.ofMillis(5);
+
+  /** Keeps every message and every rendered response far below the 2 GiB of an array. */
+  private static final long MAX_RESPONSE_BYTES = 512L << 20;
+
+  private static final String SIZE_FAILURE_PREFIX = "the response takes more than the ";
+
+  private final MemoryPool.Reservation reservation = MemoryPool.RESPONSES.createReservation();
+
+  /** Returns the limit of one response. */
+  public static long getMaxResponseBytes() {
+    return Math.min(Limit.RESPONSE_SIZE.getValue(), MAX_RESPONSE_BYTES);
+  }
+
+  /** Returns the 400 for a response that exceeds {@link #getMaxResponseBytes}. */
+  public static WulanException createSizeFailure() {
+    return WulanException.createIllegalArgument(
+        SIZE_FAILURE_PREFIX
+            + "%d bytes of %s; request fewer documents or buckets at a time"
+                .formatted(getMaxResponseBytes(), Limit.RESPONSE_SIZE));
+  }
+
+  /** Returns whether {@code failure} is from {@link #createSizeFailure}, on any node. */
+  public static boolean isSizeFailure(Failure failure) {
+    return failure.status() == 400 && failure.reason().startsWith(SIZE_FAILURE_PREFIX);
+  }
+
+  /**
+   * Counts {@code byteCount} more. Throws a 400 if the response is too large, and a 429 if it does
+   * not fit beside the others. The first part is never too large, so that every stored document can
+   * be read.
+   */
+  public void reserveBytes(long byteCount) {
+    long heldBytes = reservation.getHeldBytes();
+    if (heldBytes > 0 && heldBytes + byteCount > getMaxResponseBytes()) {
+      throw createSizeFailure();
+    }
+    reservation.reserveBytes(byteCount);
+  }
+
+  public long getHeldBytes() {
+    return reservation.getHeldBytes();
+  }
+
+  public void releaseBytes(long byteCount) {
+    reservation.adjustBytes(-byteCount);
+  }
+
+  /** Returns a callback that closes this budget and then calls {@code next}. */
+  public <T> Callback<T> closeBefore(Callback<T> next) {
+    return next.runBefore(this::close);
+  }
+
+  /**
+   * Returns a callback that replies, and closes this budget once the send queue to {@code caller}
+   * has drained.
+   */
+  public <T> Callback<T> closeAfterReply(Lane lane, NodeAddress caller, Callback<T> reply) {
+    return Callback.createCallback(
+        result -> {
+          reply.onSuccess(result);
+          closeWhenWritable(lane, caller);
+        },
+        failure -> {
+          close();
+          reply.onFailure(failure);
+        });
+  }
+
+  @Override
+  public void close() {
+    reservation.close();
+  }
+
+  private void closeWhenWritable(Lane lane, NodeAddress caller) {
+    if (reservation.isPooled() && !lane.network().isWritable(caller)) {
+      lane.scheduler()
+          .scheduleTask(SEND_POLL_INTERVAL_NANOS, () -> closeWhenWritable(lane, caller));
+    } else {
+      close();
+    }
+  }
+}

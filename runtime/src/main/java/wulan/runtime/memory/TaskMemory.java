@@ -1,0 +1,31 @@
+package wulan.runtime.memory;
+
+/**
+ * The heap that the calling thread's task holds until it returns, such as a compiled query or the
+ * candidates of a sort. It counts in {@link MemoryPool#RESPONSES}. The account is bound to the
+ * thread, so code that indexing shares with searches can report to it; indexing has none.
+ */
+public final class TaskMemory {
+  private static final ScopedValue<MemoryPool.Reservation> CURRENT = ScopedValue.newInstance();
+
+  private TaskMemory() {}
+
+  /** Runs {@code task} with an account of its own, which is released when it returns. */
+  public static <T, X extends Throwable> T runTask(ScopedValue.CallableOp<T, X> task) throws X {
+    try (MemoryPool.Reservation reservation = MemoryPool.RESPONSES.createReservation()) {
+      return ScopedValue.where(CURRENT, reservation).call(task);
+    }
+  }
+
+  /** Runs {@code step} with the account of the current task, or else as a task of its own. */
+  public static <T, X extends Throwable> T runStep(ScopedValue.CallableOp<T, X> step) throws X {
+    return CURRENT.isBound() ? step.call() : runTask(step);
+  }
+
+  /** Counts {@code byteCount} before it is allocated, or throws a 429. A negative one releases. */
+  public static void reserveBytes(long byteCount) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().reserveBytes(byteCount);
+    }
+  }
+}

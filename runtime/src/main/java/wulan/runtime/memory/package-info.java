@@ -1,0 +1,2 @@
+/** Accounts for the heap that requests use. */
+package wulan.runtime.memory;

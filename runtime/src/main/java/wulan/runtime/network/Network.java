@@ -1,0 +1,36 @@
+package wulan.runtime.network;
+
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.task.Scheduler;
+
+/**
+ * Best-effort messaging, bound to one {@link Scheduler}: call it on that loop, and handlers run on
+ * it. Messages can be lost, delayed, repeated or reordered, and can reach a later process at the
+ * same address. Messages sent in one loop iteration to one node share a frame.
+ */
+public interface Network {
+  /** Sends {@code message}, connecting on demand. A message to the local node is not encoded. */
+  void sendMessage(NodeAddress destination, Message message);
+
+  /** Registers the one handler of {@code type} and, if it is sealed, of all its subtypes. */
+  <M extends Message> void registerHandler(Class<M> type, BiConsumer<NodeIdentity, M> handler);
+
+  /**
+   * Returns false while the send queue to {@code destination} is above its high watermark. A queue
+   * that keeps growing is dropped and reported as a disconnect.
+   */
+  boolean isWritable(NodeAddress destination);
+
+  /**
+   * Returns whether a message from {@code source} has partly arrived, and has advanced within the
+   * last second. Later messages from there can then be queued behind it.
+   */
+  default boolean isReceivingMessage(NodeAddress source) {
+    return false;
+  }
+
+  /** Adds a listener for refused, reset and closed connections. Silence is not reported. */
+  void addDisconnectListener(Consumer<NodeAddress> listener);
+}

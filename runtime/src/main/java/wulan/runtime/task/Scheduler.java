@@ -1,0 +1,38 @@
+package wulan.runtime.task;
+
+import java.util.random.RandomGenerator;
+import wulan.runtime.Cancellable;
+
+/**
+ * A single-threaded event loop with its clocks and random numbers. Components that share a
+ * scheduler need no locks. Tasks must not block. A task that throws stops the node.
+ */
+public interface Scheduler {
+  /** Queues {@code task} behind earlier tasks; never runs it inline. Callable from any thread. */
+  void executeTask(Runnable task);
+
+  /** Runs {@code task} once, no earlier than {@code delayNanos} from now. Loop thread only. */
+  Cancellable scheduleTask(long delayNanos, Runnable task);
+
+  /** Returns monotonic nanoseconds, always positive, with an origin that changes on restart. */
+  long getNanos();
+
+  /** Returns wall-clock epoch milliseconds, which can jump in either direction. */
+  long getWallMillis();
+
+  /** Returns this loop's random numbers. Loop thread only. */
+  RandomGenerator getRandom();
+
+  /** Returns how many tasks and message handlers the loop has started. Callable from any thread. */
+  long getStartedTaskCount();
+
+  /** Runs {@code task} repeatedly, {@code intervalNanos} after each run. Loop thread only. */
+  default void scheduleRepeating(long intervalNanos, Runnable task) {
+    scheduleTask(
+        intervalNanos,
+        () -> {
+          task.run();
+          scheduleRepeating(intervalNanos, task);
+        });
+  }
+}

@@ -1,0 +1,2 @@
+/** The interfaces of event loops and thread pools. */
+package wulan.runtime.task;

@@ -1,0 +1,169 @@
+package wulan.snapshot.service;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Ids;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.WulanException;
+import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.RepositoryFormat.GlobalContent;
+import wulan.snapshot.repository.RepositoryFormat.IndexContent;
+import wulan.snapshot.repository.SnapshotEntry;
+import wulan.state.ClusterState;
+import wulan.state.backup.BackupFailures;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
+import wulan.state.index.Alias;
+import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexResolver;
+import wulan.state.index.IndexState;
+import wulan.state.settings.Settings;
+
+/**
+ * What to restore from a snapshot, and under which names.
+ *
+ * @param selectsIndex chooses by the names in the snapshot
+ * @param requiredNames the indices that the snapshot must have
+ * @param partial whether a shard that the snapshot lacks starts empty, instead of being an error
+ * @param includeAliases null restores the aliases unless another index has one of them
+ * @param settingChanges as for {@link Settings#applyChanges}
+ */
+public record RestoreSpec(
+    String snapshotName,
+    Predicate<String> selectsIndex,
+    List<String> requiredNames,
+    boolean partial,
+    boolean includeGlobalState,
+    @Nullable Boolean includeAliases,
+    UnaryOperator<String> renameIndex,
+    UnaryOperator<String> renameAlias,
+    Settings settingChanges) {
+
+  /** Reads the snapshot, and returns the request that creates its indices. Blocks. */
+  BackupRequest.StartRestore createRequest(
+      Repository repository, ClusterState state, long runId, long nowMillis) throws IOException {
+    String repositoryName = repository.definition().name();
+    SnapshotEntry entry =
+        repository.readMountedRoot(state).listSnapshots().stream()
+            .filter(candidate -> candidate.name().equals(snapshotName))
+            .findAny()
+            .orElseThrow(() -> createFailure(repository, "snapshot does not exist"));
+    String contentName = entry.findContentName();
+    if (contentName == null) {
+      throw createFailure(
+          repository, "a snapshot in state " + entry.getState() + " cannot be restored");
+    } else if (includeGlobalState && !entry.includesGlobalState()) {
+      throw createFailure(repository, "the snapshot was taken with include_global_state=false");
+    }
+    for (String name : requiredNames) {
+      if (entry.indices().stream().noneMatch(index -> index.name().equals(name))) {
+        throw IndexResolver.createIndexNotFound(name);
+      }
+    }
+    RandomGenerator random = new SplittableRandom(runId);
+    SortedMap<IndexUuid, BackupRun.RestoredIndex> restored = new TreeMap<>();
+    SortedMap<String, IndexMetadata> indices = new TreeMap<>();
+    for (SnapshotEntry.Index index : entry.indices()) {
+      if (!selectsIndex.test(index.name())) {
+        continue;
+      } else if (!partial && !entry.hasWholeIndex(index.uuid())) {
+        throw createFailure(
+            repository,
+            "index [%s] wasn't fully snapshotted; restore another snapshot, or set partial=true to start its missing shards empty"
+                .formatted(index.name()));
+      }
+      // The previous release, which a node can still run, cannot serve an index of a later format.
+      IndexContent content = repository.readIndex(contentName, index.uuid(), state.formatVersion());
+      if (content.metadata() == null) {
+        throw createFailure(
+            repository,
+            "index [" + index.name() + "] was deleted while the snapshot ran; exclude it");
+      }
+      IndexMetadata metadata =
+          defineIndex(content.metadata(), new IndexUuid(Ids.generateId(random)));
+      if (indices.put(metadata.name(), metadata) != null) {
+        throw createFailure(repository, "several indices are renamed to [" + metadata.name() + "]");
+      }
+      restored.put(
+          metadata.uuid(),
+          new BackupRun.RestoredIndex(metadata.name(), index.uuid(), content.shards(), null));
+    }
+    if (includeAliases == null) {
+      checkAliasesAreFree(state, indices);
+    }
+    GlobalContent global =
+        includeGlobalState ? repository.readGlobalState(contentName, state.formatVersion()) : null;
+    return new BackupRequest.StartRestore(
+        new BackupRun.Restore(
+            runId, repositoryName, snapshotName, entry.runId(), nowMillis, restored),
+        List.copyOf(indices.values()),
+        settingChanges,
+        global == null ? null : global.settings(),
+        global == null ? List.of() : global.templates(),
+        state.version());
+  }
+
+  /** A restored index is open, and keeps its other blocks. */
+  private IndexMetadata defineIndex(IndexMetadata stored, IndexUuid uuid) {
+    SortedMap<String, Alias> aliases = new TreeMap<>();
+    if (!Boolean.FALSE.equals(includeAliases)) {
+      for (Alias alias : stored.aliases().values()) {
+        String name = renameAlias.apply(alias.name());
+        if (aliases.containsKey(name)) {
+          throw WulanException.createIllegalArgument(
+              "several aliases of index [%s] are renamed to [%s]".formatted(stored.name(), name));
+        }
+        aliases.put(
+            name,
+            new Alias(
+                name,
+                alias.filter(),
+                alias.indexRouting(),
+                alias.searchRouting(),
+                alias.writeIndex(),
+                alias.hidden()));
+      }
+    }
+    SortedMap<String, JsonNode> settings = new TreeMap<>(stored.settings().values());
+    settings.remove(IndexBlock.CLOSED.getKey());
+    return new IndexMetadata(
+        uuid,
+        renameIndex.apply(stored.name()),
+        stored.shardCount(),
+        stored.replicaCount(),
+        new Settings(settings),
+        stored.mapping(),
+        aliases,
+        stored.analysisVersion());
+  }
+
+  /** Searches through a shared alias would return the snapshot's outdated documents as well. */
+  private static void checkAliasesAreFree(ClusterState state, Map<String, IndexMetadata> indices) {
+    for (IndexMetadata index : indices.values()) {
+      for (String alias : index.aliases().keySet()) {
+        for (IndexState holder : state.getAliasedIndices(alias)) {
+          if (!indices.containsKey(holder.metadata().name())) {
+            throw WulanException.createIllegalArgument(
+                "alias [%s] would point to both [%s] and the restored [%s]; set include_aliases to false, or to true to share it, or set rename_alias_pattern"
+                    .formatted(alias, holder.metadata().name(), index.name()));
+          }
+        }
+      }
+    }
+  }
+
+  private WulanException createFailure(Repository repository, String reason) {
+    return BackupFailures.createRestoreFailure(
+        repository.definition().name(), snapshotName, reason);
+  }
+}

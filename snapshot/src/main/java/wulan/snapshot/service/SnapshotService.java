@@ -1,0 +1,260 @@
+package wulan.snapshot.service;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.consensus.RaftNode;
+import wulan.replication.backup.BackupAccess;
+import wulan.runtime.Callback;
+import wulan.runtime.Ids;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.Unit;
+import wulan.runtime.WulanException;
+import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
+import wulan.snapshot.repository.BlobStore;
+import wulan.snapshot.repository.RepositoryRoot;
+import wulan.snapshot.repository.RepositorySweep;
+import wulan.snapshot.repository.SnapshotEntry;
+import wulan.state.ClusterState;
+import wulan.state.ClusterView;
+import wulan.state.MasterClient;
+import wulan.state.backup.BackupChange;
+import wulan.state.backup.BackupRequest;
+import wulan.state.backup.BackupRun;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.state.backup.SnapshotOwner;
+
+/** The snapshot operations that clients ask any node for. Data loop only. */
+public final class SnapshotService {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotService.class);
+
+  private final NodeRuntime runtime;
+  private final Scheduler scheduler;
+  private final MasterClient masterClient;
+  private final RepositoryClient client;
+  private final RepositoryVerifier verifier;
+  private final RegistrationCheck registrationCheck;
+  private boolean releasingClients;
+
+  public SnapshotService(NodeRuntime runtime, MasterClient masterClient, BlobStore.Factory stores) {
+    Lane lane = runtime.getLane(Lane.Kind.DATA);
+    this.runtime = runtime;
+    scheduler = lane.scheduler();
+    this.masterClient = masterClient;
+    client = new RepositoryClient(runtime, stores);
+    verifier = new RepositoryVerifier(lane, client);
+    registrationCheck = new RegistrationCheck(scheduler, client, stores);
+  }
+
+  /** Lets a master-eligible node supervise the snapshots whenever it is elected. Blocks. */
+  public void startSupervisor(ClusterView view) throws IOException {
+    long fingerprint =
+        31 * runtime.getDisk().openDirectory(RaftNode.DIRECTORY_NAME).readDirectoryId()
+            + runtime.getIdentity().address().toString().hashCode();
+    new SnapshotSupervisor(runtime, view, masterClient, this, fingerprint).startTimers();
+  }
+
+  /** Lets a data node upload and restore its shards, in at most {@code maxHeapBytes}. */
+  public void startTransfers(ClusterView view, BackupAccess copies, long maxHeapBytes) {
+    new ShardTransfers(runtime, view, masterClient, copies, client, maxHeapBytes)
+        .registerHandlers(runtime.getLane(Lane.Kind.DATA).rpc());
+  }
+
+  public RepositoryClient getClient() {
+    return client;
+  }
+
+  public RegistrationCheck getRegistrationCheck() {
+    return registrationCheck;
+  }
+
+  public RepositoryVerifier getVerifier() {
+    return verifier;
+  }
+
+  /** Ends the waits of clients for snapshots and restores, because this node is stopping. */
+  public void releaseWaitingClients() {
+    releasingClients = true;
+  }
+
+  public boolean isReleasingClients() {
+    return releasingClients;
+  }
+
+  /** Creates the indices of a restore, and calls back with its run once that is acknowledged. */
+  public void startRestore(
+      ClusterState state,
+      String repositoryName,
+      RestoreSpec spec,
+      long timeoutNanos,
+      Callback<BackupRun.Restore> callback) {
+    long runId = Ids.generateId(scheduler.getRandom());
+    long nowMillis = scheduler.getWallMillis();
+    client.runTask(
+        state.backups().getRepository(repositoryName),
+        repository -> spec.createRequest(repository, state, runId, nowMillis),
+        callback.onResult(
+            request ->
+                masterClient.submitRequest(
+                    request,
+                    MasterClient.Completion.VISIBLE,
+                    timeoutNanos,
+                    callback.onResult(_ -> callback.onSuccess(request.run())))));
+  }
+
+  /**
+   * Deletes the snapshots that {@code select} returns, aborts those of them that run in this
+   * cluster, and then deletes the blobs that no other snapshot needs.
+   */
+  public void deleteSnapshots(
+      ClusterState state,
+      String repositoryName,
+      UnaryOperator<List<SnapshotEntry>> select,
+      long timeoutNanos,
+      Callback<Unit> callback) {
+    RepositoryDefinition definition = state.backups().getRepository(repositoryName);
+    Callback<RepositorySweep> swept =
+        Callback.createCallback(
+            _ -> callback.onSuccess(Unit.INSTANCE),
+            failure -> {
+              LOG.warn(
+                  "the blobs of a deleted snapshot remain until the next cleanup: {}",
+                  failure.getMessage());
+              callback.onSuccess(Unit.INSTANCE);
+            });
+    definition.checkWritable();
+    client.runTask(
+        definition,
+        repository -> {
+          RepositoryRoot root = repository.readMountedRoot(state);
+          if (state.backups().listRuns(BackupRun.Snapshot.class).stream()
+              .anyMatch(run -> run.repository().equals(repositoryName) && run.sequence() > 0)) {
+            root.checkMounted();
+          }
+          return listRunIds(select.apply(root.listSnapshots()));
+        },
+        Callback.createCallback(
+            runIds ->
+                dropSnapshots(
+                    definition,
+                    runIds,
+                    timeoutNanos,
+                    callback.onResult(_ -> client.sweepRepository(definition, false, swept))),
+            failure -> {
+              List<Long> runIds =
+                  failure.getFailure().status() >= 500
+                      ? selectRunning(state, repositoryName, select)
+                      : List.of();
+              if (runIds.isEmpty()) {
+                callback.onFailure(failure);
+                return;
+              }
+              // The root is unreadable. The master aborts them now, and deletes them later.
+              masterClient.submitRequest(
+                  new BackupRequest.DropSnapshots(repositoryName, runIds, definition),
+                  MasterClient.Completion.APPLIED_LOCALLY,
+                  timeoutNanos,
+                  callback.onResult(
+                      _ ->
+                          callback.onFailure(
+                              new WulanException(
+                                  500,
+                                  failure.getFailure().type(),
+                                  failure.getFailure().reason()
+                                      + "; the selected running snapshots were aborted, and are deleted when the repository is available"))));
+            }));
+  }
+
+  /** Returns the running snapshots that {@code select} returns, or none if it needs others. */
+  private static List<Long> selectRunning(
+      ClusterState state, String repositoryName, UnaryOperator<List<SnapshotEntry>> select) {
+    List<SnapshotEntry> running =
+        state.backups().listRuns(BackupRun.Snapshot.class).stream()
+            .filter(run -> run.repository().equals(repositoryName))
+            .map(
+                run ->
+                    SnapshotEntry.describeRun(
+                        run, run.sequence(), SnapshotOwner.getId(state), List.of()))
+            .toList();
+    try {
+      return listRunIds(select.apply(running));
+    } catch (WulanException _) {
+      return List.of();
+    }
+  }
+
+  private static List<Long> listRunIds(List<SnapshotEntry> snapshots) {
+    return snapshots.stream().map(SnapshotEntry::runId).toList();
+  }
+
+  /** The master decides first, because only it knows every restore that has started. */
+  private void dropSnapshots(
+      RepositoryDefinition definition,
+      List<Long> runIds,
+      long timeoutNanos,
+      Callback<Unit> callback) {
+    if (runIds.isEmpty()) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    masterClient.submitRequest(
+        new BackupRequest.DropSnapshots(definition.name(), runIds, definition),
+        MasterClient.Completion.APPLIED_LOCALLY,
+        timeoutNanos,
+        callback.onResult(
+            _ -> finishDeletions(definition, Set.copyOf(runIds), timeoutNanos, callback)));
+  }
+
+  /**
+   * Drops snapshots whose deletion the master has permitted from the root, and tells the master. It
+   * then no longer deletes them, which would be wrong in a copy of the repository.
+   */
+  void finishDeletions(
+      RepositoryDefinition definition,
+      Set<Long> runIds,
+      long timeoutNanos,
+      Callback<Unit> callback) {
+    if (runIds.isEmpty()) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    client.runAction(
+        definition,
+        repository -> repository.dropSnapshots(runIds),
+        Callback.createCallback(
+            _ -> endDeletions(definition, runIds, timeoutNanos, callback),
+            failure -> {
+              if (RepositoryClient.isTransient(failure)) {
+                callback.onFailure(failure);
+                return;
+              }
+              // Nobody can finish the deletion, so the snapshots must stay restorable.
+              endDeletions(
+                  definition,
+                  runIds,
+                  timeoutNanos,
+                  Callback.createCallback(
+                      _ -> callback.onFailure(failure), _ -> callback.onFailure(failure)));
+            }));
+  }
+
+  private void endDeletions(
+      RepositoryDefinition definition,
+      Set<Long> runIds,
+      long timeoutNanos,
+      Callback<Unit> callback) {
+    if (runtime.getFormat().getVersion() < BackupChange.DropSnapshot.MIN_ENDING_FORMAT_VERSION) {
+      callback.onSuccess(Unit.INSTANCE);
+      return;
+    }
+    masterClient.submitRequest(
+        new BackupRequest.EndDeletions(definition.name(), runIds.stream().sorted().toList()),
+        MasterClient.Completion.APPLIED_LOCALLY,
+        timeoutNanos,
+        callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)));
+  }
+}

@@ -1,0 +1,103 @@
+package wulan.state.index;
+
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.codec.Since;
+import wulan.state.job.IndexSwap;
+import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
+
+/**
+ * The definition of an index. The instance changes only when the definition does, so derived
+ * objects can be cached by its identity. Setting keys start with {@code index.}.
+ *
+ * @param analysisVersion the rules by which values become tokens and dates. An index keeps the
+ *     version that it was created with, so that its queries agree with all of its indexed terms
+ * @param swap the index's part in a live reindex, or null
+ */
+public record IndexMetadata(
+    IndexUuid uuid,
+    String name,
+    int shardCount,
+    int replicaCount,
+    Settings settings,
+    Mapping mapping,
+    SortedMap<String, Alias> aliases,
+    @Since(value = 2, defaultValue = "1") int analysisVersion,
+    @Since(2) @Nullable IndexSwap swap) {
+  /**
+   * Version n needs format version n. In version 1, the {@code unique} filter leaves position gaps.
+   * docs/documents.md lists what version 3 changes.
+   */
+  public static final int LATEST_ANALYSIS_VERSION = 3;
+
+  /** Defines a new index. */
+  public IndexMetadata(
+      IndexUuid uuid,
+      String name,
+      int shardCount,
+      int replicaCount,
+      Settings settings,
+      Mapping mapping,
+      SortedMap<String, Alias> aliases) {
+    this(uuid, name, shardCount, replicaCount, settings, mapping, aliases, LATEST_ANALYSIS_VERSION);
+  }
+
+  /** Defines an index that has no part in a live reindex. */
+  public IndexMetadata(
+      IndexUuid uuid,
+      String name,
+      int shardCount,
+      int replicaCount,
+      Settings settings,
+      Mapping mapping,
+      SortedMap<String, Alias> aliases,
+      int analysisVersion) {
+    this(uuid, name, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, null);
+  }
+
+  public IndexMetadata withSwap(@Nullable IndexSwap newSwap) {
+    return new IndexMetadata(
+        uuid, name, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, newSwap);
+  }
+
+  public IndexMetadata withBlock(IndexBlock block) {
+    return new IndexMetadata(
+        uuid,
+        name,
+        shardCount,
+        replicaCount,
+        settings.withSetting(block.getKey(), true),
+        mapping,
+        aliases,
+        analysisVersion,
+        swap);
+  }
+
+  /** {@code newSettings} must have the same numbers of shards and replicas. */
+  public IndexMetadata withSettings(Settings newSettings) {
+    return new IndexMetadata(
+        uuid, name, shardCount, replicaCount, newSettings, mapping, aliases, analysisVersion, swap);
+  }
+
+  public IndexMetadata withName(String newName) {
+    return new IndexMetadata(
+        uuid, newName, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, swap);
+  }
+
+  public IndexMetadata withMapping(Mapping newMapping) {
+    return new IndexMetadata(
+        uuid, name, shardCount, replicaCount, settings, newMapping, aliases, analysisVersion, swap);
+  }
+
+  public IndexMetadata withAliases(SortedMap<String, Alias> newAliases) {
+    return new IndexMetadata(
+        uuid, name, shardCount, replicaCount, settings, mapping, newAliases, analysisVersion, swap);
+  }
+
+  /** Returns how many shard copies the index should have. */
+  public int getCopyCount() {
+    return shardCount * (1 + replicaCount);
+  }
+}

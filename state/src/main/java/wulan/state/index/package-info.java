@@ -1,0 +1,2 @@
+/** Indices, aliases and templates, and the resolution of their names. */
+package wulan.state.index;

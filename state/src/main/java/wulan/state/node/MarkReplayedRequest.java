@@ -1,0 +1,8 @@
+package wulan.state.node;
+
+import wulan.runtime.codec.TypeId;
+import wulan.state.MasterRequest;
+
+/** Asks the master to clear {@link NodeInfo#replaying} for the sending process. */
+@TypeId(28420)
+public record MarkReplayedRequest() implements MasterRequest {}

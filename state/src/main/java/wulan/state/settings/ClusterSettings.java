@@ -1,0 +1,187 @@
+package wulan.state.settings;
+
+import static wulan.state.settings.Setting.ofBoolean;
+import static wulan.state.settings.Setting.ofBytes;
+import static wulan.state.settings.Setting.ofChoice;
+import static wulan.state.settings.Setting.ofInt;
+import static wulan.state.settings.Setting.ofList;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import wulan.runtime.Limit;
+import wulan.runtime.Units;
+import wulan.runtime.WulanException;
+import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.disk.Disk;
+import wulan.state.ClusterState;
+import wulan.state.encoding.MetadataSize;
+import wulan.state.node.DiskWatermark;
+
+/** Every cluster setting. A key that is not defined here is refused. */
+public final class ClusterSettings {
+  public static final SettingRegistry REGISTRY = new SettingRegistry();
+
+  /** Renames the cluster. An empty string selects the name that its first master had. */
+  public static final Setting<String> CLUSTER_NAME =
+      REGISTRY.registerSetting(Setting.ofScalar("cluster.name", "", String::strip));
+
+  // Metadata.
+  public static final Setting<Integer> MAX_SHARDS_PER_NODE =
+      REGISTRY.registerSetting(ofInt("cluster.max_shards_per_node", 1000, 1));
+
+  /** The first format version with {@link #MAX_METADATA_SIZE}. */
+  public static final int METADATA_SIZE_FORMAT_VERSION = 3;
+
+  private static final String MAX_METADATA_SIZE_KEY = "cluster.max_metadata_size";
+
+  /** Bounds {@link MetadataSize#estimateState}. It is absolute, because heaps can differ. */
+  public static final Setting<Long> MAX_METADATA_SIZE =
+      REGISTRY.registerSetting(
+          Setting.ofScalar(MAX_METADATA_SIZE_KEY, "64mb", ClusterSettings::parseMetadataSize));
+
+  /**
+   * {@code true}, {@code false}, or patterns with an optional sign of which the first match
+   * decides.
+   */
+  public static final Setting<List<String>> AUTO_CREATE_INDEX =
+      REGISTRY.registerSetting(ofList("action.auto_create_index", "true"));
+
+  /** Whether deleting, closing, opening or blocking indices refuses wildcards and {@code _all}. */
+  public static final Setting<Boolean> DESTRUCTIVE_REQUIRES_NAME =
+      REGISTRY.registerSetting(Setting.ofBoolean("action.destructive_requires_name", false));
+
+  // Placement.
+  public static final Setting<String> LAYOUT =
+      REGISTRY.registerSetting(
+          ofChoice("cluster.routing.allocation.layout", "grid", "grid", "mirrored", "spread"));
+  public static final Setting<String> ALLOCATION_ENABLE =
+      REGISTRY.registerSetting(
+          ofChoice(
+              "cluster.routing.allocation.enable",
+              "all",
+              "all",
+              "primaries",
+              "new_primaries",
+              "none"));
+  public static final Setting<String> REBALANCE_ENABLE =
+      REGISTRY.registerSetting(ofChoice("cluster.routing.rebalance.enable", "all", "all", "none"));
+  public static final Setting<List<String>> EXCLUDED_NAMES =
+      REGISTRY.registerSetting(ofList("cluster.routing.allocation.exclude._name", ""));
+  public static final Setting<List<String>> EXCLUDED_IDS =
+      REGISTRY.registerSetting(ofList("cluster.routing.allocation.exclude._id", ""));
+  public static final Setting<List<String>> EXCLUDED_IPS =
+      REGISTRY.registerSetting(ofList("cluster.routing.allocation.exclude._ip", ""));
+  public static final Setting<List<String>> EXCLUDED_ZONES =
+      REGISTRY.registerSetting(ofList("cluster.routing.allocation.exclude.zone", ""));
+  public static final Setting<Boolean> DISK_THRESHOLD_ENABLED =
+      REGISTRY.registerSetting(
+          ofBoolean("cluster.routing.allocation.disk.threshold_enabled", true));
+  public static final Setting<DiskWatermark> LOW_WATERMARK =
+      REGISTRY.registerSetting(
+          DiskWatermark.defineSetting("cluster.routing.allocation.disk.watermark.low", "85%"));
+  public static final Setting<DiskWatermark> HIGH_WATERMARK =
+      REGISTRY.registerSetting(
+          DiskWatermark.defineSetting("cluster.routing.allocation.disk.watermark.high", "90%"));
+  public static final Setting<DiskWatermark> FLOOD_STAGE_WATERMARK =
+      REGISTRY.registerSetting(
+          DiskWatermark.defineSetting(
+              "cluster.routing.allocation.disk.watermark.flood_stage", "95%"));
+
+  /**
+   * How many recoveries a node can be the source of, and how many the target of. The master counts
+   * that of a large copy as two.
+   */
+  public static final Setting<Integer> NODE_CONCURRENT_RECOVERIES =
+      REGISTRY.registerSetting(
+          ofInt("cluster.routing.allocation.node_concurrent_recoveries", 4, 1));
+
+  /** Rebalancing starts no move while this many copies of the cluster relocate; -1 is no limit. */
+  public static final Setting<Integer> CLUSTER_CONCURRENT_REBALANCE =
+      REGISTRY.registerSetting(
+          ofInt("cluster.routing.allocation.cluster_concurrent_rebalance", -1, -1));
+
+  // Failure detection.
+  /**
+   * The delay of its data loop or its disk from which a node can be slow; -1 marks none as slow.
+   */
+  public static final Setting<Long> SLOW_NODE_THRESHOLD =
+      REGISTRY.registerSetting(
+          Setting.ofNanos("cluster.fault_detection.slow_node_threshold", "200ms"));
+
+  // Writes.
+  /** The longest time that a small write waits for others to share its fsync; at most 100 ms. */
+  public static final Setting<Long> MAX_WRITE_BATCH_DELAY =
+      REGISTRY.registerSetting(Setting.ofNanos("cluster.write.max_batch_delay", "10ms"));
+
+  /** How long a large bulk request can wait on an overloaded primary; -1 is no limit. */
+  public static final Setting<Long> MAX_WRITE_QUEUE_DELAY =
+      REGISTRY.registerSetting(Setting.ofNanos("cluster.write.max_queue_delay", "100ms"));
+
+  // Recovery.
+  /** The ceiling of the recovery throttle on each node; 0 is no ceiling. */
+  public static final Setting<Long> RECOVERY_MAX_BYTES_PER_SECOND =
+      REGISTRY.registerSetting(ofBytes("indices.recovery.max_bytes_per_sec", "0b"));
+
+  /**
+   * {@code feedback} follows search and write latency up to the ceiling. {@code fixed} (the
+   * ceiling) and {@code none} recover faster but slow searches down; see
+   * journal/recovery-throttle.md.
+   */
+  public static final Setting<String> RECOVERY_THROTTLE =
+      REGISTRY.registerSetting(
+          Setting.ofChoice(
+              "cluster.routing.recovery.throttle", "feedback", "feedback", "fixed", "none"));
+
+  static {
+    Limit.listLimits().forEach(limit -> REGISTRY.registerSetting(toSetting(limit)));
+  }
+
+  private ClusterSettings() {}
+
+  /**
+   * Returns how many more bytes fit below the flood-stage watermark, which is negative above it. If
+   * disk thresholds are disabled, returns the free bytes.
+   */
+  public static long computeWritableBytes(ClusterState state, Disk.Usage usage) {
+    return DISK_THRESHOLD_ENABLED.getValue(state)
+        ? FLOOD_STAGE_WATERMARK.getValue(state).computeHeadroomBytes(usage)
+        : usage.freeBytes();
+  }
+
+  /** Sets the limits of this process to their values in {@code state}. */
+  public static void applyLimits(ClusterState state) {
+    Limit.listLimits().forEach(limit -> limit.setValue(toSetting(limit).getValue(state)));
+  }
+
+  /**
+   * Throws a 400 if {@code changes} set a key that an earlier release of {@code formatVersion} does
+   * not know, and could not reset after a rollback.
+   */
+  public static void checkFormatVersion(Settings changes, int formatVersion) {
+    JsonNode value = changes.values().get(MAX_METADATA_SIZE_KEY);
+    if (value != null && !value.isNull() && formatVersion < METADATA_SIZE_FORMAT_VERSION) {
+      throw FormatVersions.createNotFinalizedError(
+          "[" + MAX_METADATA_SIZE_KEY + "]", METADATA_SIZE_FORMAT_VERSION, formatVersion);
+    }
+  }
+
+  /** The minimum leaves room for the request that restores the default. */
+  private static long parseMetadataSize(String text) {
+    long byteCount = Units.parseBytes(MAX_METADATA_SIZE_KEY, text);
+    if (byteCount < 1 << 20 || byteCount > 2L << 30) {
+      throw WulanException.createIllegalArgument(
+          "Failed to parse value ["
+              + text
+              + "] for setting ["
+              + MAX_METADATA_SIZE_KEY
+              + "] must be from 1mb to 2gb");
+    }
+    return byteCount;
+  }
+
+  private static Setting<Long> toSetting(Limit limit) {
+    Setting<Long> setting =
+        Setting.ofScalar(limit.getKey(), limit.getDefaultText(), limit::parseValue);
+    return limit.isDuration() ? setting.asDuration() : setting;
+  }
+}

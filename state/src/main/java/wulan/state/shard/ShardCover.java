@@ -1,0 +1,116 @@
+package wulan.state.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Assigns shards to a small set of the nodes that hold them. It takes an unassigned shard, picks
+ * one of its nodes, and gives that node all of its unassigned shards.
+ *
+ * <p>In a grid, every cover contains all rows or all columns, so mixing them only adds requests.
+ * The first pick decides between the two. The next shard is then one of a node that has lost shards
+ * to a pick, and a node that has lost none is preferred, which keeps to the first node's copy set.
+ */
+public final class ShardCover {
+  /** Completes a copy set even if the other has groups of twice the size and twice the weight. */
+  private static final double WHOLE_GROUP_WEIGHT = 4;
+
+  private static final class Group {
+    final BitSet shardIndices = new BitSet();
+    boolean whole = true;
+  }
+
+  private ShardCover() {}
+
+  /**
+   * Returns the indices into {@code candidates} that each chosen node serves.
+   *
+   * @param candidates the nodes that may serve each shard, at least one
+   * @param firstIndex the shard of the first pick, which depends on the weights alone
+   * @param weights a positive factor on the number of shards that a node can serve
+   */
+  public static <N> Map<N, BitSet> selectNodes(
+      List<List<N>> candidates, int firstIndex, ToDoubleFunction<N> weights) {
+    Map<N, Group> groups = new HashMap<>();
+    for (int i = 0; i < candidates.size(); i++) {
+      for (N node : candidates.get(i)) {
+        groups.computeIfAbsent(node, _ -> new Group()).shardIndices.set(i);
+      }
+    }
+    BitSet unassigned = new BitSet();
+    unassigned.set(0, candidates.size());
+    BitSet adjacent = new BitSet();
+    Map<N, BitSet> cover = new LinkedHashMap<>();
+    boolean overlapping = false;
+    for (int index = firstIndex; index >= 0; ) {
+      N bestNode = candidates.get(index).getFirst();
+      double bestScore = 0;
+      for (N node : candidates.get(index)) {
+        Group group = requireNonNull(groups.get(node));
+        group.shardIndices.and(unassigned);
+        double score = weights.applyAsDouble(node);
+        if (!cover.isEmpty()) {
+          score *= group.shardIndices.cardinality() * (group.whole ? WHOLE_GROUP_WEIGHT : 1);
+        }
+        if (score > bestScore) {
+          bestScore = score;
+          bestNode = node;
+        }
+      }
+      overlapping |= !requireNonNull(groups.get(bestNode)).whole;
+      BitSet taken = (BitSet) requireNonNull(groups.get(bestNode)).shardIndices.clone();
+      cover.put(bestNode, taken);
+      unassigned.andNot(taken);
+      for (int i = taken.nextSetBit(0); i >= 0; i = taken.nextSetBit(i + 1)) {
+        for (N node : candidates.get(i)) {
+          Group group = requireNonNull(groups.get(node));
+          if (group.whole) {
+            group.whole = false;
+            adjacent.or(group.shardIndices);
+          }
+        }
+      }
+      adjacent.and(unassigned);
+      index = (adjacent.isEmpty() ? unassigned : adjacent).nextSetBit(0);
+    }
+    // A first pick that has a choice varies between searches, which balances the nodes better.
+    if (overlapping && candidates.get(firstIndex).size() == 1) {
+      spreadSharedShards(candidates, cover, weights);
+    }
+    return cover;
+  }
+
+  /**
+   * Divides the shards that several chosen nodes hold in proportion to their weights, which needs
+   * no further request. Otherwise the first pick would serve all of its shards, and while some
+   * shards have one copy, it is the same node in every search.
+   */
+  private static <N> void spreadSharedShards(
+      List<List<N>> candidates, Map<N, BitSet> cover, ToDoubleFunction<N> weights) {
+    Map<N, Double> shardCosts = new HashMap<>();
+    cover.keySet().forEach(node -> shardCosts.put(node, 1 / weights.applyAsDouble(node)));
+    cover.forEach(
+        (owner, shards) -> {
+          double ownerCost = requireNonNull(shardCosts.get(owner));
+          for (int i = shards.nextSetBit(0); i >= 0; i = shards.nextSetBit(i + 1)) {
+            for (N node : candidates.get(i)) {
+              BitSet otherShards = cover.get(node);
+              if (otherShards != null
+                  && (otherShards.cardinality() + 1) * requireNonNull(shardCosts.get(node))
+                      < shards.cardinality() * ownerCost) {
+                shards.clear(i);
+                otherShards.set(i);
+                break;
+              }
+            }
+          }
+        });
+    cover.values().removeIf(BitSet::isEmpty);
+  }
+}
