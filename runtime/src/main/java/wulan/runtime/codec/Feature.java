@@ -1,0 +1,28 @@
+package wulan.runtime.codec;
+
+/**
+ * Each behavior that depends on a format version, with the first version that has it. Code compares
+ * a format version only through this enum. A record component needs only {@link Since}.
+ */
+public enum Feature {
+  /** Raft entries, state snapshots and master requests hold a repeated JSON value once. */
+  SHARED_VALUES(3),
+  ;
+
+  private final int firstVersion;
+
+  Feature(int firstVersion) {
+    this.firstVersion = firstVersion;
+  }
+
+  public boolean isEnabled(int formatVersion) {
+    return formatVersion >= firstVersion;
+  }
+
+  /** Throws a 400 that names {@code subject} unless {@code formatVersion} has this feature. */
+  public void checkEnabled(int formatVersion, String subject) {
+    if (!isEnabled(formatVersion)) {
+      throw FormatVersions.createNotFinalizedError(subject, firstVersion, formatVersion);
+    }
+  }
+}
