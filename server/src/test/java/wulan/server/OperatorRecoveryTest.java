@@ -213,6 +213,44 @@ class OperatorRecoveryTest {
     TestCluster.waitUntil(() -> countShardDirectories(1) == 1 && countShardDirectories(2) == 1);
   }
 
+  @Test
+  void forceMasterNeedsAFirstTermWhileAStoredTermIsAheadOfTheClock() throws Exception {
+    long tomorrowMillis = System.currentTimeMillis() + 86_400_000;
+    assertThat(forceMaster("--first-term=" + tomorrowMillis)).isZero();
+    assertThat(writeAndGetTerm()).isBetween(tomorrowMillis, tomorrowMillis + 10);
+
+    assertThat(forceMaster()).isOne();
+    assertThat(writeAndGetTerm()).isLessThan(tomorrowMillis + 20);
+
+    assertThat(forceMaster("--first-term=" + (tomorrowMillis + 1_000_000))).isZero();
+    assertThat(writeAndGetTerm()).isGreaterThanOrEqualTo(tomorrowMillis + 1_000_000);
+  }
+
+  /** Runs the command on the stopped cluster, starts that again, and returns the exit status. */
+  private int forceMaster(String... options) throws IOException {
+    for (int index = 0; index < 3; index++) {
+      cluster.stopNode(index);
+    }
+    String dataDirectory = cluster.getDataDirectory(0).toString();
+    int exitStatus =
+        Wulan.createCommandLine()
+            .execute(
+                Stream.concat(
+                        Stream.of(
+                            "admin", "force-master", "--data-dir", dataDirectory, "--accept-data-loss"),
+                        Stream.of(options))
+                    .toArray(String[]::new));
+    for (int index = 0; index < 3; index++) {
+      cluster.startNode(index);
+    }
+    cluster.waitForGreen();
+    return exitStatus;
+  }
+
+  private long writeAndGetTerm() {
+    return cluster.sendOk("PUT", "/listings/_doc/a", "{}").path("_primary_term").asLong();
+  }
+
   /** Leaves node-1 running with 10 listings, and node-2, the only in-sync copy, stopped with 15. */
   private void leaveOnlyStaleCopy() throws IOException {
     cluster.stopNode(1);

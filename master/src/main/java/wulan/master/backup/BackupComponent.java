@@ -2,6 +2,7 @@ package wulan.master.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import wulan.state.shard.PrimaryTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -64,15 +65,6 @@ public final class BackupComponent implements MasterComponent {
 
   /** Bounds the cluster state, and the work of each node for each applied version. */
   private static final int MAX_RUN_COUNT = 64;
-
-  /**
-   * The first term of a restored shard exceeds the snapshot's by this. So a compare-and-set token
-   * that the source index issued after the snapshot matches no write to the restored one.
-   */
-  private static final long RESTORE_TERM_INCREMENT = 1_000_000;
-
-  /** The range of a further random increment, so that two restores of a snapshot share no term. */
-  private static final long RESTORE_TERM_SPREAD = 1 << 30;
 
   private final MasterContext context;
   private final IndexValidator validator;
@@ -414,7 +406,7 @@ public final class BackupComponent implements MasterComponent {
     return RestoreStart.computeChanges(state, start, context, validator);
   }
 
-  private static void recordOutcome(
+  private void recordOutcome(
       StateBuilder builder, NodeIdentity sender, ReportOutcome report, ShardId shardId) {
     ClusterState state = builder.getState();
     BackupRun run = state.backups().runs().get(report.runId());
@@ -424,7 +416,7 @@ public final class BackupComponent implements MasterComponent {
     ShardOutcome outcome = report.outcome();
     if (outcome.isFailed() && !canFailShard(state, sender, report, run, shardId)) {
       return;
-    } else if (run instanceof BackupRun.Restore && !outcome.isFailed()) {
+    } else if (run instanceof BackupRun.Restore restore && !outcome.isFailed()) {
       ShardRouting routing = state.getShard(shardId);
       ShardCopy copy = routing == null ? null : routing.findAllocation(report.allocationId());
       NodeInfo node = state.findProcess(sender);
@@ -445,10 +437,24 @@ public final class BackupComponent implements MasterComponent {
                           .map(other -> other == copy ? restored : other)
                           .toList())
                   .withPrimary(
-                      outcome.lastTerm() + RESTORE_TERM_INCREMENT + run.id() % RESTORE_TERM_SPREAD,
+                      computeRestoredTerm(state, restore, shardId, outcome),
                       copy.allocationId())));
     }
     applyChange(builder, new BackupChange.PutOutcome(run.id(), shardId, outcome));
+  }
+
+  /**
+   * Returns a term in which no compare-and-set token of the snapshot's source index or of the
+   * replaced index is valid.
+   */
+  private long computeRestoredTerm(
+      ClusterState state, BackupRun.Restore run, ShardId shardId, ShardOutcome outcome) {
+    BackupRun.Replacement replacement =
+        requireNonNull(run.indices().get(shardId.index())).replacement();
+    IndexState replaced = replacement == null ? null : state.getIndex(replacement.closedIndex());
+    return PrimaryTerms.computeFirstTerm(
+        Math.max(outcome.lastTerm(), replaced == null ? 0 : replaced.findMaxPrimaryTerm()),
+        context.getScheduler().getWallMillis());
   }
 
   /** A node or a master that was isolated must not fail what another one is completing. */

@@ -2,6 +2,7 @@ package wulan.master.job;
 
 import static java.util.Objects.requireNonNull;
 
+import wulan.state.shard.PrimaryTerms;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.List;
@@ -35,8 +36,6 @@ import wulan.state.shard.ShardRouting;
 final class SwapTransitions {
   /** A hold that has not led to a swap by then is lifted, and the job tries again later. */
   private static final long MAX_HOLD_NANOS = Nanos.ofSeconds(3);
-
-  private static final long PRIMARY_TERM_GAP = 10_000;
 
   private record Hold(long version, long firstSeenNanos) {}
 
@@ -126,7 +125,7 @@ final class SwapTransitions {
     }
     Job.Swap swap = requireNonNull(job.header().swap());
     IndexMetadata destination = addAliases(state, swap);
-    if (findMaxTerm(source) >= requireNonNull(destination.swap()).minPrimaryTerm()) {
+    if (source.findMaxPrimaryTerm() >= requireNonNull(destination.swap()).minPrimaryTerm()) {
       throw WulanException.createIllegalArgument(
           "a primary term of [%s] has reached those of [%s]"
               .formatted(source.metadata().name(), destination.name()));
@@ -166,7 +165,7 @@ final class SwapTransitions {
       }
     }
     long version = state.version() + 1;
-    long minTerm = findMaxTerm(source) + PRIMARY_TERM_GAP;
+    long minTerm = PrimaryTerms.computeFirstTerm(source.findMaxPrimaryTerm(), scheduler.getWallMillis());
     builder.applyChange(
         new StateChange.PutIndex(
             source.metadata().withSwap(new IndexSwap(jobId, Phase.FOLLOWED, version, minTerm))));
@@ -227,10 +226,6 @@ final class SwapTransitions {
     builder.applyChange(
         new StateChange.PutIndex(
             index.withSwap(new IndexSwap(swap.jobId(), phase, version, swap.minPrimaryTerm()))));
-  }
-
-  private static long findMaxTerm(IndexState index) {
-    return index.shards().stream().mapToLong(ShardRouting::primaryTerm).max().orElseThrow();
   }
 
   private static IndexState requireIndex(ClusterState state, IndexUuid uuid) {

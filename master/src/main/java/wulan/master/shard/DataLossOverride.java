@@ -1,5 +1,6 @@
 package wulan.master.shard;
 
+import wulan.state.shard.PrimaryTerms;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -22,12 +23,6 @@ import wulan.state.shard.ShardRouting;
 /** Executes the decisions by which an operator gives up acknowledged writes of a shard. */
 final class DataLossOverride {
   private static final Logger LOG = LoggerFactory.getLogger(DataLossOverride.class);
-
-  /**
-   * More terms or mapping versions than a shard can have had in the state versions that a rollback
-   * has lost.
-   */
-  private static final long ROLLBACK_TERM_INCREMENT = 1_000_000;
 
   private DataLossOverride() {}
 
@@ -88,15 +83,16 @@ final class DataLossOverride {
 
   /**
    * Starts a new history after the masters have lost state versions. Its term is above any that the
-   * copies can hold, also after a second rollback to the same version, because it follows the
-   * clock.
+   * copies can hold, also after a second rollback to the same version, because {@code force-master}
+   * accepts only a {@code generation} above every stored term.
    *
-   * @param generation the time of the operator's decision in epoch milliseconds
+   * @param generation the time of the operator's decision in epoch milliseconds, or the operator's
+   *     first term
    */
   static ShardRouting skipLostTerms(ShardRouting routing, long generation) {
     return routing
         .withPrimary(
-            skipLostNumbers(routing.primaryTerm(), generation), routing.primaryAllocationId())
+            PrimaryTerms.computeFirstTerm(routing.primaryTerm(), generation), routing.primaryAllocationId())
         .withNewHistory(false);
   }
 
@@ -110,7 +106,7 @@ final class DataLossOverride {
       builder.applyChange(
           new StateChange.PutFields(
               metadata.uuid(),
-              skipLostNumbers(metadata.mapping().version(), generation),
+              PrimaryTerms.computeFirstTerm(metadata.mapping().version(), generation),
               List.of()));
     }
   }
@@ -128,17 +124,9 @@ final class DataLossOverride {
     ClusterState state = builder.getState();
     long generation = state.lineage().position().generation();
     return state.mayHaveLostChanges(shardId.index())
-            && routing.getHistoryStartTerm() < skipLostNumbers(0, generation)
+            && routing.getHistoryStartTerm() < PrimaryTerms.computeFirstTerm(0, generation)
         ? skipLostTerms(routing, generation)
         : routing;
-  }
-
-  /**
-   * Two rollbacks to one version differ only while the clock is ahead of {@code number}. So it
-   * counts in milliseconds: each restore adds up to 2^30 to a term, which is 34 years in seconds.
-   */
-  private static long skipLostNumbers(long number, long generation) {
-    return Math.max(number + ROLLBACK_TERM_INCREMENT, generation);
   }
 
   /**

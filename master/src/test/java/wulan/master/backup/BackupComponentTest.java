@@ -3,6 +3,8 @@ package wulan.master.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import wulan.state.shard.ShardRouting;
+import wulan.runtime.Nanos;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +99,38 @@ class BackupComponentTest {
 
     assertThat(master.getState().indexNames()).isEqualTo(Map.of("cars", RESTORED));
     assertThat(master.getState().backups().runs()).isEmpty();
+  }
+
+  /** Two runs of {@code force-master} on a backup of this state take their terms from the clock. */
+  @Test
+  void restoreSoonAfterARollbackPutsNoTermAheadOfTheClock() {
+    master.advanceClock(Nanos.ofSeconds(86_400));
+    long rollbackTerm = master.getWallMillis() - 60_000;
+    executeRequest(createRestore(List.of()));
+
+    reportRestoredShard(
+        new ShardOutcome(
+            "manifest", rollbackTerm, ShardOutcome.Size.ZERO, ShardOutcome.Size.ZERO, 0, 0, null));
+
+    assertThat(master.getState().getIndex(RESTORED).findMaxPrimaryTerm())
+        .isEqualTo(master.getWallMillis());
+  }
+
+  @Test
+  void restoredTermPassesThatOfTheReplacedIndexWhileTheClockIsBehind() {
+    ShardId closedShard = new ShardId(createClosedIndex(), 0);
+    long closedTerm = 1_800_000_000_000L;
+    ShardRouting routing = master.getState().getShard(closedShard);
+    master.commitBatch(
+        builder ->
+            builder.applyChange(
+                new StateChange.PutShard(
+                    closedShard, routing.withPrimary(closedTerm, routing.primaryAllocationId()))));
+    executeRequest(createRestore(List.of()));
+
+    reportRestoredShard();
+
+    assertThat(master.getState().getIndex(RESTORED).findMaxPrimaryTerm()).isGreaterThan(closedTerm);
   }
 
   @Test
@@ -368,10 +402,14 @@ class BackupComponentTest {
   }
 
   private void reportRestoredShard() {
+    reportRestoredShard(STORED);
+  }
+
+  private void reportRestoredShard(ShardOutcome outcome) {
     ShardId shardId = new ShardId(RESTORED, 0);
     long allocationId = master.getState().getShard(shardId).copies().getFirst().allocationId();
     executeRequest(
-        new BackupRequest.ReportOutcome(RESTORE_RUN_ID, List.of(shardId), allocationId, STORED, 0));
+        new BackupRequest.ReportOutcome(RESTORE_RUN_ID, List.of(shardId), allocationId, outcome, 0));
   }
 
   private void putRepository(RepositoryDefinition definition) {

@@ -1,12 +1,13 @@
 package wulan.master.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.master.allocation.ModelMaster;
+import wulan.master.service.RollbackConsent;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
@@ -23,6 +24,7 @@ import wulan.state.shard.ShardRouting;
 class RollbackTest {
   private static final long GENERATION = 1_800_000_000_000L;
   private static final long HOUR_MILLIS = 3_600_000;
+  private static final int FAILOVER_COUNT = 1000;
   private static final String ALLOCATION = ClusterSettings.ALLOCATION_ENABLE.key();
 
   private final ModelMaster master = new ModelMaster(1);
@@ -80,36 +82,50 @@ class RollbackTest {
     assertThat(after.fields()).isEqualTo(before.fields());
   }
 
-  /** The terms are those after four restores, and after a rollback of the day before. */
   @Test
   void secondRollbackToOneVersionPassesTheTermsOfTheFirst() {
     ShardRouting created = getRouting(master.createIndex("cars", 1, 1));
-    for (ShardRouting backup :
-        List.of(
-            created.withPrimary(4L << 30, created.primaryAllocationId()),
-            DataLossOverride.skipLostTerms(created, GENERATION - 24 * HOUR_MILLIS))) {
-      assertLaterRollbackSkipsTerms(backup);
+    ShardRouting backup = DataLossOverride.skipLostTerms(created, GENERATION - 24 * HOUR_MILLIS);
+
+    long firstTerm = DataLossOverride.skipLostTerms(backup, GENERATION).primaryTerm();
+    assertThat(DataLossOverride.skipLostTerms(backup, GENERATION + HOUR_MILLIS).primaryTerm())
+        .isGreaterThan(firstTerm + FAILOVER_COUNT);
+  }
+
+  /** A restore of release 0.3.0 could put a term 12 days ahead of the clock. */
+  @Test
+  void refusesARollbackWhileAStoredTermIsAheadOfTheClock() {
+    IndexUuid index = master.createIndex("cars", 1, 1);
+    long storedTerm = GENERATION + (1 << 29);
+    ShardRouting routing = getRouting(index);
+    master.commitBatch(
+        builder ->
+            builder.applyChange(
+                new StateChange.PutShard(
+                    new ShardId(index, 0),
+                    routing.withPrimary(storedTerm, routing.primaryAllocationId()))));
+    ClusterState backup = master.getState();
+
+    for (long firstTerm : List.of(0L, storedTerm)) {
+      assertThatThrownBy(() -> RollbackConsent.createConsent(backup, GENERATION, firstTerm))
+          .hasMessageContaining("the stored term " + storedTerm)
+          .hasMessageContaining("--first-term");
+    }
+    for (long firstTerm : List.of(storedTerm + 1_000_000, storedTerm + 2_000_000)) {
+      long generation = RollbackConsent.createConsent(backup, GENERATION, firstTerm).generation();
+      assertThat(DataLossOverride.skipLostTerms(getRouting(index), generation).primaryTerm())
+          .isEqualTo(firstTerm);
     }
   }
 
+  /** The master would ignore a consent whose generation is not above the stored one. */
   @Test
-  @ExpectedToFail(
-      value = "The restore's increment puts the term up to 12 days ahead of the clock.",
-      withExceptions = AssertionError.class)
-  void secondRollbackPassesTheFirstSoonAfterARollbackAndARestore() {
-    ShardRouting forced =
-        DataLossOverride.skipLostTerms(
-            getRouting(master.createIndex("cars", 1, 1)), GENERATION - 24 * HOUR_MILLIS);
+  void refusesARollbackWithAClockBeforeTheLastRollback() {
+    acceptRollback();
 
-    assertLaterRollbackSkipsTerms(
-        forced.withPrimary(forced.primaryTerm() + (1 << 29), forced.primaryAllocationId()));
-  }
-
-  private static void assertLaterRollbackSkipsTerms(ShardRouting backup) {
-    long firstTerm = DataLossOverride.skipLostTerms(backup, GENERATION).primaryTerm();
-    int failoverCount = 1000;
-    assertThat(DataLossOverride.skipLostTerms(backup, GENERATION + HOUR_MILLIS).primaryTerm())
-        .isGreaterThan(firstTerm + failoverCount);
+    assertThatThrownBy(
+            () -> RollbackConsent.createConsent(master.getState(), GENERATION - HOUR_MILLIS, 0))
+        .hasMessageContaining("Correct the clock");
   }
 
   private void acceptRollback() {

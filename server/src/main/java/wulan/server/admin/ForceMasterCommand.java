@@ -1,9 +1,8 @@
 package wulan.server.admin;
 
+import wulan.master.service.StoredState;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.UserPrincipal;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,20 +27,25 @@ final class ForceMasterCommand implements Callable<Integer> {
       names = "--accept-data-loss",
       required = true,
       description =
-          "Confirms that acknowledged index and mapping changes, can be lost. The files of lost indices stay on the data nodes.")
+          "Confirms that acknowledged index and mapping changes can be lost. The files of lost indices stay on the data nodes.")
   private boolean lossAccepted;
+
+  @Option(
+      names = "--first-term",
+      paramLabel = "TERM",
+      description =
+          "The primary term of every shard afterwards, if it is above the time in epoch milliseconds. Needed only while a stored term is ahead of the clock.")
+  private long firstTerm;
 
   @Override
   public Integer call() throws IOException {
     if (!lossAccepted) {
       throw new IllegalArgumentException("--accept-data-loss must be true");
-    } else if (!Files.isDirectory(path.resolve("raft"))) {
-      throw new IllegalArgumentException(
-          "--data-dir must be the data directory of a master, but was " + path);
     }
-    checkOwner();
-    try (DataDirectory directory = DataDirectory.openDirectory(path)) {
-      new RollbackConsent(System.currentTimeMillis()).writeConsent(directory.disk());
+    try (DataDirectory directory = MasterDirectory.openDirectory(path, "force-master")) {
+      RollbackConsent.createConsent(
+              StoredState.readState(directory.disk()), System.currentTimeMillis(), firstTerm)
+          .writeConsent(directory.disk());
       long version =
           UnsafeRecovery.forceSoleVoter(
               directory.disk(), directory.format().getBootRecord().nodeId());
@@ -51,23 +55,5 @@ final class ForceMasterCommand implements Callable<Integer> {
               + ". Start it with its usual options.");
     }
     return 0;
-  }
-
-  /**
-   * The node could not open the files that another user, such as root, creates in its directory.
-   */
-  private void checkOwner() throws IOException {
-    UserPrincipal owner = Files.getOwner(path.resolve("raft"));
-    Path probe = Files.createTempFile(path, "owner-probe", ".tmp");
-    try {
-      UserPrincipal user = Files.getOwner(probe);
-      if (!user.equals(owner)) {
-        throw new IllegalArgumentException(
-            "force-master must run as user %s, who owns the files of --data-dir %s, but runs as %s"
-                .formatted(owner.getName(), path, user.getName()));
-      }
-    } finally {
-      Files.delete(probe);
-    }
   }
 }

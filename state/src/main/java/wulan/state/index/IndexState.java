@@ -25,4 +25,8 @@ public record IndexState(
   public long computeLatestNameVersion() {
     return aliasVersions.values().stream().reduce(createdVersion, Math::max);
   }
+
+  public long findMaxPrimaryTerm() {
+    return shards.stream().mapToLong(ShardRouting::primaryTerm).max().orElseThrow();
+  }
 }
