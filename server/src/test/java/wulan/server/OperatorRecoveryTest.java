@@ -237,7 +237,11 @@ class OperatorRecoveryTest {
             .execute(
                 Stream.concat(
                         Stream.of(
-                            "admin", "force-master", "--data-dir", dataDirectory, "--accept-data-loss"),
+                            "admin",
+                            "force-master",
+                            "--data-dir",
+                            dataDirectory,
+                            "--accept-data-loss"),
                         Stream.of(options))
                     .toArray(String[]::new));
     for (int index = 0; index < 3; index++) {

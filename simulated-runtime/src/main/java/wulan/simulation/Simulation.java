@@ -49,9 +49,12 @@ public final class Simulation {
   private long maxLoopDelayNanos;
   private @Nullable SimulatedMachine activeMachine;
 
+  /**
+   * The system property {@code wulan.seed_offset} is added to {@code seed}, to vary fixed tests.
+   */
   public Simulation(long seed) {
-    this.seed = seed;
-    this.random = new SplittableRandom(seed);
+    this.seed = seed + Long.getLong("wulan.seed_offset", 0);
+    this.random = new SplittableRandom(this.seed);
   }
 
   /** Adds a stopped machine with an empty disk, at the address {@code name:9700}. */

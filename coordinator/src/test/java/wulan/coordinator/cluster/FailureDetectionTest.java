@@ -126,6 +126,17 @@ class FailureDetectionTest {
   }
 
   @Test
+  void newMasterEvictsNoNodeForPeersThatFailedWithItsPredecessor() {
+    List<Node> peers = cluster.dataNodes.subList(1, 4);
+    cluster.simulation.addInvariant(() -> assertThat(observer.seesOnline(target)).isTrue());
+    cluster.awaitLeader().machine.setPaused(true);
+    peers.forEach(peer -> peer.machine.setPaused(true));
+    reportUnreachable(target, peers);
+
+    cluster.runUntil(() -> peers.stream().noneMatch(observer::seesOnline));
+  }
+
+  @Test
   void pausedNodeIsNotQuarantinedForTheReportsThatItsPauseCaused() {
     pauseNodes(List.of(target), 1100);
     assertNoNewVersion(

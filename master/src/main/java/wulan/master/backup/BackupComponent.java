@@ -26,6 +26,9 @@ import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.admin.MetadataRequest;
@@ -52,9 +55,6 @@ import wulan.state.index.IndexOptions;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
 import wulan.state.index.IndexValidator;
-import wulan.state.node.NodeInfo;
-import wulan.state.shard.ShardCopy;
-import wulan.state.shard.ShardRouting;
 
 /**
  * Keeps the {@link BackupState}. It reads and writes no repository: the data nodes and the master's
@@ -437,8 +437,7 @@ public final class BackupComponent implements MasterComponent {
                           .map(other -> other == copy ? restored : other)
                           .toList())
                   .withPrimary(
-                      computeRestoredTerm(state, restore, shardId, outcome),
-                      copy.allocationId())));
+                      computeRestoredTerm(state, restore, shardId, outcome), copy.allocationId())));
     }
     applyChange(builder, new BackupChange.PutOutcome(run.id(), shardId, outcome));
   }

@@ -16,18 +16,18 @@ import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
-import wulan.state.StateBuilder;
-import wulan.state.StateChange;
-import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
 import wulan.state.index.IndexValidator;
+import wulan.state.shard.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.index.Alias;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
 import wulan.state.job.Job;
-import wulan.state.shard.ShardRouting;
 
 /**
  * Moves the two indices of a live reindex through their {@linkplain Phase phases}. A method does
@@ -165,7 +165,8 @@ final class SwapTransitions {
       }
     }
     long version = state.version() + 1;
-    long minTerm = PrimaryTerms.computeFirstTerm(source.findMaxPrimaryTerm(), scheduler.getWallMillis());
+    long minTerm =
+        PrimaryTerms.computeFirstTerm(source.findMaxPrimaryTerm(), scheduler.getWallMillis());
     builder.applyChange(
         new StateChange.PutIndex(
             source.metadata().withSwap(new IndexSwap(jobId, Phase.FOLLOWED, version, minTerm))));

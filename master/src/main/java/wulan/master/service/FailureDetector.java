@@ -3,17 +3,15 @@ package wulan.master.service;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.Leases;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
-import wulan.runtime.NodeIdentity;
 import wulan.runtime.network.Network;
 import wulan.runtime.network.NodeAddress;
+import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
 
@@ -39,12 +37,6 @@ final class FailureDetector {
   private static final int STUCK_APPLIER_TICKS = 300;
   private static final long STALLED_NANOS = Nanos.ofSeconds(5);
 
-  /** For this long, a pause or an eviction explains why peers could not reach a node. */
-  private static final int PAUSE_MEMORY_TICKS = 50;
-
-  /** After a partition, TCP's backoff keeps connections between other nodes down for this long. */
-  private static final int RECONNECT_TICKS = 120;
-
   /** What is known of one process. */
   private static final class Observation {
     long heartbeatTick;
@@ -63,16 +55,6 @@ final class FailureDetector {
     boolean suspected;
     int evictionCount;
     long evictionTick;
-    List<NodeIdentity> unreachablePeers = List.of();
-
-    /** Whether the latest eviction was for unreachable pairs. */
-    boolean cutOffFromPeers;
-
-    /** Whether those pairs are still unreachable. */
-    boolean quarantined;
-
-    /** Until then, reports that peers cannot reach the node have another explanation. */
-    long pairGraceEndTick;
   }
 
   private final Network network;
@@ -80,6 +62,8 @@ final class FailureDetector {
   private final Map<NodeIdentity, Observation> observations = new LinkedHashMap<>();
   private ClusterState state;
   private long tick = MAX_SILENCE_TICKS;
+  private final UnreachablePairs pairs =
+      new UnreachablePairs(OVERDUE_TICKS * TICK_NANOS, tick * TICK_NANOS);
 
   FailureDetector(Network network, ClusterState state, Consumer<Suspicion> onSuspicion) {
     this.network = network;
@@ -120,7 +104,7 @@ final class FailureDetector {
     observation.heard = true;
     observation.heartbeatTick = tick;
     observation.disconnectCount = 0;
-    observation.unreachablePeers = heartbeat.report().unreachablePeers();
+    pairs.recordHeartbeat(state, sender, heartbeat.report().unreachablePeers(), tick * TICK_NANOS);
     observation.stalledNanos = heartbeat.report().stalledNanos();
     observation.pendingSyncNanos = heartbeat.report().oldestPendingSyncNanos();
     if (heartbeat.masterTick() <= tick) {
@@ -131,7 +115,7 @@ final class FailureDetector {
       observation.appliedVersion = heartbeat.appliedVersion();
       observation.progressTick = tick;
     }
-    return !observation.quarantined
+    return !pairs.isQuarantined(sender)
         && Math.max(observation.pendingSyncNanos, observation.stalledNanos) < STALLED_NANOS / 2;
   }
 
@@ -170,14 +154,15 @@ final class FailureDetector {
       } else if (observation.disconnectCount == 1) {
         network.sendMessage(nodes.get(i).getAddress(), new Heartbeat.Probe());
       }
-      if (tick - observation.heartbeatTick > OVERDUE_TICKS) {
-        observation.pairGraceEndTick =
-            Math.max(observation.pairGraceEndTick, tick + PAUSE_MEMORY_TICKS);
-      } else if (!observation.suspected) {
+      if (tick - observation.heartbeatTick <= OVERDUE_TICKS && !observation.suspected) {
         observation.latenessTicks *= LATENESS_DECAY_PER_TICK;
       }
     }
-    checkUnreachablePairs(nodes);
+    NodeInfo faultyNode =
+        pairs.quarantineFaultyNode(state, node -> watchNode(node).suspected, tick * TICK_NANOS);
+    if (faultyNode != null) {
+      suspectNode(faultyNode, "several data nodes cannot exchange messages with it");
+    }
     if (tick % MAX_SILENCE_TICKS == 0) {
       observations
           .entrySet()
@@ -229,54 +214,11 @@ final class FailureDetector {
         timeoutTicks << Math.clamp(observation.evictionCount - TOLERATED_EVICTION_COUNT, 0, 2));
   }
 
-  /**
-   * Suspects one node that several others cannot reach, and releases those that they reach again.
-   * Only the latest heartbeats count, so nothing is decided on a partition that has ended.
-   */
-  private void checkUnreachablePairs(List<NodeInfo> onlineNodes) {
-    UnreachablePairs pairs = new UnreachablePairs();
-    observations.forEach(
-        (reporter, observation) -> {
-          for (NodeIdentity peer : observation.unreachablePeers) {
-            if (isTimely(reporter) && isTimely(peer)) {
-              pairs.addPair(reporter.id(), peer.id());
-            }
-          }
-        });
-    Set<NodeId> servingNodes =
-        onlineNodes.stream()
-            .filter(node -> node.dataNode() && !watchNode(node).suspected)
-            .map(NodeInfo::getId)
-            .collect(Collectors.toSet());
-    observations.forEach(
-        (process, observation) ->
-            observation.quarantined =
-                observation.quarantined && pairs.isFaulty(process.id(), servingNodes));
-    NodeId faultyNodeId = pairs.findFaultyNode(servingNodes);
-    NodeInfo faultyNode = faultyNodeId == null ? null : state.getNode(faultyNodeId);
-    if (faultyNode != null) {
-      suspectNode(faultyNode, "several data nodes cannot exchange messages with it");
-      watchNode(faultyNode).quarantined = true;
-      watchNode(faultyNode).cutOffFromPeers = true;
-    }
-  }
-
-  /** Returns whether no pause or failure of {@code process} explains unanswered pings. */
-  private boolean isTimely(NodeIdentity process) {
-    Observation observation = observations.get(process);
-    return observation != null
-        && tick - observation.heartbeatTick <= OVERDUE_TICKS
-        && tick >= observation.pairGraceEndTick;
-  }
-
   /** Returns the observation of an online node, whose timeouts restart with each join. */
   private Observation watchNode(NodeInfo node) {
     Observation observation = observations.computeIfAbsent(node.identity(), _ -> new Observation());
     if (observation.watchedStatusVersion != node.statusVersion()) {
       observation.watchedStatusVersion = node.statusVersion();
-      if (observation.suspected && !observation.cutOffFromPeers) {
-        observation.pairGraceEndTick = tick + RECONNECT_TICKS;
-      }
       observation.suspected = false;
       observation.disconnectCount = 0;
       observation.heartbeatTick = tick;
@@ -290,7 +232,6 @@ final class FailureDetector {
     Observation observation = watchNode(node);
     if (!observation.suspected) {
       observation.suspected = true;
-      observation.cutOffFromPeers = false;
       observation.evictionCount++;
       observation.evictionTick = tick;
       onSuspicion.accept(new Suspicion(node.getId(), node.statusVersion(), reason));

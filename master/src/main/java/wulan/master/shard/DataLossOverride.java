@@ -10,15 +10,15 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.StateBuilder;
-import wulan.state.StateChange;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
 import wulan.state.node.RetainedFiles;
-import wulan.state.shard.AcceptDataLossRequest;
 import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.shard.AcceptDataLossRequest;
 
 /** Executes the decisions by which an operator gives up acknowledged writes of a shard. */
 final class DataLossOverride {
@@ -92,7 +92,8 @@ final class DataLossOverride {
   static ShardRouting skipLostTerms(ShardRouting routing, long generation) {
     return routing
         .withPrimary(
-            PrimaryTerms.computeFirstTerm(routing.primaryTerm(), generation), routing.primaryAllocationId())
+            PrimaryTerms.computeFirstTerm(routing.primaryTerm(), generation),
+            routing.primaryAllocationId())
         .withNewHistory(false);
   }
 

@@ -22,6 +22,9 @@ import wulan.runtime.Json;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.MasterRequest;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
 import wulan.state.StateChange;
 import wulan.state.admin.AliasAction;
 import wulan.state.admin.MetadataRequest;
@@ -35,10 +38,7 @@ import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.Template;
 import wulan.state.mapping.Mapping;
-import wulan.state.node.NodeInfo;
-import wulan.state.settings.Settings;
 import wulan.state.shard.AcceptDataLossRequest;
-import wulan.state.shard.ShardCopy;
 
 /** The orders of requests that the master decides between. */
 class BackupComponentTest {
@@ -409,7 +409,8 @@ class BackupComponentTest {
     ShardId shardId = new ShardId(RESTORED, 0);
     long allocationId = master.getState().getShard(shardId).copies().getFirst().allocationId();
     executeRequest(
-        new BackupRequest.ReportOutcome(RESTORE_RUN_ID, List.of(shardId), allocationId, outcome, 0));
+        new BackupRequest.ReportOutcome(
+            RESTORE_RUN_ID, List.of(shardId), allocationId, outcome, 0));
   }
 
   private void putRepository(RepositoryDefinition definition) {

@@ -1,6 +1,5 @@
 package wulan.server.admin;
 
-import wulan.master.service.StoredState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -8,6 +7,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import wulan.consensus.UnsafeRecovery;
 import wulan.master.service.RollbackConsent;
+import wulan.master.service.StoredState;
 import wulan.server.runtime.DataDirectory;
 
 /** Recovers a cluster whose majority of master disks is destroyed. */

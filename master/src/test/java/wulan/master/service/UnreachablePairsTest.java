@@ -1,0 +1,110 @@
+package wulan.master.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.runtime.Nanos;
+import wulan.runtime.network.NodeAddress;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.state.ClusterState;
+import wulan.state.node.NodeInfo;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+
+/**
+ * The first seconds of a master's term, with nine data nodes of which the last three are a zone.
+ */
+class UnreachablePairsTest {
+  private static final long TICK_MILLIS = 100;
+
+  private final List<NodeIdentity> nodes =
+      IntStream.range(0, 9)
+          .mapToObj(
+              index ->
+                  new NodeIdentity(
+                      new NodeId(index + 1), 1, new NodeAddress("data-" + index, 9700)))
+          .toList();
+  private final List<NodeIdentity> others = nodes.subList(0, 6);
+  private final List<NodeIdentity> zone = nodes.subList(6, 9);
+  private final Map<NodeIdentity, List<NodeIdentity>> unreachablePeers = new HashMap<>();
+  private final List<NodeIdentity> evictedNodes = new ArrayList<>();
+  private long nowNanos = Nanos.ofSeconds(10);
+  private final UnreachablePairs pairs = new UnreachablePairs(Nanos.ofMillis(800), nowNanos);
+  private ClusterState state = ClusterState.EMPTY;
+  private long version;
+
+  @BeforeEach
+  void registerNodes() {
+    nodes.forEach(node -> setOnline(node, true));
+  }
+
+  @Test
+  void ignoresReportsAboutNodesThatTheNewMasterHasNeverHeard() {
+    unreachablePeers.put(others.getFirst(), zone);
+
+    runMillis(2000, others);
+
+    assertThat(evictedNodes).isEmpty();
+  }
+
+  @Test
+  void evictsTheZoneAlthoughTheFirstReportIsOfOneHealthyNode() {
+    unreachablePeers.put(others.getFirst(), zone);
+    runMillis(400, nodes);
+    others.forEach(node -> unreachablePeers.put(node, zone));
+
+    runMillis(2000, nodes);
+
+    assertThat(evictedNodes).containsExactlyInAnyOrderElementsOf(zone);
+    assertThat(zone).allMatch(pairs::isQuarantined);
+    unreachablePeers.clear();
+    runMillis(100, nodes);
+    assertThat(zone).noneMatch(pairs::isQuarantined);
+  }
+
+  @Test
+  void nodeThatAnEarlierMasterMarkedOfflineGetsTheGracePeriodAfterItsRejoin() {
+    NodeIdentity returned = zone.getFirst();
+    setOnline(returned, false);
+    unreachablePeers.put(returned, others);
+    runMillis(200, nodes);
+    setOnline(returned, true);
+
+    runMillis(11_000, nodes);
+    assertThat(evictedNodes).isEmpty();
+
+    runMillis(2000, nodes);
+    assertThat(evictedNodes).containsExactly(returned);
+  }
+
+  /** Each of {@code heardNodes} sends a heartbeat in each tick. */
+  private void runMillis(long millis, List<NodeIdentity> heardNodes) {
+    for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += TICK_MILLIS) {
+      for (NodeIdentity node : heardNodes) {
+        pairs.recordHeartbeat(
+            state, node, unreachablePeers.getOrDefault(node, List.of()), nowNanos);
+      }
+      nowNanos += Nanos.ofMillis(TICK_MILLIS);
+      NodeInfo faultyNode = pairs.quarantineFaultyNode(state, _ -> false, nowNanos);
+      if (faultyNode != null) {
+        evictedNodes.add(faultyNode.identity());
+        setOnline(faultyNode.identity(), false);
+      }
+    }
+  }
+
+  private void setOnline(NodeIdentity node, boolean online) {
+    NodeInfo info =
+        new NodeInfo(node, node.address().host(), node.address(), "", false, true, online, false);
+    StateBuilder builder = new StateBuilder(state);
+    builder.applyChange(new StateChange.PutNode(info.withStatus(online, ++version)));
+    state = builder.getState();
+  }
+}
