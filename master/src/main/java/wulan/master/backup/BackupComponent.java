@@ -2,7 +2,6 @@ package wulan.master.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import wulan.state.shard.PrimaryTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -26,9 +25,6 @@ import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
-import wulan.state.node.NodeInfo;
-import wulan.state.shard.ShardCopy;
-import wulan.state.shard.ShardRouting;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.admin.MetadataRequest;
@@ -55,6 +51,10 @@ import wulan.state.index.IndexOptions;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
 import wulan.state.index.IndexValidator;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.PrimaryTerms;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Keeps the {@link BackupState}. It reads and writes no repository: the data nodes and the master's

@@ -2,7 +2,6 @@ package wulan.master.job;
 
 import static java.util.Objects.requireNonNull;
 
-import wulan.state.shard.PrimaryTerms;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.List;
@@ -16,18 +15,19 @@ import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
+import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
 import wulan.state.index.IndexValidator;
-import wulan.state.shard.ShardRouting;
-import wulan.state.StateBuilder;
-import wulan.state.StateChange;
-import wulan.state.index.Alias;
 import wulan.state.job.IndexSwap;
 import wulan.state.job.IndexSwap.Phase;
 import wulan.state.job.Job;
+import wulan.state.shard.PrimaryTerms;
+import wulan.state.shard.ShardRouting;
 
 /**
  * Moves the two indices of a live reindex through their {@linkplain Phase phases}. A method does

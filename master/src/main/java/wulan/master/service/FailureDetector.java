@@ -8,10 +8,9 @@ import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.Leases;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.network.Network;
 import wulan.runtime.network.NodeAddress;
-import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
 

@@ -1,6 +1,5 @@
 package wulan.master.shard;
 
-import wulan.state.shard.PrimaryTerms;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -10,15 +9,16 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
 import wulan.state.node.RetainedFiles;
+import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.PrimaryTerms;
 import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
-import wulan.state.StateBuilder;
-import wulan.state.StateChange;
-import wulan.state.shard.AcceptDataLossRequest;
 
 /** Executes the decisions by which an operator gives up acknowledged writes of a shard. */
 final class DataLossOverride {

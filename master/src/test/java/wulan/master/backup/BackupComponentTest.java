@@ -3,8 +3,6 @@ package wulan.master.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import wulan.state.shard.ShardRouting;
-import wulan.runtime.Nanos;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,12 +17,10 @@ import wulan.runtime.Failure;
 import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
+import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.MasterRequest;
-import wulan.state.node.NodeInfo;
-import wulan.state.settings.Settings;
-import wulan.state.shard.ShardCopy;
 import wulan.state.StateChange;
 import wulan.state.admin.AliasAction;
 import wulan.state.admin.MetadataRequest;
@@ -38,7 +34,11 @@ import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.Template;
 import wulan.state.mapping.Mapping;
+import wulan.state.node.NodeInfo;
+import wulan.state.settings.Settings;
 import wulan.state.shard.AcceptDataLossRequest;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** The orders of requests that the master decides between. */
 class BackupComponentTest {

@@ -10,13 +10,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;
-import wulan.runtime.network.NodeAddress;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
-import wulan.state.node.NodeInfo;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.node.NodeInfo;
 
 /**
  * The first seconds of a master's term, with nine data nodes of which the last three are a zone.
