@@ -10,6 +10,7 @@ import wulan.api.query.Query;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
@@ -126,7 +127,7 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
                 failure -> {
                   if (failure.hasType(MasterClient.NOT_ACKNOWLEDGED)) {
                     started.onSuccess(job);
-                  } else if (failure.getFailure().status() == 503
+                  } else if (failure.getKind() == FailureKind.UNAVAILABLE
                       && !failure.hasType(JobRequest.INDEX_REPLACED)) {
                     started.onFailure(
                         new Failure(

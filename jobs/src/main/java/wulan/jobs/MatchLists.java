@@ -23,6 +23,7 @@ import wulan.coordinator.search.SearchScope;
 import wulan.coordinator.search.routing.Preference;
 import wulan.replication.protocol.ScanRequest.Match;
 import wulan.runtime.Callback;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -182,7 +183,7 @@ final class MatchLists {
           // The copy that a scroll reads can be lost at any time, and another search finds a new
           // one.
           WulanException reported =
-              failure.getFailure().status() == 404
+              failure.getKind() == FailureKind.NOT_FOUND
                       && !failure.hasType(IndexResolver.INDEX_NOT_FOUND)
                   ? WulanException.createRejection(failure.getFailure().reason())
                   : failure;

@@ -5,7 +5,9 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Backoff;
 import wulan.runtime.Callback;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.runtime.task.Scheduler;
@@ -15,8 +17,7 @@ import wulan.runtime.task.Scheduler;
  * loop only.
  */
 final class Retrier {
-  private static final long MIN_BACKOFF_NANOS = Nanos.ofMillis(20);
-  private static final long MAX_BACKOFF_NANOS = Nanos.ofSeconds(1);
+  private static final Backoff BACKOFF = new Backoff(Nanos.ofMillis(20), Nanos.ofSeconds(1));
 
   /**
    * A failed read fails its copy, and another one takes over. An error that outlasts that is final.
@@ -60,7 +61,7 @@ final class Retrier {
     private final Callback<T> callback;
     private final long startNanos = scheduler.getNanos();
     private int serverErrorCount;
-    private long backoffNanos = MIN_BACKOFF_NANOS;
+    private int stepRetryCount;
 
     Step(Consumer<Callback<T>> step, BooleanSupplier givesUp, Callback<T> callback) {
       this.step = step;
@@ -88,7 +89,7 @@ final class Retrier {
     public void onFailure(WulanException failure) {
       boolean retryable =
           failure.getFailure().isRetryable()
-              || (failure.getFailure().status() == 500
+              || (failure.getKind() == FailureKind.INTERNAL_ERROR
                   && ++serverErrorCount <= MAX_SERVER_ERROR_COUNT);
       if (!retryable
           || givesUp.getAsBoolean()
@@ -98,8 +99,7 @@ final class Retrier {
       }
       problems.put(this, failure.getFailure().reason());
       retryCount++;
-      scheduler.scheduleTask(backoffNanos, this::startAttempt);
-      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+      scheduler.scheduleTask(BACKOFF.computeDelayNanos(stepRetryCount++), this::startAttempt);
     }
 
     /** Never calls back inline, so that a loop of steps does not grow the stack. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An error in OpenSearch's terms, as a value that can be sent between nodes.
  *
- * @param status the HTTP status
+ * @param status the HTTP status, which only the REST layer reads; see {@link #getKind}
  * @param type the error type, such as {@code index_not_found_exception}
  * @param details further fields of the JSON error object, such as {@code index}
  */
@@ -16,6 +16,24 @@ public record Failure(
     int status, String type, String reason, Map<String, String> details, @Nullable Failure cause) {
   public Failure(int status, String type, String reason) {
     this(status, type, reason, Map.of(), null);
+  }
+
+  public FailureKind getKind() {
+    return FailureKind.classifyStatus(status);
+  }
+
+  /** Returns a failure with the same status and details, and without a cause. */
+  public Failure withType(String newType) {
+    return new Failure(status, newType, reason, details, null);
+  }
+
+  public Failure withReason(String newReason) {
+    return new Failure(status, type, newReason, details, cause);
+  }
+
+  /** Returns a failure with the same status, whose cause is this failure. */
+  public Failure wrapFailure(String outerType, String outerReason) {
+    return new Failure(status, outerType, outerReason, Map.of(), this);
   }
 
   public Failure withDetail(String name, String value) {
@@ -47,7 +65,7 @@ public record Failure(
 
   /** Returns whether clients send a request or a bulk item with this failure again. */
   public boolean isRetryable() {
-    return status == 429 || (status >= 502 && status <= 504);
+    return getKind().isRetryable();
   }
 
   public WulanException toException() {

@@ -57,6 +57,10 @@ public final class WulanException extends RuntimeException {
     return failure;
   }
 
+  public FailureKind getKind() {
+    return failure.getKind();
+  }
+
   public boolean hasType(String type) {
     return failure.type().equals(type);
   }

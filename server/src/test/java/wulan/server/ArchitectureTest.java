@@ -4,6 +4,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaCall;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -11,6 +12,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import wulan.runtime.Failure;
 
 class ArchitectureTest {
   /** From the bottom up. A module imports only modules of the rows below its own. */
@@ -89,6 +91,23 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .haveNameMatching(
             "(io\\.netty|org\\.apache\\.lucene|java\\.nio\\.channels|java\\.net\\.(Server)?Socket|java\\.nio\\.file\\.Files|java\\.security\\.SecureRandom|java\\.util\\.concurrent\\.(Executors|ThreadLocalRandom)).*|java\\.lang\\.Thread")
+        .check(CLASSES);
+  }
+
+  @Test
+  void modulesBelowRestReadNoHttpStatus() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(toPackages(Stream.of("rest", "bench", "server")))
+        .and()
+        .doNotBelongToAnyOf(Failure.class)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.<JavaAccess<?>>describe(
+                "the target is Failure.status instead of Failure.getKind",
+                access ->
+                    access.getTargetOwner().isEquivalentTo(Failure.class)
+                        && access.getName().equals("status")))
         .check(CLASSES);
   }
 

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.MasterCalls;
 import wulan.master.protocol.RequestCodec;
+import wulan.runtime.Backoff;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -25,9 +26,8 @@ import wulan.state.MasterRequest;
 /** Sends calls to the elected master, again after each failure or election. State loop only. */
 final class MasterCaller {
   private static final int MAX_CALL_COUNT = 32_768;
-  private static final long FIRST_TIMEOUT_NANOS = Nanos.ofSeconds(1);
-  private static final long FIRST_RETRY_DELAY_NANOS = Nanos.ofMillis(50);
-  private static final int MAX_BACKOFF_SHIFT = 3;
+  private static final Backoff TIMEOUTS = new Backoff(Nanos.ofSeconds(1), Nanos.ofSeconds(8));
+  private static final Backoff RETRY_DELAYS = new Backoff(Nanos.ofMillis(50), Nanos.ofMillis(400));
 
   private final Lane lane;
   private final NodeFormat format;
@@ -117,7 +117,7 @@ final class MasterCaller {
     private final Callback<R> callback;
     private final Cancellable deadline;
     private Cancellable attempt = () -> {};
-    private int backoffShift;
+    private int retryCount;
 
     Call(Supplier<Request<R>> attempts, long timeoutNanos, Callback<R> callback) {
       this.attempts = attempts;
@@ -127,7 +127,7 @@ final class MasterCaller {
 
     void restartCall() {
       attempt.cancelTask();
-      backoffShift = 0;
+      retryCount = 0;
       sendRequest();
     }
 
@@ -138,7 +138,7 @@ final class MasterCaller {
                 .callNode(
                     master,
                     attempts.get(),
-                    FIRST_TIMEOUT_NANOS << backoffShift,
+                    TIMEOUTS.computeDelayNanos(retryCount),
                     Callback.createCallback(
                         result -> finishCall().onSuccess(result), this::handleFailure));
       }
@@ -150,9 +150,9 @@ final class MasterCaller {
         attempt =
             lane.scheduler()
                 .scheduleTask(
-                    failure.hasType(Rpc.TIMEOUT) ? 0 : FIRST_RETRY_DELAY_NANOS << backoffShift,
+                    failure.hasType(Rpc.TIMEOUT) ? 0 : RETRY_DELAYS.computeDelayNanos(retryCount),
                     this::sendRequest);
-        backoffShift = Math.min(backoffShift + 1, MAX_BACKOFF_SHIFT);
+        retryCount++;
       } else {
         finishCall().onFailure(failure);
       }

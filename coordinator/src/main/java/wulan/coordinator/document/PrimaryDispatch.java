@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.ShardFailures;
+import wulan.runtime.Backoff;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
@@ -35,8 +36,7 @@ import wulan.state.shard.ShardRouting;
  * @param <R> the response of a node
  */
 abstract class PrimaryDispatch<I, R extends Message> {
-  private static final long MIN_BACKOFF_NANOS = Nanos.ofMillis(10);
-  private static final long MAX_BACKOFF_NANOS = Nanos.ofMillis(500);
+  private static final Backoff BACKOFF = new Backoff(Nanos.ofMillis(10), Nanos.ofMillis(500));
 
   /** A short client timeout limits the wait for a primary; it does not cut off a healthy one. */
   static final long MIN_EXECUTION_NANOS = Nanos.ofSeconds(1);
@@ -77,7 +77,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
   private final List<Call> abandonedCalls = new ArrayList<>(0);
   private int finishedCount;
   private boolean completed;
-  private long backoffNanos = MIN_BACKOFF_NANOS;
+  private int backoffCount;
   private @Nullable Cancellable retryTimer;
 
   PrimaryDispatch(DispatchContext context, long deadlineNanos) {
@@ -124,7 +124,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
 
   /** Returns whether the failure of a call ends its shards, instead of being retried. */
   protected boolean isFinalFailure(WulanException failure) {
-    return failure.getFailure().status() < 500;
+    return !failure.getKind().isServerError();
   }
 
   /** Returns when an attempt that was sent before the deadline must have been executed. */
@@ -223,7 +223,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
       anyWaiting |= isWaiting(batch);
     }
     if (anyWaiting) {
-      backoffNanos = MIN_BACKOFF_NANOS;
+      backoffCount = 0;
       sendWaitingBatches();
     }
   }
@@ -395,7 +395,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
 
   /** Shortens the delay of the next retry to the minimum. */
   protected final void resetBackoff() {
-    backoffNanos = MIN_BACKOFF_NANOS;
+    backoffCount = 0;
     if (retryTimer != null) {
       retryTimer.cancelTask();
       retryTimer = null;
@@ -430,12 +430,14 @@ abstract class PrimaryDispatch<I, R extends Message> {
           context
               .scheduler()
               .scheduleTask(
-                  Math.clamp(deadlineNanos - context.scheduler().getNanos(), 0, backoffNanos),
+                  Math.clamp(
+                      deadlineNanos - context.scheduler().getNanos(),
+                      0,
+                      BACKOFF.computeDelayNanos(backoffCount++)),
                   () -> {
                     retryTimer = null;
                     sendWaitingBatches();
                   });
-      backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
     }
   }
 

@@ -172,12 +172,7 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
   protected void recordFailure(ShardBatch<DocumentRead> batch, Failure failure) {
     Failure reported =
         failure.type().equals(ShardFailures.NOT_PRIMARY)
-            ? new Failure(
-                failure.status(),
-                "no_shard_available_action_exception",
-                failure.reason(),
-                failure.details(),
-                null)
+            ? failure.withType("no_shard_available_action_exception")
             : failure;
     // A restore onto a closed index changes the UUID, and the name exists throughout.
     IndexState current = context.clusterView().getState().getIndex(batch.index.name());

@@ -22,6 +22,7 @@ import wulan.coordinator.search.routing.Preference;
 import wulan.engineapi.store.StoredDocument;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
@@ -85,7 +86,7 @@ public final class RefreshedReader {
         outcome -> {
           Failure rejection = outcome.failure();
           // Each further search would wait as long for its own rejection.
-          if (rejection != null && rejection.status() == 429) {
+          if (rejection != null && rejection.getKind() == FailureKind.REJECTED) {
             callback.onFailure(rejection.toException());
             return;
           }
@@ -152,7 +153,8 @@ public final class RefreshedReader {
                         null)),
             exception -> {
               Failure failure = exception.getFailure();
-              if (failure.status() == 503 || failure.status() == 504) {
+              if (failure.getKind() == FailureKind.UNAVAILABLE
+                  || failure.getKind() == FailureKind.TIMEOUT) {
                 unavailableShards.put(shardId, failure);
               }
               next.accept(new ReadOutcome(index, null, failure));

@@ -24,6 +24,7 @@ import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -208,7 +209,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       return null;
     } catch (WulanException exception) {
       Failure failure = exception.getFailure();
-      return failure.status() == 403
+      return failure.getKind() == FailureKind.FORBIDDEN
           ? new Failure(
                   503,
                   "cluster_block_exception",
@@ -455,8 +456,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   /** Returns whether an item with {@code result} can have read or written its document. */
   private static boolean dependsOnItemOrder(WriteResult result) {
     return !(result instanceof WriteResult.Failed(Failure failure))
-        || failure.status() == 404
-        || failure.status() == 409
+        || failure.getKind() == FailureKind.NOT_FOUND
+        || failure.getKind() == FailureKind.CONFLICT
         || failure.type().equals(ShardFailures.UNKNOWN_OUTCOME);
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import wulan.api.search.ShardFailure;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.WulanException;
 import wulan.runtime.network.Rpc;
 
@@ -32,7 +33,7 @@ public final class SearchFailures {
   }
 
   public static boolean isTimeout(Failure failure) {
-    return failure.status() == 504 || failure.type().equals(Rpc.TIMEOUT);
+    return failure.getKind() == FailureKind.TIMEOUT || failure.type().equals(Rpc.TIMEOUT);
   }
 
   static WulanException createCancellation(int status, String reason) {
@@ -65,16 +66,17 @@ public final class SearchFailures {
   public static Failure truncateReasons(Failure failure) {
     String reason = failure.reason();
     int halfLength = MAX_REASON_LENGTH / 2;
-    return new Failure(
-        failure.status(),
-        failure.type(),
+    Failure truncated =
         reason.length() <= MAX_REASON_LENGTH
-            ? reason
-            : reason.substring(0, reason.offsetByCodePoints(halfLength + 1, -1))
-                + "..."
-                + reason.substring(reason.offsetByCodePoints(reason.length() - halfLength, -1)),
-        failure.details(),
-        failure.cause() == null ? null : truncateReasons(failure.cause()));
+            ? failure
+            : failure.withReason(
+                reason.substring(0, reason.offsetByCodePoints(halfLength + 1, -1))
+                    + "..."
+                    + reason.substring(
+                        reason.offsetByCodePoints(reason.length() - halfLength, -1)));
+    return failure.cause() == null
+        ? truncated
+        : truncated.withCause(truncateReasons(failure.cause()));
   }
 
   private static boolean isUnmappedField(ShardFailure failure) {
@@ -90,7 +92,7 @@ public final class SearchFailures {
         failures.stream()
             .min(
                 Comparator.comparing(SearchFailures::isUnmappedField)
-                    .thenComparingInt(failure -> failure.reason().status()))
+                    .thenComparing(failure -> failure.reason().getKind()))
             .orElseThrow();
     String reason =
         failures.size() == shardCount
@@ -104,9 +106,10 @@ public final class SearchFailures {
                 + "]["
                 + first.shard()
                 + "]";
-    return new Failure(first.reason().status(), "search_phase_execution_exception", reason)
+    return first
+        .reason()
+        .wrapFailure("search_phase_execution_exception", reason)
         .withDetail("phase", "query")
-        .withCause(first.reason())
         .toException();
   }
 }

@@ -9,6 +9,7 @@ import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.ResultSizes;
 import wulan.engine.aggregation.terms.TermPartition;
 import wulan.engine.aggregation.terms.TermsCollector;
+import wulan.runtime.FailureKind;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryPool;
 
@@ -43,7 +44,7 @@ public final class AggregationPasses {
       try {
         return runPasses(pass, 0);
       } catch (WulanException failure) {
-        if (failure.getFailure().status() != 429 || !tryAddPartitions()) {
+        if (failure.getKind() != FailureKind.REJECTED || !tryAddPartitions()) {
           throw failure;
         }
       }

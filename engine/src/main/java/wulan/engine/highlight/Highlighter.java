@@ -15,6 +15,7 @@ import wulan.api.query.Highlight;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.query.QueryCompiler;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.ResponseBudget;
@@ -118,7 +119,7 @@ public final class Highlighter {
       try {
         return task.get();
       } catch (WulanException failure) {
-        if (failure.getFailure().status() != 400
+        if (failure.getKind() != FailureKind.INVALID_REQUEST
             || !values.removeIf(value -> field.skipsStoredText(value, origin))) {
           throw failure;
         }

@@ -70,7 +70,7 @@ public final class QueryCompiler {
 
   /** Returns false for a rejection, a cancellation or a timeout, which no query is at fault for. */
   static boolean isInvalidQuery(RuntimeException exception) {
-    return !(exception instanceof WulanException failure) || failure.getFailure().status() < 429;
+    return !(exception instanceof WulanException failure) || failure.getKind().isRequestError();
   }
 
   /** Compiles a query on exactly the documents of {@code nestedPath}, and on no other level. */

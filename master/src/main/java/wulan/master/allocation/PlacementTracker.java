@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import wulan.master.ChangeCursor;
 import wulan.master.shard.ShardSupervisor;
+import wulan.runtime.Backoff;
 import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
@@ -37,8 +38,7 @@ import wulan.state.shard.ShardRouting;
  * where the allocator changes a shard's copies. State loop only.
  */
 final class PlacementTracker {
-  private static final long FIRST_RETRY_DELAY_NANOS = Nanos.ofMillis(250);
-  private static final long MAX_RETRY_DELAY_NANOS = Nanos.ofSeconds(30);
+  private static final Backoff BACKOFF = new Backoff(Nanos.ofMillis(250), Nanos.ofSeconds(30));
 
   private final Scheduler scheduler;
   private final ChangeCursor cursor = new ChangeCursor();
@@ -275,8 +275,7 @@ final class PlacementTracker {
     for (TrackedShard.Copy copy : shard.copies) {
       NodeId nodeId = copy.node().getId();
       if (!copy.leaving() && copy.node().info.online() && routing.findCopy(nodeId) == null) {
-        long delayNanos = FIRST_RETRY_DELAY_NANOS << Math.min(shard.failureCount++, 16);
-        shard.retryNanos = scheduler.getNanos() + Math.min(delayNanos, MAX_RETRY_DELAY_NANOS);
+        shard.retryNanos = scheduler.getNanos() + BACKOFF.computeDelayNanos(shard.failureCount++);
         shard.lastFailedNode = nodeId;
       }
     }

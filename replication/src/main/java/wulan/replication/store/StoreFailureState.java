@@ -1,6 +1,7 @@
 package wulan.replication.store;
 
 import wulan.replication.log.ShardLog;
+import wulan.runtime.Backoff;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -12,8 +13,7 @@ import wulan.state.shard.ShardRouting;
  * loop only.
  */
 public final class StoreFailureState {
-  private static final long MIN_RETRY_NANOS = Nanos.ofMillis(500);
-  private static final long MAX_RETRY_NANOS = Nanos.ofSeconds(10);
+  private static final Backoff BACKOFF = new Backoff(Nanos.ofMillis(500), Nanos.ofSeconds(10));
 
   /** A store whose reads fail for this long, without a successful open, counts as damaged. */
   private static final long PERSISTENT_READ_FAILURE_NANOS = Nanos.ofSeconds(30);
@@ -40,7 +40,7 @@ public final class StoreFailureState {
   /** When the read failures since the last successful open become persistent. */
   private long persistentFromNanos = Long.MAX_VALUE;
 
-  private long retryDelayNanos = MIN_RETRY_NANOS;
+  private int retryCount;
   private long retryNanos;
 
   public StoreFailureState(long bootId) {
@@ -100,12 +100,11 @@ public final class StoreFailureState {
 
   /** Records that the copy has recovered, so that its next failure is retried quickly. */
   void resetRetryDelay() {
-    retryDelayNanos = MIN_RETRY_NANOS;
+    retryCount = 0;
   }
 
   void delayRetry(long nowNanos) {
-    retryNanos = nowNanos + retryDelayNanos;
-    retryDelayNanos = Math.min(MAX_RETRY_NANOS, retryDelayNanos * 2);
+    retryNanos = nowNanos + BACKOFF.computeDelayNanos(retryCount++);
   }
 
   public boolean isRetryDelayed(long nowNanos) {

@@ -13,6 +13,7 @@ import wulan.api.write.WriteResult;
 import wulan.replication.ReplicationContext;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Unit;
@@ -127,7 +128,7 @@ final class MappingUpdater {
   }
 
   private static boolean isRefusal(WulanException failure) {
-    return failure.getFailure().status() == 400;
+    return failure.getKind() == FailureKind.INVALID_REQUEST;
   }
 
   private static void failItems(

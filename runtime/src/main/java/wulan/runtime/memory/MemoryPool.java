@@ -2,6 +2,7 @@ package wulan.runtime.memory;
 
 import java.util.concurrent.atomic.AtomicLong;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Limit;
 
 /**
@@ -35,7 +36,7 @@ public final class MemoryPool {
 
   /** Returns whether {@code failure}, from any node, rejects a reservation that would fit alone. */
   public static boolean isTransientRejection(Failure failure) {
-    return failure.status() == 429
+    return failure.getKind() == FailureKind.REJECTED
         && (TRANSIENT.equals(failure.details().get(DURABILITY))
             || (failure.cause() != null && isTransientRejection(failure.cause())));
   }

@@ -2,6 +2,7 @@ package wulan.runtime.memory;
 
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
@@ -37,7 +38,8 @@ public final class ResponseBudget implements AutoCloseable {
 
   /** Returns whether {@code failure} is from {@link #createSizeFailure}, on any node. */
   public static boolean isSizeFailure(Failure failure) {
-    return failure.status() == 400 && failure.reason().startsWith(SIZE_FAILURE_PREFIX);
+    return failure.getKind() == FailureKind.INVALID_REQUEST
+        && failure.reason().startsWith(SIZE_FAILURE_PREFIX);
   }
 
   /**

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.replication.backup.BackupAccess;
+import wulan.runtime.Backoff;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Ids;
@@ -64,7 +65,12 @@ public final class ShardTransfers {
 
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final long FIRST_RETRY_NANOS = Nanos.ofSeconds(1);
+
+  private static final Backoff FAILURE_BACKOFF = new Backoff(FIRST_RETRY_NANOS, Long.MAX_VALUE);
+
   private static final long POLL_NANOS = Nanos.ofMillis(100);
+
+  private static final Backoff OUTAGE_BACKOFF = new Backoff(POLL_NANOS, MAX_RETRY_NANOS);
   private static final long REPORT_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
   /** Asks a data node for its running transfers. */
@@ -191,7 +197,7 @@ public final class ShardTransfers {
     private Consumer<Runnable> releaseResources = Runnable::run;
 
     private @Nullable Cancellable stallTimer;
-    private long outageDelayNanos = POLL_NANOS;
+    private int outageRetryCount;
     private int failureCount;
 
     /** It changes if the node has been offline, which voids the failed attempts. */
@@ -354,21 +360,22 @@ public final class ShardTransfers {
           Callback.createCallback(
               result -> {
                 clearStall();
-                outageDelayNanos = POLL_NANOS;
+                outageRetryCount = 0;
                 next.accept(result);
               },
               failure -> {
                 if (!RepositoryClient.isTransient(failure) || isOutageExpired()) {
                   failAttempt(failure);
                   return;
-                } else if (outageDelayNanos == POLL_NANOS) {
+                } else if (outageRetryCount == 0) {
                   LOG.warn(
                       "shard {}: waiting for the repository: {}",
                       assignment.shardId,
                       failure.getFailure().reason());
                 }
-                scheduler.scheduleTask(outageDelayNanos, () -> callRepository(task, next));
-                outageDelayNanos = Math.min(MAX_RETRY_NANOS, 2 * outageDelayNanos);
+                scheduler.scheduleTask(
+                    OUTAGE_BACKOFF.computeDelayNanos(outageRetryCount++),
+                    () -> callRepository(task, next));
               }));
     }
 
@@ -407,7 +414,7 @@ public final class ShardTransfers {
                     && failure.hasType(RepositoryClient.CORRUPT_DATA)
                     && failureCount > 0;
             if (++failureCount < MAX_ATTEMPT_COUNT && !permanent) {
-              retryAfter(FIRST_RETRY_NANOS << (failureCount - 1));
+              retryAfter(FAILURE_BACKOFF.computeDelayNanos(failureCount - 1));
             } else {
               reportOutcome(ShardOutcome.createFailure(reason));
             }

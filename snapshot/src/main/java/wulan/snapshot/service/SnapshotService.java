@@ -146,7 +146,7 @@ public final class SnapshotService {
                     callback.onResult(_ -> client.sweepRepository(definition, false, swept))),
             failure -> {
               List<Long> runIds =
-                  failure.getFailure().status() >= 500
+                  failure.getKind().isServerError()
                       ? selectRunning(state, repositoryName, select)
                       : List.of();
               if (runIds.isEmpty()) {

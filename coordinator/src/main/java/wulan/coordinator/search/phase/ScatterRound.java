@@ -33,6 +33,7 @@ import wulan.coordinator.search.routing.SearchTargets;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
@@ -393,7 +394,7 @@ public final class ScatterRound {
               state.triedPeers.isEmpty() ? null : state.triedPeers.getLast(),
               SearchFailures.createTimeout()));
     } else if (failure != null
-        && ((!state.secondPass && failure.reason().status() == 503)
+        && ((!state.secondPass && failure.reason().getKind() == FailureKind.UNAVAILABLE)
             || (state.copyUnreadable && mayRetryUnreadable(nowNanos)))) {
       state.copyUnreadable = false;
       state.secondPass = true;
@@ -493,7 +494,7 @@ public final class ScatterRound {
   private void failShard(ShardState state, ShardFailure failure) {
     state.finished = true;
     unfinishedCount--;
-    rejected |= failure.reason().status() == 429;
+    rejected |= failure.reason().getKind() == FailureKind.REJECTED;
     outcome.failures().add(failure);
   }
 
@@ -601,7 +602,9 @@ public final class ScatterRound {
         overlaps |= state.finished;
       } else if (!state.finished) {
         state.lastFailure = state.shard.toFailure(attempt.peer, failure);
-        if (failure.status() == 400) { // Every copy with the same mapping would refuse the request.
+        if (failure.getKind()
+            == FailureKind
+                .INVALID_REQUEST) { // Every copy with the same mapping would refuse the request.
           failShard(state, state.lastFailure);
           if (attempt.stateVersion > 0 && !ResponseBudget.isSizeFailure(failure)) {
             // The readers of a context keep the mapping of the time when it was opened.
@@ -728,12 +731,14 @@ public final class ScatterRound {
     }
     peersByStalledShard.forEach(
         (state, stalledPeers) -> {
-          int status = state.lastFailure == null ? 0 : state.lastFailure.reason().status();
+          FailureKind kind =
+              state.lastFailure == null ? null : state.lastFailure.reason().getKind();
           // A copy that refused for now, as one does while it is promoted, may answer before the
           // stalled one.
           if (retryDue
-              && ((status == 503 && (!state.secondPass || mayRetryUnreadable(nowNanos)))
-                  || status == 429)) {
+              && ((kind == FailureKind.UNAVAILABLE
+                      && (!state.secondPass || mayRetryUnreadable(nowNanos)))
+                  || kind == FailureKind.REJECTED)) {
             state.triedPeers.retainAll(stalledPeers);
           }
         });

@@ -47,6 +47,7 @@ import wulan.engineapi.search.ScoreStatistics;
 import wulan.engineapi.search.SearchJob;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.ResponseBudget;
@@ -519,8 +520,8 @@ public final class SearchExecution {
    */
   private boolean tryRestartUnpinned(Failure reason) {
     if (pinFailoverCount == MAX_PIN_FAILOVER_COUNT
-        || reason.status() == 400
-        || reason.status() == 429
+        || reason.getKind() == FailureKind.INVALID_REQUEST
+        || reason.getKind() == FailureKind.REJECTED
         || SearchFailures.isTimeout(reason)) {
       return false;
     }
@@ -672,7 +673,8 @@ public final class SearchExecution {
     boolean exceedsMemory = false;
     for (ShardFailure failure : outcome.failures()) {
       exceedsMemory |=
-          failure.reason().status() == 429 || ResponseBudget.isSizeFailure(failure.reason());
+          failure.reason().getKind() == FailureKind.REJECTED
+              || ResponseBudget.isSizeFailure(failure.reason());
     }
     List<Aggregation> aggregations =
         exceedsMemory ? countingRounds.restartWithSmallerPartitions() : null;
@@ -699,7 +701,8 @@ public final class SearchExecution {
         failures.size() == targets.shards().size()
             && !failures.stream().allMatch(failure -> SearchFailures.isTimeout(failure.reason()));
     // A client can retry a 429, which serves it better than a page with holes.
-    boolean rejected = failures.stream().anyMatch(failure -> failure.reason().status() == 429);
+    boolean rejected =
+        failures.stream().anyMatch(failure -> failure.reason().getKind() == FailureKind.REJECTED);
     if (noShardAnswered || rejected || !request.allowPartialResults()) {
       throw SearchFailures.createSearchFailure(failures, targets.shards().size());
     }

@@ -14,6 +14,7 @@ import wulan.coordinator.search.admission.SearchQueue;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
+import wulan.runtime.FailureKind;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
@@ -140,7 +141,7 @@ public final class ShardsWork {
     } catch (IOException | RuntimeException exception) {
       Failure failure =
           SearchFailures.truncateReasons(WulanException.convertException(exception).getFailure());
-      if (shards.size() == 1 || (failure.status() == 429 && !isSmallerByShard)) {
+      if (shards.size() == 1 || (failure.getKind() == FailureKind.REJECTED && !isSmallerByShard)) {
         if (!(exception instanceof WulanException)) {
           LOG.warn("searching shard {} failed", shards.getFirst().id(), exception);
         }
