@@ -29,7 +29,7 @@ public enum FailureKind {
   static FailureKind classifyStatus(int status) {
     return switch (status) {
       case 401 -> UNAUTHENTICATED;
- case 403 -> FORBIDDEN;
+      case 403 -> FORBIDDEN;
       case 404 -> NOT_FOUND;
       case 409 -> CONFLICT;
       case 429 -> REJECTED;
@@ -44,7 +44,11 @@ public enum FailureKind {
    * Returns whether the request itself is the cause, so that a retry would fail in the same way.
    */
   public boolean isRequestError() {
-    return this == INVALID_REQUEST || this == UNAUTHENTICATED || this == FORBIDDEN || this == NOT_FOUND || this == CONFLICT;
+    return this == INVALID_REQUEST
+        || this == UNAUTHENTICATED
+        || this == FORBIDDEN
+        || this == NOT_FOUND
+        || this == CONFLICT;
   }
 
   /** Returns whether a fault of the cluster is the cause, so that the outcome is unknown. */

@@ -10,7 +10,7 @@ class FailureKindTest {
   @CsvSource({
     "400,INVALID_REQUEST,false",
     "401,UNAUTHENTICATED,false",
-"403,FORBIDDEN,false",
+    "403,FORBIDDEN,false",
     "404,NOT_FOUND,false",
     "409,CONFLICT,false",
     "413,INVALID_REQUEST,false",

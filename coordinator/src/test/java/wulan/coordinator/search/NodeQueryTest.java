@@ -13,13 +13,13 @@ import wulan.api.search.SearchBody;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.admission.SearchQueue;
 import wulan.coordinator.search.phase.HitQuota;
+import wulan.coordinator.search.protocol.EncodedShardRequest;
 import wulan.coordinator.search.protocol.SearchMessages;
-import wulan.coordinator.search.protocol.SharedJob;
 import wulan.coordinator.search.shard.NodeQuery;
 import wulan.coordinator.search.shard.ShardsWork;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.EncodedMessage;
@@ -46,7 +46,7 @@ class NodeQueryTest {
             new Query.MatchAll(), new HitsRequest(0, 20, List.of(), false, FetchOptions.DEFAULT));
     SearchMessages.RunQuery query =
         new SearchMessages.RunQuery(
-            SharedJob.wrapJob(new SearchJob(body, 0, null)),
+            EncodedShardRequest.wrapJob(new ShardSearchRequest(body, 0, null)),
             HitQuota.createFullQuota(body.hits(), 20));
     List<String> expectedIds =
         cluster.listExpectedIds(

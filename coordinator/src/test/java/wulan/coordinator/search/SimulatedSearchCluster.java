@@ -40,7 +40,7 @@ import wulan.coordinator.search.shard.ShardSearchService;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.replication.ReadableCopies;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
@@ -184,8 +184,8 @@ final class SimulatedSearchCluster {
     }
 
     @Override
-    public PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
-        throws IOException {
+    public PartialResult searchShards(
+        ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) throws IOException {
       searchCount++;
       deadlineChecks.add(checkDeadline);
       machine.prolongCurrentTask(searchNanos);
@@ -239,7 +239,7 @@ final class SimulatedSearchCluster {
 
     @Override
     public List<Hit> fetchHits(
-        SearchJob job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline) {
+        ShardSearchRequest job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline) {
       fetchedCount += hits.size();
       return hits.stream()
           .map(
@@ -251,7 +251,7 @@ final class SimulatedSearchCluster {
 
     @Override
     public ScoreStatistics collectStatistics(
-        SearchJob job, List<Shard> shards, Runnable checkDeadline) {
+        ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) {
       return new ScoreStatistics(Map.of(), Map.of());
     }
 

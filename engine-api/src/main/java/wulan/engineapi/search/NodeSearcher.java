@@ -64,22 +64,23 @@ public interface NodeSearcher {
    * and after every few thousand documents or terms, so that its exception ends the search within
    * milliseconds.
    */
-  PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
+  PartialResult searchShards(ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline)
       throws IOException;
 
   /**
    * Returns {@code hits}, which {@link #searchShards} found in {@code shards}, with their content.
    * Calls {@code checkDeadline} for each hit.
    */
-  List<Hit> fetchHits(SearchJob job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
+  List<Hit> fetchHits(
+      ShardSearchRequest job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
       throws IOException;
 
   /**
    * As {@link #fetchHits}, for the hits that {@link #searchShards} left without content because of
-   * {@link SearchJob#defersTopHits}. A searcher that leaves none is never asked.
+   * {@link ShardSearchRequest#defersTopHits}. A searcher that leaves none is never asked.
    */
   default List<Hit> fetchTopHits(
-      SearchJob job, List<Shard> shards, List<DeferredHit> hits, Runnable checkDeadline)
+      ShardSearchRequest job, List<Shard> shards, List<DeferredHit> hits, Runnable checkDeadline)
       throws IOException {
     throw new UnsupportedOperationException("this searcher defers no hits");
   }
@@ -88,6 +89,6 @@ public interface NodeSearcher {
    * Returns the statistics of the fields and terms that the job's query scores with. Calls {@code
    * checkDeadline} as {@link #searchShards} does.
    */
-  ScoreStatistics collectStatistics(SearchJob job, List<Shard> shards, Runnable checkDeadline)
-      throws IOException;
+  ScoreStatistics collectStatistics(
+      ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) throws IOException;
 }

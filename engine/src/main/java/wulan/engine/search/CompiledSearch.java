@@ -6,7 +6,7 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 
 /**
  * A search, compiled for one index.
@@ -14,7 +14,8 @@ import wulan.engineapi.search.SearchJob;
  * @param query the matches that aggregations see
  * @param postFilter what hits must match as well, or null
  */
-record CompiledSearch(SearchJob job, HitRanker ranker, Query query, @Nullable Query postFilter) {
+record CompiledSearch(
+    ShardSearchRequest job, HitRanker ranker, Query query, @Nullable Query postFilter) {
   QueryPlan createPlan(Query plannedQuery, boolean scored) throws IOException {
     return new QueryPlan(plannedQuery, scored, job.statistics(), this::createSearcher);
   }

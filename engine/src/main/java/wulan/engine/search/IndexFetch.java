@@ -15,7 +15,7 @@ import wulan.engine.document.IndexSchemas;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.NodeSearcher.Shard;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Json;
 
 /** Fetches the hits of one search in one index. Not thread-safe. */
@@ -25,7 +25,7 @@ final class IndexFetch {
     Explanation explainDocument(IndexSearcher searcher, int doc, float score) throws IOException;
   }
 
-  private final SearchJob job;
+  private final ShardSearchRequest job;
   private final HitFetcher fetcher;
   private final ClauseFetcher clauses;
 
@@ -33,7 +33,7 @@ final class IndexFetch {
   private final @Nullable Explainer explainer;
 
   /** Fetches the search's own hits. {@code shard} is any of the index's shards. */
-  IndexFetch(SearchJob job, Shard shard, IndexSchemas schemas) {
+  IndexFetch(ShardSearchRequest job, Shard shard, IndexSchemas schemas) {
     SearchBody body = job.body();
     IndexSchema schema = schemas.getSchema(shard.index());
     QueryCompiler compiler = new QueryCompiler(shard.index(), schema, job.nowMillis());
@@ -62,7 +62,7 @@ final class IndexFetch {
    * @param nestedPath the level of the hits; null for top-level documents
    */
   IndexFetch(
-      SearchJob job,
+      ShardSearchRequest job,
       QueryCompiler compiler,
       HitRanker ranker,
       @Nullable String nestedPath,

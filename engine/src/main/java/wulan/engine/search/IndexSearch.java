@@ -37,7 +37,7 @@ import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.memory.TaskMemory;
 
 /** One search, compiled once for all of a node's shards of one index. Not thread-safe. */
@@ -45,7 +45,7 @@ final class IndexSearch {
   /** Hits of {@code top_hits} up to this size are not worth a further request. */
   private static final long MAX_UNDEFERRED_BYTES = 256 << 10;
 
-  private final SearchJob job;
+  private final ShardSearchRequest job;
   private final SearchBody body;
 
   private final IndexSchema schema;
@@ -62,7 +62,7 @@ final class IndexSearch {
   private long topHitBytes;
 
   /** {@code shard} is any of the index's shards. An invalid query or sort is a 400. */
-  IndexSearch(SearchJob job, Shard shard, IndexSchemas schemas) {
+  IndexSearch(ShardSearchRequest job, Shard shard, IndexSchemas schemas) {
     this.job = job;
     this.body = job.body();
 

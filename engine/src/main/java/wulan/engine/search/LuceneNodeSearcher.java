@@ -19,7 +19,7 @@ import wulan.engine.store.ShardSnapshots;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
@@ -117,8 +117,8 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   }
 
   @Override
-  public PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
-      throws IOException {
+  public PartialResult searchShards(
+      ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) throws IOException {
     return runTask(
         shards,
         checkDeadline,
@@ -137,7 +137,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         });
   }
 
-  private PartialResult searchIndex(SearchJob job, List<Shard> shards) throws IOException {
+  private PartialResult searchIndex(ShardSearchRequest job, List<Shard> shards) throws IOException {
     IndexSearch search = new IndexSearch(job, shards.getFirst(), schemas);
     warmer.recordSearch(shards.getFirst().id().index(), job);
     recordFilters(search, shards);
@@ -160,7 +160,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
 
   @Override
   public List<Hit> fetchHits(
-      SearchJob job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
+      ShardSearchRequest job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
       throws IOException {
     return runTask(
         shards,
@@ -185,7 +185,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
 
   @Override
   public List<Hit> fetchTopHits(
-      SearchJob job, List<Shard> shards, List<DeferredHit> hits, Runnable checkDeadline)
+      ShardSearchRequest job, List<Shard> shards, List<DeferredHit> hits, Runnable checkDeadline)
       throws IOException {
     return runTask(
         shards,
@@ -208,7 +208,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
 
   @Override
   public ScoreStatistics collectStatistics(
-      SearchJob job, List<Shard> shards, Runnable checkDeadline) throws IOException {
+      ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) throws IOException {
     return runTask(
         shards,
         checkDeadline,

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engineapi.search.NodeSearcher;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
@@ -30,13 +30,13 @@ final class SearchWarmer {
 
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(1);
 
-  private record Sample(IndexUuid index, SearchJob job) {}
+  private record Sample(IndexUuid index, ShardSearchRequest job) {}
 
   /** Soft references, because a search can be megabytes long. */
   private final AtomicReferenceArray<@Nullable SoftReference<Sample>> samples =
       new AtomicReferenceArray<>(SAMPLE_COUNT);
 
-  void recordSearch(IndexUuid index, SearchJob job) {
+  void recordSearch(IndexUuid index, ShardSearchRequest job) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     int slot = random.nextInt(SAMPLE_COUNT);
     if (samples.get(slot) == null || random.nextInt(REPLACEMENT_INTERVAL) == 0) {
@@ -46,7 +46,7 @@ final class SearchWarmer {
 
   /** Blocks for at most about a second, and stops at the first search that fails. */
   void warmCopy(NodeSearcher searcher, ShardId shardId, IndexMetadata index) {
-    List<SearchJob> jobs = listJobs(index.uuid());
+    List<ShardSearchRequest> jobs = listJobs(index.uuid());
     NodeSearcher.ShardReader reader = jobs.isEmpty() ? null : searcher.acquireReader(shardId);
     if (reader == null) {
       return;
@@ -61,7 +61,7 @@ final class SearchWarmer {
     List<NodeSearcher.Shard> shards =
         List.of(new NodeSearcher.Shard(0, shardId, index, null, reader));
     try {
-      for (SearchJob job : jobs) {
+      for (ShardSearchRequest job : jobs) {
         searcher.searchShards(job, shards, checkDeadline);
       }
     } catch (IOException | RuntimeException exception) {
@@ -71,8 +71,8 @@ final class SearchWarmer {
     }
   }
 
-  private List<SearchJob> listJobs(IndexUuid index) {
-    List<SearchJob> jobs = new ArrayList<>();
+  private List<ShardSearchRequest> listJobs(IndexUuid index) {
+    List<ShardSearchRequest> jobs = new ArrayList<>();
     for (int slot = 0; slot < SAMPLE_COUNT; slot++) {
       SoftReference<Sample> reference = samples.get(slot);
       Sample sample = reference == null ? null : reference.get();

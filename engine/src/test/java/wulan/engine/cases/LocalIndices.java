@@ -23,7 +23,7 @@ import wulan.engine.store.LuceneStoreProvider;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
 import wulan.rest.admin.SettingsJson;
@@ -115,9 +115,9 @@ public final class LocalIndices implements AutoCloseable {
       SearchBody body = SearchBodyParser.parseBody(json, null, false).body();
       ScoreStatistics statistics =
           usesGlobalStatistics
-              ? searcher.collectStatistics(new SearchJob(body, 0, null), shards, () -> {})
+              ? searcher.collectStatistics(new ShardSearchRequest(body, 0, null), shards, () -> {})
               : null;
-      return createResponse(new SearchJob(body, 0, statistics), shards);
+      return createResponse(new ShardSearchRequest(body, 0, statistics), shards);
     } catch (WulanException exception) {
       ObjectNode response = Json.createObject().put("status", exception.getFailure().status());
       response.putObject("error").put("reason", exception.getFailure().reason());
@@ -135,7 +135,7 @@ public final class LocalIndices implements AutoCloseable {
     provider.close();
   }
 
-  private JsonNode createResponse(SearchJob job, List<Shard> shards) throws IOException {
+  private JsonNode createResponse(ShardSearchRequest job, List<Shard> shards) throws IOException {
     SearchBody body = job.body();
     PartialResult result = searchEachShard(job, shards);
     Hits page = result.hits().sliceHits(body.hits().from(), body.hits().size());
@@ -150,7 +150,7 @@ public final class LocalIndices implements AutoCloseable {
       aggregations = refined;
       result =
           searchEachShard(
-              new SearchJob(body.withAggregations(refined), 0, job.statistics()), shards);
+              new ShardSearchRequest(body.withAggregations(refined), 0, job.statistics()), shards);
     }
     StringWriter text = new StringWriter();
     try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
@@ -167,7 +167,8 @@ public final class LocalIndices implements AutoCloseable {
     return Json.parseJson(text.toString());
   }
 
-  private PartialResult searchEachShard(SearchJob job, List<Shard> shards) throws IOException {
+  private PartialResult searchEachShard(ShardSearchRequest job, List<Shard> shards)
+      throws IOException {
     List<PartialResult> parts = new ArrayList<>();
     for (Shard shard : shards) {
       parts.add(searcher.searchShards(job, List.of(shard), () -> {}));

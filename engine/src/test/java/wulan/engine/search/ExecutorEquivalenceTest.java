@@ -34,7 +34,7 @@ import wulan.engine.store.LuceneStoreProvider;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
 import wulan.rest.aggregation.AggregationWriter;
@@ -174,10 +174,10 @@ class ExecutorEquivalenceTest {
     try {
       ScoreStatistics statistics =
           random.nextInt(6) == 0
-              ? lucene.collectStatistics(new SearchJob(body, 0, null), shards, () -> {})
+              ? lucene.collectStatistics(new ShardSearchRequest(body, 0, null), shards, () -> {})
               : null;
       List<Hit> hits =
-          compareJob(executor, lucene, new SearchJob(body, 0, statistics), shards, json);
+          compareJob(executor, lucene, new ShardSearchRequest(body, 0, statistics), shards, json);
       if (!hits.isEmpty() && body.collapse() == null && body.rescore() == null) {
         Hit last = hits.get(random.nextInt(hits.size()));
         SearchAfter after =
@@ -188,7 +188,7 @@ class ExecutorEquivalenceTest {
             compareJob(
                 executor,
                 lucene,
-                new SearchJob(body.toNextPage(after), 0, statistics),
+                new ShardSearchRequest(body.toNextPage(after), 0, statistics),
                 shards,
                 json + " after " + after);
         if (after.equals(SearchAfter.ofHit(last))) {
@@ -206,7 +206,7 @@ class ExecutorEquivalenceTest {
   private static List<Hit> compareJob(
       LuceneNodeSearcher executor,
       LuceneNodeSearcher lucene,
-      SearchJob job,
+      ShardSearchRequest job,
       List<Shard> shards,
       String description)
       throws IOException {

@@ -16,7 +16,7 @@ import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
 import wulan.runtime.IndexUuid;
@@ -102,7 +102,8 @@ final class SearchedShard implements AutoCloseable {
     SearchBody body = SearchBodyParser.parseBody(Json.parseJson(json), null, false).body();
     Shard shard = new Shard(0, id, index, null, searcher.acquireReader(id));
     try {
-      return searcher.searchShards(new SearchJob(body, 0, null), List.of(shard), checkDeadline);
+      return searcher.searchShards(
+          new ShardSearchRequest(body, 0, null), List.of(shard), checkDeadline);
     } finally {
       shard.reader().releaseReference();
     }

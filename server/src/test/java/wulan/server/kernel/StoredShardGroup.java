@@ -21,7 +21,7 @@ import wulan.engine.search.LuceneNodeSearcher;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.NodeSearcher.Shard;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
 import wulan.runtime.IndexUuid;
@@ -94,10 +94,10 @@ public final class StoredShardGroup implements ShardGroup {
 
   @Override
   public List<Result> runSearches(List<String> bodies) throws IOException {
-    List<SearchJob> jobs = new ArrayList<>();
+    List<ShardSearchRequest> jobs = new ArrayList<>();
     for (String json : bodies) {
       SearchBody body = SearchBodyParser.parseBody(Json.parseJson(json), null, false).body();
-      jobs.add(createRecord(SearchJob.class, Map.of("body", body)));
+      jobs.add(createRecord(ShardSearchRequest.class, Map.of("body", body)));
     }
     List<Shard> shards = new ArrayList<>();
     for (int shard = 0; shard < stores.size(); shard++) {

@@ -12,7 +12,7 @@ import wulan.api.search.Hits;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.engineapi.store.Operation;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
@@ -80,8 +80,8 @@ public final class MemorySearcher implements NodeSearcher {
   }
 
   @Override
-  public PartialResult searchShards(SearchJob job, List<Shard> shards, Runnable checkDeadline)
-      throws IOException {
+  public PartialResult searchShards(
+      ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) throws IOException {
     List<Hit> hits = new ArrayList<>();
     for (Shard shard : shards) {
       checkDeadline.run();
@@ -100,7 +100,7 @@ public final class MemorySearcher implements NodeSearcher {
 
   @Override
   public List<Hit> fetchHits(
-      SearchJob job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
+      ShardSearchRequest job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
       throws IOException {
     engine.throwInjectedFailure();
     List<Hit> fetchedHits = new ArrayList<>();
@@ -128,7 +128,7 @@ public final class MemorySearcher implements NodeSearcher {
 
   @Override
   public ScoreStatistics collectStatistics(
-      SearchJob job, List<Shard> shards, Runnable checkDeadline) {
+      ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) {
     return ScoreStatistics.sumStatistics(List.of());
   }
 }

@@ -34,17 +34,17 @@ import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchServices;
 import wulan.coordinator.search.SearchTask;
 import wulan.coordinator.search.context.SearchContexts;
+import wulan.coordinator.search.protocol.EncodedShardRequest;
 import wulan.coordinator.search.protocol.SearchMessages.CollectStatistics;
 import wulan.coordinator.search.protocol.SearchMessages.FetchRequest;
 import wulan.coordinator.search.protocol.SearchMessages.FetchResponse;
 import wulan.coordinator.search.protocol.SearchMessages.FetchTopHits;
 import wulan.coordinator.search.protocol.SearchMessages.RunQuery;
 import wulan.coordinator.search.protocol.SearchMessages.StatisticsResult;
-import wulan.coordinator.search.protocol.SharedJob;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.FailureKind;
@@ -104,7 +104,7 @@ public final class SearchExecution {
   private final CountingRounds countingRounds = new CountingRounds();
   private final SearchTargets initialTargets;
   private SearchTargets targets;
-  private SearchJob job;
+  private ShardSearchRequest job;
 
   /** The size of {@link #failures} when the counting rounds last restarted. */
   private int restartFailureCount;
@@ -148,7 +148,7 @@ public final class SearchExecution {
                   reduction = null;
                 }));
     this.startNanos = startNanos;
-    this.job = new SearchJob(request.body(), nowMillis, null);
+    this.job = new ShardSearchRequest(request.body(), nowMillis, null);
     this.hashesDoubles = services.format().getVersion() >= 3;
   }
 
@@ -191,7 +191,7 @@ public final class SearchExecution {
       runQuery(targets.shards());
       return;
     }
-    CollectStatistics operation = new CollectStatistics(SharedJob.wrapJob(job));
+    CollectStatistics operation = new CollectStatistics(EncodedShardRequest.wrapJob(job));
     scatterQuery(
         targets.shards(),
         null,
@@ -202,13 +202,13 @@ public final class SearchExecution {
                   parts.stream()
                       .map(part -> ((StatisticsResult) part.result()).statistics())
                       .toList());
-          job = new SearchJob(job.body(), job.nowMillis(), statistics);
+          job = new ShardSearchRequest(job.body(), job.nowMillis(), statistics);
           runQuery(sortShards(parts.stream().flatMap(part -> part.shards().stream())));
         });
   }
 
   private void runQuery(List<SearchTargets.Shard> shards) {
-    SharedJob sharedJob = wrapJob();
+    EncodedShardRequest sharedJob = wrapJob();
     queryStartNanos = lane.scheduler().getNanos();
     pendingRequestCount = 1;
     scatterQuery(
@@ -224,10 +224,10 @@ public final class SearchExecution {
         this::addParts);
   }
 
-  private SharedJob wrapJob() {
+  private EncodedShardRequest wrapJob() {
     List<Aggregation> aggregations =
         new ZeroCountTerms(job.body().aggregations()).listNodeAggregations();
-    return SharedJob.wrapJob(
+    return EncodedShardRequest.wrapJob(
         job.withBody(job.body().withAggregations(aggregations))
             .withOptions(
                 services.format().getVersion() >= DEFERRAL_FORMAT_VERSION

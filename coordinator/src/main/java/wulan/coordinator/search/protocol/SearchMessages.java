@@ -66,10 +66,10 @@ public final class SearchMessages {
   public sealed interface ShardsOperation {}
 
   @TypeId(1)
-  public record RunQuery(SharedJob job, HitQuota quota) implements ShardsOperation {}
+  public record RunQuery(EncodedShardRequest job, HitQuota quota) implements ShardsOperation {}
 
   @TypeId(2)
-  public record CollectStatistics(SharedJob job) implements ShardsOperation {}
+  public record CollectStatistics(EncodedShardRequest job) implements ShardsOperation {}
 
   /**
    * Keeps the latest readers under {@code contextId}. In a request for the readers of that context,

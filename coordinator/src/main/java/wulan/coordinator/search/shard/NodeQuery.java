@@ -15,7 +15,7 @@ import wulan.coordinator.search.protocol.SearchMessages.RunQuery;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.memory.MemoryPool;
@@ -27,7 +27,7 @@ public final class NodeQuery {
    * content.
    */
   public record Outcome(
-      SearchJob job,
+      ShardSearchRequest job,
       EncodedMessage result,
       long resultBytes,
       List<Hit> rankedHits,
@@ -65,7 +65,7 @@ public final class NodeQuery {
     if (taskCount == 1) {
       work.submitTask(
           () -> {
-            SearchJob job = query.job().toJob();
+            ShardSearchRequest job = query.job().toJob();
             return fetchQuota(job, searchShards(job, shards));
           },
           callback);
@@ -101,7 +101,7 @@ public final class NodeQuery {
     }
   }
 
-  private SearchJob applyQuota(SearchJob job) {
+  private ShardSearchRequest applyQuota(ShardSearchRequest job) {
     SearchBody body = job.body();
     HitQuota quota = query.quota();
     return quota.limit() < body.hits().getLimit() || quota.countLimit() < body.totalHitsLimit()
@@ -110,8 +110,8 @@ public final class NodeQuery {
         : job;
   }
 
-  private List<PartialResult> searchShards(SearchJob fullJob, List<Shard> subset) {
-    SearchJob job = applyQuota(fullJob);
+  private List<PartialResult> searchShards(ShardSearchRequest fullJob, List<Shard> subset) {
+    ShardSearchRequest job = applyQuota(fullJob);
     return work.runIsolatingFailures(
         subset,
         !job.body().aggregations().isEmpty(),
@@ -124,8 +124,9 @@ public final class NodeQuery {
         });
   }
 
-  private Outcome fetchQuota(SearchJob fullJob, List<PartialResult> results) throws IOException {
-    SearchJob job = applyQuota(fullJob);
+  private Outcome fetchQuota(ShardSearchRequest fullJob, List<PartialResult> results)
+      throws IOException {
+    ShardSearchRequest job = applyQuota(fullJob);
     HitQuota quota = query.quota();
     PartialResult result = PartialResult.mergeResults(job.body(), results);
     // The fetch can wait for its turn among the long searches.

@@ -7,7 +7,7 @@ import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.coordinator.search.SearchFailures;
 import wulan.engineapi.search.NodeSearcher.Shard;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Nanos;
 import wulan.runtime.memory.MemoryPool;
 import wulan.runtime.task.Scheduler;
@@ -32,7 +32,7 @@ final class PendingFetches {
 
   /** A search result, with one reference to the reader of each of its shards. */
   record Entry(
-      SearchJob job,
+      ShardSearchRequest job,
       List<Shard> shards,
       List<Hit> hits,
       boolean hasDeferredHits,

@@ -15,6 +15,7 @@ import wulan.api.search.Hit;
 import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.SearchLoopView;
 import wulan.coordinator.search.admission.SearchQueue;
+import wulan.coordinator.search.protocol.EncodedShardRequest;
 import wulan.coordinator.search.protocol.SearchMessages;
 import wulan.coordinator.search.protocol.SearchMessages.CollectStatistics;
 import wulan.coordinator.search.protocol.SearchMessages.ContextOpened;
@@ -30,7 +31,6 @@ import wulan.coordinator.search.protocol.SearchMessages.ShardsRequest;
 import wulan.coordinator.search.protocol.SearchMessages.ShardsResponse;
 import wulan.coordinator.search.protocol.SearchMessages.ShardsResult;
 import wulan.coordinator.search.protocol.SearchMessages.StatisticsResult;
-import wulan.coordinator.search.protocol.SharedJob;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
@@ -360,7 +360,7 @@ public final class ShardSearchService {
                     queue.chooseTaskCount(firstIndex, query.job().shapeHash(), shards.size()),
                     Callback.createCallback(
                         outcome -> completeQuery(query, outcome), this::failExecution));
-        case CollectStatistics(SharedJob job) ->
+        case CollectStatistics(EncodedShardRequest job) ->
             work.submitTask(
                 () ->
                     ScoreStatistics.sumStatistics(

@@ -16,22 +16,22 @@ import wulan.runtime.network.Message;
  *     all nodes of the search must do alike
  */
 @TypeId(790)
-public record SearchJob(
+public record ShardSearchRequest(
     SearchBody body,
     long nowMillis,
     @Nullable ScoreStatistics statistics,
     @Since(value = 3, droppable = true) boolean defersTopHits,
     @Since(value = 3, droppable = true) boolean hashesDoubles)
     implements Message {
-  public SearchJob(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics) {
+  public ShardSearchRequest(SearchBody body, long nowMillis, @Nullable ScoreStatistics statistics) {
     this(body, nowMillis, statistics, false, true);
   }
 
-  public SearchJob withOptions(boolean newDefersTopHits, boolean newHashesDoubles) {
-    return new SearchJob(body, nowMillis, statistics, newDefersTopHits, newHashesDoubles);
+  public ShardSearchRequest withOptions(boolean newDefersTopHits, boolean newHashesDoubles) {
+    return new ShardSearchRequest(body, nowMillis, statistics, newDefersTopHits, newHashesDoubles);
   }
 
-  public SearchJob withBody(SearchBody newBody) {
-    return new SearchJob(newBody, nowMillis, statistics, defersTopHits, hashesDoubles);
+  public ShardSearchRequest withBody(SearchBody newBody) {
+    return new ShardSearchRequest(newBody, nowMillis, statistics, defersTopHits, hashesDoubles);
   }
 }

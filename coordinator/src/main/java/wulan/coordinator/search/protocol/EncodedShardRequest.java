@@ -1,7 +1,7 @@
 package wulan.coordinator.search.protocol;
 
 import wulan.coordinator.search.admission.SearchShape;
-import wulan.engineapi.search.SearchJob;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.Since;
@@ -12,18 +12,19 @@ import wulan.runtime.codec.Since;
  *
  * @param shapeHash see {@link SearchShape}
  */
-public record SharedJob(
+public record EncodedShardRequest(
     EncodedMessage encodedJob, @Since(value = 2, droppable = true) int shapeHash) {
   static {
-    MessageTypes.registerTypes(SearchJob.class);
+    MessageTypes.registerTypes(ShardSearchRequest.class);
   }
 
-  public static SharedJob wrapJob(SearchJob job) {
-    return new SharedJob(EncodedMessage.encodeMessage(job), SearchShape.computeHash(job.body()));
+  public static EncodedShardRequest wrapJob(ShardSearchRequest job) {
+    return new EncodedShardRequest(
+        EncodedMessage.encodeMessage(job), SearchShape.computeHash(job.body()));
   }
 
   /** Returns the job, which a receiving node decodes on each call. */
-  public SearchJob toJob() {
-    return encodedJob.decodeMessage(SearchJob.class);
+  public ShardSearchRequest toJob() {
+    return encodedJob.decodeMessage(ShardSearchRequest.class);
   }
 }
