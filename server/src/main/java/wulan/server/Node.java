@@ -61,7 +61,7 @@ public final class Node implements Closeable {
     httpLoops =
         httpThreadCount == 0
             ? runtime.getScheduler(Lane.Kind.SEARCH).getLoop().parent()
-            : EventLoops.createGroup("http", httpThreadCount);
+            : EventLoops.createGroup("http", httpThreadCount, EventLoops.Polling.COALESCED);
     try {
       assembly = new NodeAssembly(runtime, options);
     } catch (IOException | RuntimeException exception) {

@@ -8,12 +8,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Nanos;
 
 /**
  * Makes an event loop poll at most once an interval while the machine is short of CPU, so that each
  * wake-up handles more events. The interval follows the time that the loop's thread waits for a
- * core, and is zero while it hardly waits. See journal/runtime-tuning.md.
+ * core, and is zero while it hardly waits. Only socket events are delayed: a pause ends at the
+ * loop's next timer, and when {@link #wakeup} announces a task. See
+ * journal/runtime-tuning.md.
  */
 final class CoalescingIoHandler implements IoHandler {
   /** Its second field is the nanoseconds that the reading thread has spent in a run queue. */
@@ -30,6 +34,12 @@ final class CoalescingIoHandler implements IoHandler {
   private static final int ITERATIONS_AFTER_EMPTY_PAUSE = 8;
 
   private final IoHandler delegate;
+  private final long maxIntervalNanos;
+  private final LongSupplier runQueueNanos;
+
+  /** The loop's thread while it pauses, or is about to. */
+  private volatile @Nullable Thread pausedThread;
+
   private long intervalNanos;
   private long lastPollNanos = System.nanoTime();
   private long lastSampleNanos = lastPollNanos;
@@ -37,7 +47,14 @@ final class CoalescingIoHandler implements IoHandler {
   private int unpausedIterationCount;
 
   CoalescingIoHandler(IoHandler delegate) {
+    this(delegate, MAX_INTERVAL_NANOS, CoalescingIoHandler::readRunQueueNanos);
+  }
+
+  /** {@code runQueueNanos} returns the total time that the calling thread has waited for a core. */
+  CoalescingIoHandler(IoHandler delegate, long maxIntervalNanos, LongSupplier runQueueNanos) {
     this.delegate = delegate;
+    this.maxIntervalNanos = maxIntervalNanos;
+    this.runQueueNanos = runQueueNanos;
   }
 
   @Override
@@ -55,7 +72,14 @@ final class CoalescingIoHandler implements IoHandler {
       lastPollNanos = nowNanos;
       return delegate.run(context);
     }
-    LockSupport.parkNanos(pauseNanos);
+    // A task that is submitted before this write makes canBlock false, and a later one unparks.
+    pausedThread = Thread.currentThread();
+    if (context.canBlock()) {
+      boolean hasTimer = context.deadlineNanos() != -1;
+      LockSupport.parkNanos(
+          this, hasTimer ? Math.min(pauseNanos, context.delayNanos(nowNanos)) : pauseNanos);
+    }
+    pausedThread = null;
     lastPollNanos = System.nanoTime();
     int eventCount = delegate.run(NonBlockingContext.INSTANCE);
     if (eventCount == 0 && context.canBlock()) {
@@ -85,17 +109,20 @@ final class CoalescingIoHandler implements IoHandler {
     }
   }
 
-  private void updateInterval(long nowNanos) {
-    long waitNanos;
+  private static long readRunQueueNanos() {
     try {
-      waitNanos = Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", -1)[1]);
+      return Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", -1)[1]);
     } catch (IOException _) {
-      waitNanos = sampledWaitNanos; // Without the statistics, the loop polls at once.
+      return 0; // Without the statistics, the loop polls at once.
     }
+  }
+
+  private void updateInterval(long nowNanos) {
+    long waitNanos = Math.max(sampledWaitNanos, runQueueNanos.getAsLong());
     double waitShare = (double) (waitNanos - sampledWaitNanos) / (nowNanos - lastSampleNanos);
     double pressure =
         Math.clamp((waitShare - MIN_WAIT_SHARE) / (MAX_WAIT_SHARE - MIN_WAIT_SHARE), 0, 1);
-    intervalNanos = (intervalNanos + (long) (pressure * MAX_INTERVAL_NANOS)) / 2;
+    intervalNanos = (intervalNanos + (long) (pressure * maxIntervalNanos)) / 2;
     sampledWaitNanos = waitNanos;
     lastSampleNanos = nowNanos;
   }
@@ -122,6 +149,7 @@ final class CoalescingIoHandler implements IoHandler {
 
   @Override
   public void wakeup() {
+    LockSupport.unpark(pausedThread);
     delegate.wakeup();
   }
 

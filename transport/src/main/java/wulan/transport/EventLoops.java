@@ -3,7 +3,6 @@ package wulan.transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -19,22 +18,28 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 
 /** Creates Netty event loops and matching channel types: epoll where available, NIO elsewhere. */
 public final class EventLoops {
+  /** When a loop polls its sockets. Timers and tasks are never delayed. */
+  public enum Polling {
+    /** As soon as a socket is ready, which heartbeats and leases need. */
+    IMMEDIATE,
+    /** Up to 3 ms later while the machine is short of CPU; see {@link CoalescingIoHandler}. */
+    COALESCED
+  }
+
   private static final int MAX_ACCEPTS_PER_ITERATION = 256;
 
   private EventLoops() {}
 
-  public static EventLoopGroup createGroup(String name, int threadCount) {
+  public static EventLoopGroup createGroup(String name, int threadCount, Polling polling) {
     IoHandlerFactory factory =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
 
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(name),
-        executor -> new CoalescingIoHandler(factory.newHandler(executor)));
-  }
-
-  public static EventLoop createLoop(String name) {
-    return createGroup(name, 1).next();
+        polling == Polling.IMMEDIATE
+            ? factory
+            : executor -> new CoalescingIoHandler(factory.newHandler(executor)));
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.task.Scheduler;
+import wulan.transport.EventLoops.Polling;
 
 /** A {@link Scheduler} on the Netty event loop that also serves its lanes' sockets. */
 public final class LoopScheduler implements Scheduler {
@@ -21,9 +22,14 @@ public final class LoopScheduler implements Scheduler {
   private final SplittableRandom random;
   private final AtomicLong startedTaskCount = new AtomicLong();
 
-  /** {@code defectHandler} receives whatever a task or a message handler throws. */
   public LoopScheduler(String threadName, long seed, Consumer<Throwable> defectHandler) {
-    this.loop = EventLoops.createLoop(threadName);
+    this(threadName, Polling.IMMEDIATE, seed, defectHandler);
+  }
+
+  /** {@code defectHandler} receives whatever a task or a message handler throws. */
+  public LoopScheduler(
+      String threadName, Polling polling, long seed, Consumer<Throwable> defectHandler) {
+    this.loop = EventLoops.createGroup(threadName, 1, polling).next();
     this.random = new SplittableRandom(seed);
     this.defectHandler = defectHandler;
   }

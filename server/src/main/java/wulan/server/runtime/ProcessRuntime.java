@@ -32,6 +32,7 @@ import wulan.runtime.task.PriorityExecutor;
 import wulan.runtime.task.Scheduler;
 import wulan.transport.ChannelSecurity;
 import wulan.transport.CrossLoopNetwork;
+import wulan.transport.EventLoops.Polling;
 import wulan.transport.LoopScheduler;
 import wulan.transport.Transport;
 
@@ -70,13 +71,15 @@ public final class ProcessRuntime implements NodeRuntime {
     identity =
         new NodeIdentity(
             dataDirectory.format().getBootRecord().nodeId(), Ids.generateId(random), address);
-    LoopScheduler control = createScheduler("control", random);
-    LoopScheduler data = createScheduler("data", random);
+    LoopScheduler control = createScheduler("control", Polling.IMMEDIATE, random);
+    LoopScheduler data = createScheduler("data", Polling.COALESCED, random);
     schedulers.put(Lane.Kind.CONTROL, control);
-    schedulers.put(Lane.Kind.STATE, masterEligible ? createScheduler("state", random) : control);
+    schedulers.put(
+        Lane.Kind.STATE,
+        masterEligible ? createScheduler("state", Polling.IMMEDIATE, random) : control);
     schedulers.put(Lane.Kind.DATA, data);
-    schedulers.put(Lane.Kind.SEARCH, createScheduler("client", random));
-    schedulers.put(Lane.Kind.RECOVERY, createScheduler("recovery", random));
+    schedulers.put(Lane.Kind.SEARCH, createScheduler("client", Polling.COALESCED, random));
+    schedulers.put(Lane.Kind.RECOVERY, createScheduler("recovery", Polling.COALESCED, random));
     getScheduler(Lane.Kind.RECOVERY)
         .executeTask(
             () -> ThreadPriorities.lowerPriority(ThreadPriorities.RECOVERY_NICE_INCREMENT));
@@ -206,8 +209,9 @@ public final class ProcessRuntime implements NodeRuntime {
     }
   }
 
-  private LoopScheduler createScheduler(String name, SecureRandom random) {
-    LoopScheduler scheduler = new LoopScheduler(name, random.nextLong(), this::handleDefect);
+  private LoopScheduler createScheduler(String name, Polling polling, SecureRandom random) {
+    LoopScheduler scheduler =
+        new LoopScheduler(name, polling, random.nextLong(), this::handleDefect);
     scheduler.executeTask(started::join);
     return scheduler;
   }
