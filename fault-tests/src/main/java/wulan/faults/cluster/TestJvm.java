@@ -39,7 +39,7 @@ public final class TestJvm {
   private static void setOptions(ClusterOptions options, String archiveOption) {
     options.heapSize = "256m";
     options.processorCount = 2;
-    options.javaOptions = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC " + archiveOption;
+    options.javaOptions = "-XX:TieredStopAtLevel=1 " + archiveOption;
     // An archive requires that no directory precedes a jar.
     options.classPath =
         Arrays.stream(options.classPath.split(File.pathSeparator))
