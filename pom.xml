@@ -31,6 +31,7 @@
     <module>server</module>
     <module>simulator</module>
     <module>fault-tests</module>
+    <module>test-runner</module>
   </modules>
 
   <properties>

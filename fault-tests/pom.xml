@@ -21,6 +21,12 @@
       <artifactId>wulan-server</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>wulan</groupId>
+      <artifactId>wulan-server</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

@@ -127,6 +127,22 @@
     <finalName>wulan-server</finalName>
     <plugins>
       <plugin>
+        <!-- The fault tests take their ports from the same allocator. -->
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>wulan/server/PortAllocator.class</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>
         <executions>

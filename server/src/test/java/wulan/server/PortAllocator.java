@@ -15,10 +15,10 @@ import java.util.stream.IntStream;
  * below Linux's ephemeral range, so no outgoing connection takes one. Listening on the first port
  * of a block reserves that block against other test JVMs.
  */
-final class PortAllocator implements AutoCloseable {
+public final class PortAllocator implements AutoCloseable {
   private static final int FIRST_PORT = 20_000;
   private static final int END_PORT = 32_000;
-  private static final int BLOCK_SIZE = 100;
+  private static final int BLOCK_SIZE = 50;
 
   /** Leaves out the blocks that hold the transport ports of others. */
   private static final int[] BLOCK_FIRST_PORTS =
@@ -26,8 +26,8 @@ final class PortAllocator implements AutoCloseable {
           .filter(port -> (port - FIRST_PORT) / TRANSPORT_PORT_OFFSET % 2 == 0)
           .toArray();
 
-  /** A cluster's ports can span the current block and the previous one. */
-  private static final int MAX_RESERVATION_COUNT = 2;
+  /** A cluster's ports can span the current block and the two before it. */
+  private static final int MAX_RESERVATION_COUNT = 3;
 
   private final Deque<ServerSocket> reservations = new ArrayDeque<>();
   private int nextBlockIndex;
@@ -35,7 +35,7 @@ final class PortAllocator implements AutoCloseable {
   private int blockEndPort;
 
   /** Returns the first of {@code count} free ports, whose transport ports are free too. */
-  synchronized int allocateRange(int count) throws IOException {
+  public synchronized int allocateRange(int count) throws IOException {
     while (true) {
       if (nextPort + count > blockEndPort) {
         reserveBlock();

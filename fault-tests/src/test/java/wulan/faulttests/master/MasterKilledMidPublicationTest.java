@@ -22,7 +22,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +53,7 @@ class MasterKilledMidPublicationTest {
   /** The fields that any node has applied, which includes the acknowledged ones. */
   private final Set<String> appliedFields = new HashSet<>();
 
+  private PortBlock ports;
   private Manifest manifest;
   private NodeClient client;
   private List<NodeProcess> dataNodes;
@@ -65,7 +65,8 @@ class MasterKilledMidPublicationTest {
     options.directory = directory;
     options.masterCount = MASTER_COUNT;
     options.dataNodeCount = DATA_NODE_COUNT;
-    options.firstHttpPort = findFreePorts();
+    ports = PortBlock.reservePorts();
+    options.firstHttpPort = ports.firstPort();
 
     manifest = ClusterLauncher.startCluster(options);
     dataNodes = manifest.nodes().subList(MASTER_COUNT, MASTER_COUNT + DATA_NODE_COUNT);
@@ -78,9 +79,12 @@ class MasterKilledMidPublicationTest {
   }
 
   @AfterEach
-  void stopCluster() {
+  void stopCluster() throws Exception {
     if (manifest != null) {
       manifest.killAll();
+    }
+    if (ports != null) {
+      ports.close();
     }
     executor.shutdownNow();
   }
@@ -274,21 +278,5 @@ class MasterKilledMidPublicationTest {
       Thread.sleep(20);
     }
     throw new AssertionError("the condition did not hold within " + TIMEOUT, lastFailure);
-  }
-
-  /**
-   * Returns a port from which the HTTP ports, and the transport ports 500 higher, are free. The
-   * other scenarios run meanwhile, in the blocks before it.
-   */
-  private static int findFreePorts() {
-    int nodeCount = MASTER_COUNT + DATA_NODE_COUNT;
-    return IntStream.iterate(PortBlock.END_PORT, port -> port + nodeCount)
-        .filter(
-            first ->
-                IntStream.range(first, first + nodeCount)
-                    .allMatch(
-                        port -> PortBlock.isPortFree(port) && PortBlock.isPortFree(port + 500)))
-        .findFirst()
-        .orElseThrow();
   }
 }
