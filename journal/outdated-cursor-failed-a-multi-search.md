@@ -11,4 +11,4 @@ A `search_after` with another length than its `sort` was a 400 for the whole req
 
 **Test.** `MultiSearchLookupTest.failsOnlyTheSearchWhoseOptionsConflict`.
 
-**Remaining differences.** An unknown `order` path or highlighter type, empty `ranges`, and `_source` with `stored_fields: _none_` still count as malformed bodies.
+**Later.** Release 0.4.0 extended this to every invalid value.

@@ -1,7 +1,7 @@
 # A repeated first scroll ID can skip a page
 
 **Found by** a code review. [Earlier fixes](outdated-scroll-ids.md) cover every client that sends a later ID, and every loss that a node can observe.
-This remainder is open, because no server can fix it and stay compatible.
+No server can fix this remainder and stay compatible, so release 0.4.0 chose the error.
 
 ## Proof
 
@@ -15,7 +15,7 @@ same bytes from both, so it gives both the same response.
 | the second page | receives that page forever | correct |
 | an error | cannot scroll | correct |
 
-A must work: OpenSearch's REST test `scroll/10_basic.yml` keeps the first ID, and the manual allows it.
+Release 0.3.0 served A: OpenSearch's REST test `scroll/10_basic.yml` keeps the first ID, and its manual allowed it.
 
 ## Rejected signals
 
@@ -28,5 +28,18 @@ A must work: OpenSearch's REST test `scroll/10_basic.yml` keeps the first ID, an
 
 A point in time with `search_after` has no such ambiguity, because each request names its position.
 
-**Test.** `ScrollRetryTest.repeatsTheSecondPageAfterItsResponseWasLostOutsideTheCluster` is B, and is expected to fail.
-`ignoresDelayedRequestsWithTheFirstId` starts with the same calls, and expects the third page.
+## Decision
+
+An export ended normally with 10 of 20 hits, and a wrong answer under default settings is worse than an error that names its remedy. So the first
+ID is a 409 once its page has been delivered, or may have been. The scroll does not move, so a late duplicate of a request harms no client.
+
+| option | verdict |
+|---|---|
+| Return the second page again | A would receive it forever, without an error. |
+| Refuse at once in an unfinalized upgrade | A would fail on upgraded nodes while a master of 0.3.0 still refuses the setting that helps it. |
+| Accept `search.scroll.allow_first_id_reuse` only after the finalization | A would fail between the two requests of the operator. |
+| **Refuse from the finalization on, and accept the setting before it** | Chosen. After a rollback the key stays in the state, where 0.3.0 ignores it. |
+
+**Wrong guess.** I expected only outside scripts to keep the first ID. `HitScroller`, which lists the matches of jobs, did so too, and so did two tests.
+
+**Tests.** `ScrollRetryTest.refusesTheFirstIdAfterItsPageWasDelivered`, and `SearchApiTest.refusesARepeatedFirstScrollIdUnlessTheClusterSettingAllowsIt` and `readsManyScrollPagesInAJob`.

@@ -1,5 +1,7 @@
 package wulan.jobs;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -119,7 +121,11 @@ final class HitScroller {
                 callback.onSuccess(done);
               } else {
                 searches.continueScroll(
-                    scrollId, keepAliveNanos, callback.onResult(this::handlePage));
+                    scrollId,
+                    ContextId.parsePageNumber(requireNonNull(page.contextId())),
+                    keepAliveNanos,
+                    () -> false,
+                    callback.onResult(this::handlePage));
               }
             }));
   }

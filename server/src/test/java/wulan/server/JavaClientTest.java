@@ -26,6 +26,7 @@ import org.opensearch.client.opensearch.core.BulkResponse;
 import org.opensearch.client.opensearch.core.SearchResponse;
 import org.opensearch.client.opensearch.core.UpdateRequest;
 import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.opensearch.core.search.SearchResult;
 import org.opensearch.client.sniff.OpenSearchNodesSniffer;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
@@ -265,15 +266,12 @@ class JavaClientTest {
         client.search(
             search -> search.index(INDEX).size(7).scroll(time -> time.time("1m")), Listing.class);
     List<String> ids = new ArrayList<>();
-    for (List<Hit<Listing>> hits = firstPage.hits().hits(); !hits.isEmpty(); ) {
-      hits.forEach(hit -> ids.add(hit.id()));
-      hits =
-          client
-              .scroll(
-                  scroll -> scroll.scrollId(firstPage.scrollId()).scroll(time -> time.time("1m")),
-                  Listing.class)
-              .hits()
-              .hits();
+    for (SearchResult<Listing> page = firstPage; !page.hits().hits().isEmpty(); ) {
+      page.hits().hits().forEach(hit -> ids.add(hit.id()));
+      String scrollId = page.scrollId();
+      page =
+          client.scroll(
+              scroll -> scroll.scrollId(scrollId).scroll(time -> time.time("1m")), Listing.class);
     }
     assertThat(ids).hasSize(LISTING_COUNT - 1).doesNotHaveDuplicates();
     assertThat(client.clearScroll(clear -> clear.scrollId(firstPage.scrollId())).succeeded())

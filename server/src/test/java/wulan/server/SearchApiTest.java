@@ -184,6 +184,19 @@ class SearchApiTest {
                   .at("/responses/0/status")
                   .asInt())
           .isEqualTo(503);
+
+      damaged.sendExpecting(
+          200,
+          "PUT",
+          "/_cluster/settings",
+          "{'persistent': {'search.default_allow_partial_results': false}}");
+      damaged.sendExpecting(503, "POST", "/single/_search", "{}");
+      damaged.sendExpecting(503, "POST", "/single/_count", "{}");
+      damaged.sendExpecting(200, "POST", "/single/_search?allow_partial_search_results=true", "{}");
+      String searches = "{}\n{}\n{\"allow_partial_search_results\": true}\n{}\n";
+      assertThat(damaged.sendOk("POST", "/single/_msearch", searches).get("responses"))
+          .map(item -> item.get("status").asInt())
+          .containsExactly(503, 200);
     }
   }
 
@@ -199,11 +212,10 @@ class SearchApiTest {
         cluster.sendOk("POST", "/export/_search?scroll=1m&size=50&sort=address:desc", null);
     cluster.sendOk(
         "POST", "/export/_delete_by_query?refresh=true", "{\"query\": {\"term\": {\"price\": 1}}}");
-    String nextPage = "{\"scroll\": \"1m\", \"scroll_id\": " + page.get("_scroll_id") + "}";
     List<String> ids = new ArrayList<>();
     for (int i = 0; !listIds(page).isEmpty(); i++) {
       ids.addAll(listIds(page));
-      page = cluster.sendOk(i % CLUSTER_SIZE, "POST", "/_search/scroll", nextPage);
+      page = cluster.sendOk(i % CLUSTER_SIZE, "POST", "/_search/scroll", formatScroll(page));
     }
     assertThat(ids)
         .isEqualTo(
@@ -214,7 +226,47 @@ class SearchApiTest {
     cluster.sendOk(2, "DELETE", "/_search/point_in_time", "{\"pit_id\": \"" + pointInTime + "\"}");
     cluster.sendOk(2, "DELETE", "/_search/scroll/" + page.get("_scroll_id").asText(), null);
     assertThat(cluster.sendRequest("POST", "/_search", body).status()).isEqualTo(404);
-    assertThat(cluster.sendRequest("POST", "/_search/scroll", nextPage).status()).isEqualTo(404);
+    assertThat(cluster.sendRequest("POST", "/_search/scroll", formatScroll(page)).status())
+        .isEqualTo(404);
+  }
+
+  @Test
+  void refusesARepeatedFirstScrollIdUnlessTheClusterSettingAllowsIt() {
+    createIndex(cluster, "repeated", 1);
+    String firstId =
+        formatScroll(
+            cluster.sendOk("POST", "/repeated/_search?scroll=1m&size=1&sort=address", null));
+    assertThat(listIds(cluster.sendOk("POST", "/_search/scroll", firstId))).containsExactly("1");
+
+    assertThat(
+            cluster
+                .sendExpecting(409, "POST", "/_search/scroll", firstId)
+                .at("/error/reason")
+                .asText())
+        .contains("[_scroll_id] of the latest response", "[search.scroll.allow_first_id_reuse]");
+
+    String settings = "{'transient': {'search.scroll.allow_first_id_reuse': %s}}";
+    cluster.sendExpecting(200, "PUT", "/_cluster/settings", settings.formatted("true"));
+    try {
+      assertThat(listIds(cluster.sendOk("POST", "/_search/scroll", firstId))).containsExactly("2");
+    } finally {
+      cluster.sendExpecting(200, "PUT", "/_cluster/settings", settings.formatted("null"));
+    }
+  }
+
+  @Test
+  void readsManyScrollPagesInAJob() {
+    createIndex(cluster, "paged", 0);
+    cluster.sendExpecting(200, "PUT", "/paged/_settings", "{'max_result_window': 7}");
+    String body =
+        "{'max_docs': 50, 'source': {'index': 'paged', 'sort': 'address', 'size': 5}, 'dest': {'index': 'paged-copy'}}";
+
+    assertThat(cluster.sendExpecting(200, "POST", "/_reindex", body).path("created").asInt())
+        .isEqualTo(50);
+  }
+
+  private static String formatScroll(JsonNode page) {
+    return "{\"scroll\": \"1m\", \"scroll_id\": " + page.get("_scroll_id") + "}";
   }
 
   @Test

@@ -43,6 +43,7 @@ import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
 
 /**
  * Runs the searches that clients send to this node, on the search loop. Callable from any thread.
@@ -143,6 +144,11 @@ public final class SearchCoordinator {
     return lane.scheduler();
   }
 
+  /** Returns the default of {@link SearchRequest#allowPartialResults} for clients' searches. */
+  public boolean allowsPartialResultsByDefault() {
+    return ClusterSettings.DEFAULT_ALLOW_PARTIAL_RESULTS.getValue(clusterView.view().getState());
+  }
+
   /** Throws a 429 if a search of {@code indexExpression} is not worth parsing now. */
   public void precheckSearch(String indexExpression) {
     services.admission().precheckSearch(indexExpression);
@@ -230,14 +236,9 @@ public final class SearchCoordinator {
     return filterParser.apply(filter);
   }
 
-  /** Returns the next page, which has no hits after the last one. A failed page can be retried. */
-  public void continueScroll(ContextId id, long keepAliveNanos, Callback<SearchResponse> callback) {
-    continueScroll(id, 0, keepAliveNanos, () -> false, callback);
-  }
-
   /**
-   * Returns the page after the last one that the client has received, so a failed call can be
-   * repeated. {@code pageNumber} is that of the client's scroll ID.
+   * Returns the page after {@code pageNumber}, which is that of the client's scroll ID. It has no
+   * hits after the last page. A failed call can be repeated.
    */
   public void continueScroll(
       ContextId id,

@@ -8,10 +8,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
 import wulan.coordinator.search.context.ContextId;
+import wulan.coordinator.search.protocol.ContextMessages;
 import wulan.coordinator.search.protocol.SearchMessages;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
@@ -41,6 +41,7 @@ class ScrollRetryTest {
 
   @Test
   void ignoresDelayedRequestsWithTheFirstId() {
+    cluster.allowFirstScrollIdReuse();
     ContextId id = openScroll();
     for (int number = 1; number < 6; number++) {
       assertPage(readPageAfter(id, 0), number);
@@ -52,19 +53,36 @@ class ScrollRetryTest {
 
   @Test
   void failsAClientThatRepeatsTheFirstIdAndThenSendsALaterOne() {
+    cluster.allowFirstScrollIdReuse();
     ContextId id = openScroll();
     readPageAfter(id, 0);
     assertConflict(id, ContextId.parsePageNumber(readPageAfter(id, 0).contextId()));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A retry with the first scroll ID equals the next request of a client that keeps it.",
-      withExceptions = AssertionError.class)
-  void repeatsTheSecondPageAfterItsResponseWasLostOutsideTheCluster() {
+  @ParameterizedTest(name = "delivery reports lost: {0}")
+  @ValueSource(booleans = {false, true})
+  void refusesTheFirstIdAfterItsPageWasDelivered(boolean reportsLost) {
+    cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> !(reportsLost && message instanceof ContextMessages.Delivery));
     ContextId id = openScroll();
-    readPageAfter(id, 0);
+    assertPage(readPageAfter(cluster.nodes.getFirst(), id, 0, false), 1);
+
+    assertConflict(id, 0);
+    assertConflict(id, 0);
+
+    assertPage(readPageAfter(id, 1), 2);
+  }
+
+  @Test
+  void acceptsTheFirstIdAgainAfterItsClientDisconnected() {
+    ContextId id = openScroll();
+    readPageAfter(cluster.nodes.getFirst(), id, 0, true);
+
     assertPage(readPageAfter(id, 0), 1);
+    assertPage(readPageAfter(id, 1), 2);
   }
 
   @ParameterizedTest
@@ -91,7 +109,7 @@ class ScrollRetryTest {
     cluster.simulation.runFor(Nanos.ofMillis(400));
 
     assertPage(readPageAfter(id, pageNumber), pageNumber + 1);
-    assertPage(readPageAfter(id, pageNumber == 0 ? 0 : pageNumber + 1), pageNumber + 2);
+    assertPage(readPageAfter(id, pageNumber + 1), pageNumber + 2);
   }
 
   @Test
@@ -139,12 +157,15 @@ class ScrollRetryTest {
   }
 
   private SearchResponse readPageAfter(ContextId id, long pageNumber) {
-    return cluster
-        .getClientNode()
-        .callCoordinator(
-            (coordinator, callback) ->
-                coordinator.continueScroll(
-                    id, pageNumber, KEEP_ALIVE_NANOS, () -> false, callback));
+    return readPageAfter(cluster.getClientNode(), id, pageNumber, false);
+  }
+
+  private static SearchResponse readPageAfter(
+      Node node, ContextId id, long pageNumber, boolean disconnected) {
+    return node.callCoordinator(
+        (coordinator, callback) ->
+            coordinator.continueScroll(
+                id, pageNumber, KEEP_ALIVE_NANOS, () -> disconnected, callback));
   }
 
   private void assertPage(SearchResponse page, long expectedNumber) {

@@ -437,6 +437,7 @@ class SearchCoordinatorTest {
 
   @Test
   void scrollsThroughEveryHitOnceFromAnyNode() {
+    cluster.allowFirstScrollIdReuse();
     SearchResponse page = openScroll();
     ContextId id = ContextId.parseId(page.contextId());
     List<String> ids = new ArrayList<>();
@@ -456,6 +457,7 @@ class SearchCoordinatorTest {
   @ParameterizedTest(name = "delivery reports lost: {0}")
   @CsvSource({"false", "true"})
   void repeatsAScrollPageThatWasNotDelivered(boolean reportsLost) {
+    cluster.allowFirstScrollIdReuse();
     cluster
         .simulation
         .getNetwork()
@@ -556,6 +558,7 @@ class SearchCoordinatorTest {
 
   private static SearchResponse continueScroll(Node node, ContextId id) {
     return node.callCoordinator(
-        (coordinator, callback) -> coordinator.continueScroll(id, KEEP_ALIVE_NANOS, callback));
+        (coordinator, callback) ->
+            coordinator.continueScroll(id, 0, KEEP_ALIVE_NANOS, () -> false, callback));
   }
 }

@@ -51,6 +51,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.memory.NodeMemory;
 import wulan.runtime.network.Lane;
 import wulan.simulation.SimulatedMachine;
@@ -63,6 +64,7 @@ import wulan.state.StateDelta;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
 import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
 import wulan.state.settings.Settings;
 import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
@@ -358,6 +360,7 @@ final class SimulatedSearchCluster {
                 Settings.EMPTY,
                 Mapping.EMPTY,
                 new TreeMap<>())));
+    applyChange(new StateChange.SetFormatVersion(FormatVersions.getLatest()));
     putShards();
   }
 
@@ -422,6 +425,18 @@ final class SimulatedSearchCluster {
     nodes.set(nodes.indexOf(node), restarted);
     putNode(restarted, state.getNode(node.runtime.getIdentity().id()).name());
     return restarted;
+  }
+
+  /** Sets the cluster setting {@code search.scroll.allow_first_id_reuse}. */
+  void allowFirstScrollIdReuse() {
+    applyChange(
+        new StateChange.PutSettings(
+            new Settings(
+                new TreeMap<>(
+                    Map.of(
+                        ClusterSettings.ALLOW_FIRST_SCROLL_ID_REUSE.key(),
+                        Json.parseJson("true")))),
+            Settings.EMPTY));
   }
 
   void markOffline(Node node) {

@@ -20,6 +20,7 @@ import wulan.api.query.Distances;
 import wulan.api.query.Query;
 import wulan.api.search.SortKey;
 import wulan.dsl.json.JsonOptions;
+import wulan.dsl.json.UnknownNames;
 import wulan.dsl.query.QueryParser;
 import wulan.dsl.search.HitsParser;
 import wulan.runtime.WulanException;
@@ -168,8 +169,9 @@ public final class AggregationParser {
                 Math.min(MAX_PRECISION_THRESHOLD, options.getInt("precision_threshold", 3000, 0)));
           }
           default ->
-              throw WulanException.createParsingError(
-                  "Unknown aggregation type [" + typeName + "]");
+              throw UnknownNames.addUnknownName(
+                  WulanException.createParsingError("Unknown aggregation type [" + typeName + "]"),
+                  typeName);
         };
     options.checkFullyRead();
     return type;

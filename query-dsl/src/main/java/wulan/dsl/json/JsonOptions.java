@@ -249,7 +249,9 @@ public final class JsonOptions {
   /** Throws a 400 that names the first key that has not been read. */
   public void checkFullyRead() {
     if (readKeys.size() < object.size()) {
-      throw createFailure("unknown or unsupported field [" + listUnreadKeys().getFirst() + "]");
+      String key = listUnreadKeys().getFirst();
+      throw UnknownNames.addUnknownName(
+          createFailure("unknown or unsupported field [" + key + "]"), key);
     }
   }
 

@@ -9,6 +9,7 @@ import wulan.api.query.Query;
 import wulan.api.query.ScoreFunction;
 import wulan.api.query.ScoreFunction.Formula;
 import wulan.dsl.json.JsonOptions;
+import wulan.dsl.json.ShardErrors;
 import wulan.runtime.WulanException;
 
 /** Parses {@code function_score}. */
@@ -124,7 +125,11 @@ final class FunctionScoreParser {
             options.findString("offset"),
             decay,
             mode);
-    options.checkFullyRead();
+    try {
+      options.checkFullyRead();
+    } catch (WulanException cause) {
+      throw ShardErrors.wrapCause(cause.getFailure().reason(), cause);
+    }
     return formula;
   }
 }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.dsl.json.JsonOptions;
+import wulan.dsl.json.UnknownNames;
 import wulan.dsl.search.HitsParser;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
@@ -86,7 +87,9 @@ public final class QueryParser {
                       options.getNode("origin"),
                       options.getString("pivot")));
       case "more_like_this" -> parseOptions(type, body, MoreLikeThisParser::parseMoreLikeThis);
-      default -> throw WulanException.createParsingError("unknown query [" + type + "]");
+      default ->
+          throw UnknownNames.addUnknownName(
+              WulanException.createParsingError("unknown query [" + type + "]"), type);
     };
   }
 

@@ -20,6 +20,7 @@ import wulan.dsl.aggregation.AggregationParser;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.json.ShardErrors;
 import wulan.dsl.query.QueryParser;
+import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
@@ -27,6 +28,8 @@ import wulan.runtime.WulanException;
 /** Parses the body of a search. Malformed input is a 400. */
 public final class SearchBodyParser {
   private static final int DEFAULT_TOTAL_HITS_LIMIT = 10_000;
+  private static final String INEXACT_TOTAL_PREFIX =
+      "[rest_total_hits_as_int] cannot be used if the tracking of total hits is not accurate, got ";
 
   /**
    * A body with the parts that address the request.
@@ -145,6 +148,11 @@ public final class SearchBodyParser {
     return Query.Bool.createFiltered(query, slice);
   }
 
+  /** Returns whether {@code failure} refuses a {@code track_total_hits} with {@code exactTotal}. */
+  public static boolean isInexactTotalFailure(Failure failure) {
+    return failure.reason().startsWith(INEXACT_TOTAL_PREFIX);
+  }
+
   private static int parseTotalHitsLimit(JsonOptions options, boolean exactTotal) {
     int limit =
         switch (options.findString("track_total_hits")) {
@@ -157,9 +165,7 @@ public final class SearchBodyParser {
       throw createShardsFailure(
           "[track_total_hits] parameter must be positive or equals to -1, got " + limit);
     } else if (exactTotal && limit != SearchBody.COUNT_ALL && limit != SearchBody.COUNT_NONE) {
-      throw WulanException.createIllegalArgument(
-          "[rest_total_hits_as_int] cannot be used if the tracking of total hits is not accurate, got "
-              + limit);
+      throw WulanException.createIllegalArgument(INEXACT_TOTAL_PREFIX + limit);
     }
     return limit;
   }

@@ -43,7 +43,8 @@ final class CountHandler implements RestHandler {
             SearchParameters.parseScope(request),
             SearchBodyParser.parseBody(json, uriQuery, true).body(),
             SearchRequest.getClientTimeoutNanos(),
-            !SearchResponseWriter.parseParameters(request).hidesFailures(),
+            !SearchResponseWriter.parseParameters(request).hidesFailures()
+                && coordinator.allowsPartialResultsByDefault(),
             false,
             SearchParameters.getSource(request, json));
     SearchParameters.authorizeSearch(request, search.scope(), null, search.body());

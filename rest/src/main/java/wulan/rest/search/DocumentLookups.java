@@ -75,7 +75,6 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
     private final List<LikedItem> itemsWithoutIndex = new ArrayList<>(0);
     private final List<Lookup> lookups = new ArrayList<>(0);
     private @Nullable WulanException failure;
-    private boolean filled;
 
     /** {@code request} names the indices of the search. */
     Search(JsonNode body, RestRequest request) {
@@ -95,9 +94,9 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
       return (long) lookups.size() + itemsWithoutIndex.size();
     }
 
-    /** Returns whether a lookup has failed, or has copied values into the body. */
-    boolean hasLookupOutcome() {
-      return filled || failure != null;
+    /** Returns whether a lookup is malformed or has failed. */
+    boolean hasFailed() {
+      return failure != null;
     }
   }
 
@@ -124,7 +123,11 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
       RestRequest request, List<Search> searches, Supplier<RestHandler.Action> preparer) {
     boolean hasLookups = false;
     for (Search search : searches) {
-      extractLookups(search.body, search, true);
+      try {
+        extractLookups(search.body, search, true);
+      } catch (WulanException failure) {
+        search.failure = failure;
+      }
       hasLookups |= !search.lookups.isEmpty() || !search.itemsWithoutIndex.isEmpty();
     }
     RestHandler.Action action = preparer.get();
@@ -282,11 +285,7 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
     for (JsonNode like :
         JsonOptions.toList(node.path("more_like_this").get("like"), element -> element)) {
       if (like instanceof ObjectNode item && item.has("_id") && !item.has("doc")) {
-        try {
-          extractLikedDocument(item, search);
-        } catch (WulanException failure) {
-          search.failure = failure;
-        }
+        extractLikedDocument(item, search);
       }
     }
     if (node.isArray()) {
@@ -339,7 +338,7 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
         if (search.failure != null || outcome.document() == null) {
           continue;
         }
-        search.filled = true;
+
         valueCount +=
             lookup
                 .filler()

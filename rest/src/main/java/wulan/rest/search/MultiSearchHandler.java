@@ -10,6 +10,7 @@ import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.json.ShardErrors;
+import wulan.dsl.json.UnknownNames;
 import wulan.dsl.search.SearchBodyParser;
 import wulan.dsl.search.SearchBodyParser.ParsedBody;
 import wulan.rest.http.FailureWriter;
@@ -17,6 +18,7 @@ import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Callback;
+import wulan.runtime.FailureKind;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
@@ -49,10 +51,7 @@ final class MultiSearchHandler implements RestHandler {
 
   private record ParsedItem(ParsedBody parsed, SearchRequest search) implements Item {}
 
-  /**
-   * A search whose options conflict, or whose document lookup has failed or has returned values
-   * that its query refuses.
-   */
+  /** A search whose body is invalid, or whose document lookup has failed. */
   private record FailedItem(WulanException failure) implements Item {}
 
   private final SearchCoordinator coordinator;
@@ -106,19 +105,33 @@ final class MultiSearchHandler implements RestHandler {
                         .startSearches(Math.min(concurrency, MAX_CONCURRENT_SEARCHES)));
   }
 
-  /** A malformed body fails the whole request, unless the cause is the outcome of a lookup. */
-  private static Item parseItem(
+  private Item parseItem(
       RestRequest header, DocumentLookups.Search search, SearchResponseWriter writer) {
     try {
       JsonNode body = search.getBody();
       ParsedBody parsed = SearchBodyParser.parseBody(body, null, writer.totalAsInteger());
-      return new ParsedItem(parsed, SearchParameters.parseRequest(header, body, parsed, writer));
+      return new ParsedItem(
+          parsed,
+          SearchParameters.parseRequest(
+              header, body, parsed, writer, coordinator.allowsPartialResultsByDefault()));
     } catch (WulanException failure) {
-      if (search.hasLookupOutcome() || ShardErrors.isShardError(failure)) {
-        return new FailedItem(failure);
+      if (!search.hasFailed() && failsWholeRequest(failure)) {
+        throw failure;
       }
-      throw failure;
+      return new FailedItem(failure);
     }
+  }
+
+  /**
+   * Returns whether the parser's {@code failure} concerns the calling program instead of the values
+   * of one search. OpenSearch fails the whole request in each of these cases too.
+   */
+  private static boolean failsWholeRequest(WulanException failure) {
+    return failure.getKind() != FailureKind.INVALID_REQUEST
+        || failure.hasType("action_request_validation_exception")
+        || SearchBodyParser.isInexactTotalFailure(failure.getFailure())
+        || (UnknownNames.hasUnknownName(failure.getFailure())
+            && !ShardErrors.isShardError(failure));
   }
 
   /** Parses each line; a blank line is an empty object, except at the start and the end. */

@@ -40,7 +40,9 @@ final class SearchHandler implements RestHandler {
     ParsedBody parsed =
         SearchBodyParser.parseBody(
             json, SearchParameters.parseUriQuery(request), writer.totalAsInteger() || scroll);
-    SearchRequest search = SearchParameters.parseRequest(request, json, parsed, writer);
+    SearchRequest search =
+        SearchParameters.parseRequest(
+            request, json, parsed, writer, coordinator.allowsPartialResultsByDefault());
     if (!scroll) {
       if (json.has("slice") && parsed.pointInTimeId() == null) {
         throw SearchBodyParser.createShardsFailure(

@@ -113,7 +113,11 @@ public final class SearchParameters {
 
   /** Combines {@code parsed} with the parameters, and checks the client's access to the indices. */
   static SearchRequest parseRequest(
-      RestRequest request, JsonNode json, ParsedBody parsed, SearchResponseWriter writer) {
+      RestRequest request,
+      JsonNode json,
+      ParsedBody parsed,
+      SearchResponseWriter writer,
+      boolean allowsPartialByDefault) {
     SearchScope scope = parseScope(request);
     ContextId pointInTimeId =
         parsed.pointInTimeId() == null ? null : ContextId.parseId(parsed.pointInTimeId());
@@ -140,7 +144,8 @@ public final class SearchParameters {
         scope,
         parsed.body(),
         parsed.timeoutNanos() > 0 ? parsed.timeoutNanos() : SearchRequest.getClientTimeoutNanos(),
-        request.getBoolean("allow_partial_search_results", true) && !writer.hidesFailures(),
+        request.getBoolean("allow_partial_search_results", allowsPartialByDefault)
+            && !writer.hidesFailures(),
         useGlobalStatistics,
         getSource(request, json));
   }

@@ -7,6 +7,11 @@ package wulan.runtime.codec;
 public enum Feature {
   /** Raft entries, state snapshots and master requests hold a repeated JSON value once. */
   SHARED_VALUES(3),
+  /**
+   * A first scroll ID is refused after its page was delivered. Until the upgrade is finalized, an
+   * operator can still set {@code search.scroll.allow_first_id_reuse} without a failed request.
+   */
+  SINGLE_USE_FIRST_SCROLL_ID(4),
   ;
 
   private final int firstVersion;

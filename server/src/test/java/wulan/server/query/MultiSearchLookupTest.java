@@ -80,6 +80,47 @@ class MultiSearchLookupTest {
         .containsExactly("search_phase_execution_exception", "2 hits");
   }
 
+  /** OpenSearch 3.5 detects each of these errors on its shards. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'aggs':{'a':{'terms':{'field':'title.keyword','order':{'missing':'asc'}}}}}",
+        "{'aggs':{'a':{'range':{'field':'price','ranges':[]}}}}",
+        "{'aggs':{'a':{'composite':{'size':-1,'sources':[{'t':{'terms':{'field':'title.keyword'}}}]}}}}",
+        "{'highlight':{'type':'other','fields':{'title':{}}}}",
+        "{'highlight':{'type':'plain','fragmenter':'other','fields':{'title':{}}}}",
+        "{'_source':true,'stored_fields':'_none_'}",
+        "{'collapse':{}}",
+        "{'sort':[-1]}",
+        "{'query':{'bool':{'should':{'range':{'price':{'gte':[]}}}}}}",
+        "{'query':{'dis_max':{'queries':[{'match_all':{}}],'tie_breaker':-1}}}",
+        "{'query':{'function_score':{'gauss':{'price':{'origin':1,'scale':1,'other':1}}}}}",
+        "{'query':{'range':{'price':{'gte':{'unknown query [':1}}}}}"
+      })
+  void failsOnlyTheSearchWithAnInvalidValue(String body) {
+    assertThat(runSearches("/_msearch", HEADER, "{}", HEADER, body, HEADER, "{}"))
+        .map(outcome -> outcome.endsWith("_exception") ? "failure" : outcome)
+        .containsExactly("2 hits", "failure", "2 hits");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'query':",
+        "{'other':1}",
+        "{'query':{'other':{}}}",
+        "{'query':{'bool':{'must':{'match':{'title':{'query':'a','other':1}}}}}}",
+        "{'aggs':{'a':{'other':{}}}}",
+        "{'sort':['_shard_doc']}",
+        "{'track_total_hits':10}"
+      })
+  void failsTheWholeRequestForAnErrorOfTheCallingProgram(String body) {
+    String lines = String.join("\n", HEADER, "{}", HEADER, body, "").replace('\'', '"');
+
+    assertThat(cluster.sendRequest("POST", "/_msearch?rest_total_hits_as_int", lines).status())
+        .isEqualTo(400);
+  }
+
   @Test
   void readsALikedDocumentFromTheIndexOfItsSearch() {
     assertThat(runSearches("/listings/_msearch", "{}", SIMILAR_LISTINGS)).containsExactly("1 hits");

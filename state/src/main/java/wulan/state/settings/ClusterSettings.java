@@ -108,6 +108,19 @@ public final class ClusterSettings {
       REGISTRY.registerSetting(
           Setting.ofNanos("cluster.fault_detection.slow_node_threshold", "200ms"));
 
+  // Searches.
+  /** The default of the parameter {@code allow_partial_search_results}, also for a count. */
+  public static final Setting<Boolean> DEFAULT_ALLOW_PARTIAL_RESULTS =
+      REGISTRY.registerSetting(ofBoolean("search.default_allow_partial_results", true));
+
+  /**
+   * Lets a client send a scroll's first ID for every page, as OpenSearch does. It is off because a
+   * retry after a lost response then skips a page. Turn it on only for clients that cannot send the
+   * latest ID; see journal/repeated-first-scroll-id.md.
+   */
+  public static final Setting<Boolean> ALLOW_FIRST_SCROLL_ID_REUSE =
+      REGISTRY.registerSetting(ofBoolean("search.scroll.allow_first_id_reuse", false));
+
   // Writes.
   /** The longest time that a small write waits for others to share its fsync; at most 100 ms. */
   public static final Setting<Long> MAX_WRITE_BATCH_DELAY =

@@ -18,11 +18,12 @@ import wulan.coordinator.search.protocol.ContextMessages.Delivery;
 import wulan.coordinator.search.protocol.ContextMessages.DeliveryStatus;
 import wulan.runtime.WulanException;
 import wulan.runtime.network.NodeAddress;
+import wulan.state.settings.ClusterSettings;
 
 /**
  * Which page of a scroll a request gets. Pages are numbered from 0, and a page is the same however
- * often it is searched. A scroll ID with a page number gets the following page, or an error. For a
- * client that keeps sending the first ID, the nodes that forwarded the last page say whether it was
+ * often it is searched. A scroll ID with a page number gets the following page, or an error. The
+ * first ID has no page number, so the nodes that forwarded the last page report whether it was
  * delivered. Search loop only.
  */
 final class ScrollPosition {
@@ -106,17 +107,26 @@ final class ScrollPosition {
 
   /**
    * Returns the page for the first scroll ID, or null if it is unknown whether the client has the
-   * last page. Throws a 409 if the client has used a later ID. The caller has asked the {@linkplain
-   * #listPendingRecipients pending recipients} since the request arrived, so one that is still
-   * pending had not answered the client when the client sent the request.
+   * last page. Throws a 409 if the client has used a later ID, or can have the last page although
+   * not {@code allowsReuse}. The caller has asked the {@linkplain #listPendingRecipients pending
+   * recipients} since the request arrived, so one that is still pending had not answered the client
+   * when the client sent the request.
    *
    * @param arrivalPageNumber {@link #getLastPageNumber} when the request arrived
+   * @param allowsReuse whether the first ID also requests the pages after the second
    */
-  @Nullable Page findPageForFirstId(long arrivalPageNumber) {
+  @Nullable Page findPageForFirstId(long arrivalPageNumber, boolean allowsReuse) {
     if (confirmedPageNumber > 0 || lastPageNumber > arrivalPageNumber + 1) {
       throw createOutdatedFailure();
     } else if (lastPageNumber > arrivalPageNumber || status == DeliveryStatus.LOST) {
       return pagesByNumber.get(lastPageNumber);
+    } else if (lastPageNumber > 0 && !allowsReuse) {
+      throw createConflict(
+          "the first scroll ID was sent again after its page had been returned; send the"
+              + " [_scroll_id] of the latest response, or open the scroll again if that response"
+              + " was lost. For a client that always sends the first ID, set the cluster setting ["
+              + ClusterSettings.ALLOW_FIRST_SCROLL_ID_REUSE.key()
+              + "] to [true]");
     }
     return status == DeliveryStatus.UNKNOWN ? null : pagesByNumber.get(lastPageNumber + 1);
   }

@@ -45,6 +45,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.memory.MemoryPool;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.Lane;
@@ -52,6 +53,7 @@ import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.index.IndexBlock;
+import wulan.state.settings.ClusterSettings;
 
 /**
  * The scrolls and points in time that this node has opened. Each has one reader for every shard, or
@@ -293,7 +295,8 @@ public final class SearchContexts {
         reply.onResult(
             _ -> {
               try {
-                ScrollPosition.Page page = position.findPageForFirstId(arrivalPageNumber);
+                ScrollPosition.Page page =
+                    position.findPageForFirstId(arrivalPageNumber, allowsFirstIdReuse());
                 if (page == null) {
                   // Either page could be wrong.
                   closeContext(getContext(request.id(), true));
@@ -304,6 +307,12 @@ public final class SearchContexts {
                 reply.onFailure(failure);
               }
             }));
+  }
+
+  private boolean allowsFirstIdReuse() {
+    ClusterState state = view.getState();
+    return ClusterSettings.ALLOW_FIRST_SCROLL_ID_REUSE.getValue(state)
+        || !Feature.SINGLE_USE_FIRST_SCROLL_ID.isEnabled(state.formatVersion());
   }
 
   /** Asks the node of each of {@code recipients} whether it has delivered its page. */
