@@ -55,10 +55,10 @@ final class VoterAdmission {
   private static final long POLL_TIMEOUT_NANOS = Nanos.ofSeconds(2);
   private static final long COPY_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
-  /** The log of an earlier format version can name forgotten witnesses, which never answer. */
-  private static final int ALL_WITNESSES_FORMAT_VERSION = 3;
-
-  /** Before that version, a sole voter starts after this timeout, and goes on polling. */
+  /**
+   * A log of format version 1 or 2 can name forgotten witnesses, which never answer. Its sole voter
+   * starts after this timeout, and goes on polling.
+   */
   private static final long SOLE_VOTER_WAIT_NANOS = Nanos.ofSeconds(5);
 
   /**
@@ -438,7 +438,7 @@ final class VoterAdmission {
             + " to show that this disk is current. If one is lost, start a node with an empty"
             + " --data-dir at its address, or run `wulan admin force-master`";
     return missingWitnesses.isEmpty()
-        || (runtime.getFormat().getVersion() < ALL_WITNESSES_FORMAT_VERSION
+        || (!runtime.getFormat().isFinalized()
             && lane.scheduler().getNanos() - startNanos > SOLE_VOTER_WAIT_NANOS);
   }
 

@@ -113,7 +113,6 @@ final class BatchWorker {
             job.parameters()
                 .selectTombstones(
                     job.aliasFilters(),
-                    context.clusterView().getState().formatVersion(),
                     afterSeqNo),
             true);
       } else {
@@ -190,8 +189,7 @@ final class BatchWorker {
           JobItems.convertOperation(
               job,
               operation,
-              operation.seqNo() > stream.startSeqNo()
-                  && context.clusterView().getState().formatVersion() >= 3);
+              operation.seqNo() > stream.startSeqNo());
       if (item == null) {
         return;
       }

@@ -59,9 +59,9 @@ public record JobParameters(
 
   /** Returns what a reindex copies after its documents. Version markers need format version 3. */
   ScanRequest.Tombstones selectTombstones(
-      Map<IndexUuid, Query> aliasFilters, int formatVersion, long afterSeqNo) {
+      Map<IndexUuid, Query> aliasFilters, long afterSeqNo) {
     return new ScanRequest.Tombstones(
-        afterSeqNo, formatVersion >= 3 && excludesDocuments(aliasFilters));
+        afterSeqNo, excludesDocuments(aliasFilters));
   }
 
   boolean selectsBySort() {

@@ -199,7 +199,7 @@ final class JobPlanner {
         context,
         shardId,
         parameters.selectTombstones(
-            aliasFilters, context.clusterView().getState().formatVersion(), afterSeqNo),
+            aliasFilters, afterSeqNo),
         1,
         JobContext.continueWith(
             reply,

@@ -88,21 +88,16 @@ public final class MetadataLimits {
                     .count()
                 > 1;
     long maxBytes = bounded ? limit / 2 : Long.MAX_VALUE;
-    byte[] data = StateDelta.tryEncodeEntry(changes, before.formatVersion(), maxBytes);
+    byte[] data = StateDelta.tryEncodeEntry(changes, before.getEncodingVersion(), maxBytes);
     if (data == null) {
       throw createRefusal(
           "the changed indices must have at most " + maxBytes + " bytes of metadata, half of",
           limit,
-          "; change fewer indices at once"
-              + (before.formatVersion() < FormatVersions.getLatest()
-                  ? ", or run `wulan admin finalize-upgrade`"
-                  : ""));
+          "; change fewer indices at once");
     }
     long newBoundBytes =
         upperBoundBytes < 0 ? -1 : upperBoundBytes + estimateGrowth(changes, after);
-    // Before that version, a cluster that exceeds the default could not raise the limit.
-    if (before.formatVersion() >= ClusterSettings.METADATA_SIZE_FORMAT_VERSION
-        && (newBoundBytes < 0 || newBoundBytes > limit)
+    if ((newBoundBytes < 0 || newBoundBytes > limit)
         && addsDefinitions(request)) {
       newBoundBytes = MetadataSize.estimateState(after);
       long oldBytes = newBoundBytes > limit ? MetadataSize.estimateState(before) : Long.MAX_VALUE;
@@ -175,13 +170,13 @@ public final class MetadataLimits {
   }
 
   private static long estimateRequest(MasterRequest request) {
-    MetadataSize size = new MetadataSize(FormatVersions.getLatest());
+    MetadataSize size = new MetadataSize();
     size.addValue(Message.class, request);
     return size.getByteCount();
   }
 
   private static long estimateGrowth(List<StateChange> changes, ClusterState after) {
-    MetadataSize size = new MetadataSize(after.formatVersion());
+    MetadataSize size = new MetadataSize();
     for (StateChange change : changes) {
       if (change instanceof StateChange.PutFields put) {
         // The index can have shared its previous mapping with others.

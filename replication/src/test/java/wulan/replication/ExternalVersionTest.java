@@ -87,8 +87,6 @@ final class ExternalVersionTest extends WriteTestBase {
 
   @Test
   void eventAboveUnversionedWritesCanBeRepeatedAfterFailover() {
-    fixture.master.commitBatch(builder -> builder.applyChange(new StateChange.SetFormatVersion(3)));
-    fixture.nodes.forEach(node -> node.runtime.getFormat().raiseVersion(1, 3));
     WriteItem event = createRepeatableEvent(11, "sold");
     assertThat(writeItems(createRepeatableEvent(10, "1"), createUpdate("a", "2"), event, event))
         .containsExactly("CREATED 10", "UPDATED 11", "UPDATED 12", "UPDATED 12");

@@ -63,6 +63,7 @@ final class FailoverTest {
   @Test
   void holdsWriteUntilRemovalOfReplicaIsApplied() {
     startShard(2);
+    fixture.assignWitnesses(first, second);
     first.link.setConnected(false);
     fixture.partitionNodes(first, second);
     Reply<WriteResponse.Outcome> write = fixture.startWrite(first, createIndexItem("a", "2"));

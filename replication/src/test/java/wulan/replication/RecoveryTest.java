@@ -263,7 +263,7 @@ final class RecoveryTest {
   @Test
   void shardThatCannotCommitDoesNotPinTheWal() {
     ShardId otherShard = new ShardId(new IndexUuid(8), 0);
-    fixture.createIndex(otherShard, List.of(first));
+    fixture.createIndex(otherShard, List.of(first, fixture.nodes.get(2)));
     fixture.runForMillis(100);
     first.link.setConnected(false);
     fixture.partitionNodes(first, second);

@@ -83,7 +83,7 @@ public final class ScriptedMaster implements MasterContext {
     if (!builder.getChanges().isEmpty()) {
       deltas.add(builder.getChanges());
       StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), builder.getChanges());
-      byte[] entry = StateDelta.encodeEntry(delta.changes(), state.formatVersion());
+      byte[] entry = StateDelta.encodeEntry(delta.changes(), state.getEncodingVersion());
       states.add(
           state.applyDelta(delta, StateDelta.encodeDelta(1, delta.version(), state.hash(), entry)));
     }

@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.state.witness.WalWitnessRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -113,6 +114,12 @@ public final class ShardFixture {
     master.commitBatch(
         builder ->
             builder.applyChange(new StateChange.PutShard(SHARD, getRouting().withCopies(copies))));
+  }
+
+  /** Gives {@code node} WAL witnesses that exclude {@code avoidedNode}, as its primaries would ask. */
+  void assignWitnesses(DataNode node, DataNode avoidedNode) {
+    master.commitBatch(builder -> master.executeRequest(builder, node.runtime.getIdentity(), new WalWitnessRequest.Assign(List.of(avoidedNode.getId()))));
+    runForMillis(100);
   }
 
   void putIndexSetting(String key, Object value) {

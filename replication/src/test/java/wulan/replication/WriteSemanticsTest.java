@@ -1,5 +1,6 @@
 package wulan.replication;
 
+import wulan.state.shard.ChangeInSyncRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.createIndexItem;
 import static wulan.replication.ShardFixture.createItem;
@@ -172,7 +173,7 @@ final class WriteSemanticsTest {
             outcome ->
                 outcome instanceof WriteResponse.NotExecuted(Failure failure)
                     && failure.status() == 429);
-    assertThat(fixture.master.executedRequests).hasSize(1);
+    assertThat(fixture.master.executedRequests).filteredOn(ChangeInSyncRequest.class::isInstance).hasSize(1);
     replica.machine.setDiskStalled(false);
     fixture.assertConverges(List.of(primary, replica));
   }

@@ -88,7 +88,7 @@ final class SnapshotWriter {
         new TreeMap<>(
             Map.of(
                 SHARD.index(),
-                BackupRun.SourceIndex.describeIndex(METADATA, repository.formatVersion())));
+                BackupRun.SourceIndex.describeIndex(METADATA)));
     BackupRun.Snapshot run =
         new BackupRun.Snapshot(
             runId, "snapshot-" + runId, spec, null, startMillis, 1, indices, 0, new TreeMap<>());

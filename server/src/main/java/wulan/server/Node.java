@@ -23,7 +23,6 @@ import wulan.server.security.HandshakeExecutors;
 import wulan.server.security.SecurityDirectory;
 import wulan.transport.ChannelSecurity;
 import wulan.transport.EventLoops;
-import wulan.transport.FirstReleaseProbe;
 import wulan.transport.LoopScheduler;
 
 /** A running node: its runtime, its modules and its two ports. */
@@ -47,7 +46,6 @@ public final class Node implements Closeable {
 
     SecurityDirectory security =
         options.securityDirectory == null ? null : new SecurityDirectory(options.securityDirectory);
-    FirstReleaseCheck.checkNoNodeRuns(options, FirstReleaseProbe::isFirstRelease);
     runtime =
         new ProcessRuntime(
             DataDirectory.openDirectory(options.dataDirectory),

@@ -1,5 +1,6 @@
 package wulan.server;
 
+import wulan.rest.admin.FinalizationGuard;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -81,7 +82,7 @@ final class NodeAssembly implements Closeable {
             ? null
             : new NodeServices.Storage(
                 stores,
-                new SourceProcessor(schemas, runtime.getFormat()::getVersion),
+                new SourceProcessor(schemas),
                 new SourceMatcher(schemas),
                 createSearcher(stores, schemas),
                 ReplicationOptions.createForMemory(memory),
@@ -168,14 +169,15 @@ final class NodeAssembly implements Closeable {
     AdminContext adminContext =
         new AdminContext(runtime, view, masterClient, clusterService::getStats);
     SearchCoordinator searches = services.getSearchCoordinator();
+    RestRouter documentRouter = router.withPrecondition(new FinalizationGuard(runtime.getFormat(), view)::checkFinalized);
     JobRoutes.registerRoutes(
-        router,
+        documentRouter,
         runtime.getLane(Lane.Kind.DATA).scheduler(),
         view,
         services.getJobService(),
         new SearchTaskService(runtime, searches));
     DocumentRoutes.registerRoutes(
-        router,
+        documentRouter,
         runtime,
         view,
         services.getDocumentCoordinator(),
@@ -188,7 +190,7 @@ final class NodeAssembly implements Closeable {
     CatRoutes.registerRoutes(
         router, adminContext, searches, services.getSnapshotService().getClient());
     StatusPageRoutes.registerRoutes(router, adminContext);
-    SearchRoutes.registerRoutes(router, searches, services.getDocumentCoordinator());
+    SearchRoutes.registerRoutes(documentRouter, searches, services.getDocumentCoordinator());
     AnalyzeHandler.registerRoutes(router, runtime, view, new SchemaTextAnalyzer(schemas));
     if (options.securityDirectory != null) {
       new CredentialRoutes(view, masterClient, runtime.getScheduler(Lane.Kind.DATA))

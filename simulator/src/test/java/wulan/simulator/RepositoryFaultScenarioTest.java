@@ -138,7 +138,7 @@ class RepositoryFaultScenarioTest {
     startSnapshot("backups", "first");
     waitUntilIdle();
     StateBuilder unfinalized = new StateBuilder(getState());
-    unfinalized.applyChange(new StateChange.SetFormatVersion(FormatVersions.BASE));
+    unfinalized.applyChange(new StateChange.SetFormatVersion(FormatVersions.MIN_CLUSTER));
 
     List<Failure> failures = startRestore(unfinalized.getState(), "restored");
 

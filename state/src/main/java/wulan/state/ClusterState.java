@@ -79,6 +79,19 @@ public record ClusterState(
           JobTable.EMPTY,
           FormatVersions.BASE);
 
+  /**
+   * Returns whether the cluster comes from a format version below {@link FormatVersions#MIN_CLUSTER}.
+   * It then serves no documents, and its master finalizes the upgrade once nothing blocks that.
+   */
+  public boolean awaitsFinalization() {
+    return clusterUuid != 0 && formatVersion < FormatVersions.MIN_CLUSTER;
+  }
+
+  /** Returns the format version in which the changes of this state are encoded. */
+  public int getEncodingVersion() {
+    return Math.max(formatVersion, FormatVersions.MIN_CLUSTER);
+  }
+
   /** Returns the name that a node needs to join. */
   public String getClusterName() {
     String name = ClusterSettings.CLUSTER_NAME.getValue(this);

@@ -8,7 +8,6 @@ import wulan.runtime.codec.TypeId;
  * that were committed before it was sent, so it is a linearizable read of the cluster state.
  */
 @TypeId(795)
-@Since(ConfirmStateRequest.FORMAT_VERSION)
+@Since(3)
 public record ConfirmStateRequest() implements MasterRequest {
-  public static final int FORMAT_VERSION = 3;
 }

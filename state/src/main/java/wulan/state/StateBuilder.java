@@ -1,5 +1,6 @@
 package wulan.state;
 
+import wulan.runtime.codec.Feature;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -128,7 +129,7 @@ public final class StateBuilder {
   /** Applies and records {@code change}. If it throws, nothing has changed. */
   public void applyChange(StateChange change) {
     if (checkingFormat) {
-      StateDelta.encodeEntry(List.of(change), baseState.formatVersion());
+      StateDelta.encodeEntry(List.of(change), baseState.getEncodingVersion());
     }
     switch (change) {
       case StateChange.SetFormatVersion(int version) -> formatVersion = version;
@@ -291,7 +292,7 @@ public final class StateBuilder {
 
   /** An alias that leaves one index changes for its remaining indices too. */
   private void recordAliasRemoval(String name) {
-    if (formatVersion < 3) {
+    if (!Feature.ALIAS_VERSIONS.isEnabled(formatVersion)) {
       return;
     }
     for (IndexUuid uuid : aliasIndices.getOrDefault(name, TreePSet.empty())) {
@@ -321,7 +322,7 @@ public final class StateBuilder {
                   existing != null && alias.equals(existing.metadata().aliases().get(name))
                       ? existing.aliasVersions().get(name)
                       : Long.valueOf(baseState.version() + 1);
-              if (version != null && formatVersion >= 3) {
+              if (version != null && Feature.ALIAS_VERSIONS.isEnabled(formatVersion)) {
                 versions.put(name, version);
               }
             });

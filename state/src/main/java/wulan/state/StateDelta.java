@@ -66,8 +66,8 @@ public record StateDelta(long term, long version, long previousHash, List<StateC
         StateEncoding.readValue(ENTRY_CODEC, reader, "a cluster state delta").changes());
   }
 
-  /** Returns this delta as a master publishes it in {@link FormatVersions#BASE}. */
+  /** Returns this delta as a master publishes it in {@link FormatVersions#MIN_CLUSTER}. */
   public byte[] toBytes() {
-    return encodeDelta(term, version, previousHash, encodeEntry(changes, FormatVersions.BASE));
+    return encodeDelta(term, version, previousHash, encodeEntry(changes, FormatVersions.MIN_CLUSTER));
   }
 }

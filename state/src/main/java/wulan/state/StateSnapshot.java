@@ -1,5 +1,6 @@
 package wulan.state;
 
+import wulan.runtime.codec.FormatVersions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,7 +98,7 @@ public record StateSnapshot(
   }
 
   public byte[] toBytes() {
-    return StateEncoding.encodeValue(CODEC, this, formatVersion);
+    return StateEncoding.encodeValue(CODEC, this, Math.max(formatVersion, FormatVersions.MIN_CLUSTER));
   }
 
   public ClusterState toState() {

@@ -1,5 +1,6 @@
 package wulan.transport;
 
+import wulan.runtime.Unit;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -63,6 +64,7 @@ final class Connection extends ByteToMessageDecoder {
   private @Nullable Channel channel;
   private @Nullable ChunkFrame incomingChunk;
   private boolean flushScheduled;
+  private boolean oldVersionRefused;
   private boolean closed;
 
   /** {@code destination} is null for an accepted connection, whose peer names its own address. */
@@ -214,7 +216,11 @@ final class Connection extends ByteToMessageDecoder {
   private void handleMessage(NodeIdentity sender, byte[] bytes, int length) {
     BinaryReader reader = new BinaryReader(bytes, 0, length);
     int version = reader.readInt();
-    long formatClusterUuid = version > FormatVersions.BASE ? reader.readFixedLong() : 0;
+    if (version < FormatVersions.MIN_CLUSTER) {
+      refuseOldVersion(sender, version);
+      return;
+    }
+    long formatClusterUuid = reader.readFixedLong();
     int messageOffset = reader.getOffset();
     Message message;
     try {
@@ -249,15 +255,26 @@ final class Connection extends ByteToMessageDecoder {
         });
   }
 
+  /**
+   * Drops a message of a {@code version} below {@link FormatVersions#MIN_CLUSTER}. A node of release
+   * 0.3.0 sends those until a message tells it that its cluster is finalized, so the first one gets
+   * a reply that answers no call.
+   */
+  private void refuseOldVersion(NodeIdentity sender, int version) {
+    if (!oldVersionRefused) {
+      oldVersionRefused = true;
+      LOG.warn("dropping messages of format version {} from {}; unless its cluster has finalized release 0.3.0, stop all nodes and start them on this release", version, sender.address());
+      network.scheduler.runTask(() -> sendMessage(new Rpc.Reply(0, null, null)));
+    }
+  }
+
   private void appendMessage(BinaryWriter writer, Message message) {
     int start = writer.getSize();
     writer.writeFixedInt(0);
     BootRecord boot = network.format.getBootRecord();
     writer.setFormatVersion(boot.formatVersion());
     writer.writeLong(boot.formatVersion());
-    if (boot.formatVersion() > FormatVersions.BASE) {
-      writer.writeFixedLong(boot.formatClusterUuid());
-    }
+    writer.writeFixedLong(boot.formatClusterUuid());
     try {
       MessageTypes.CODEC.writeValue(writer, message);
       if (writer.getSize() - start > MAX_MESSAGE_BYTES) {

@@ -1,5 +1,13 @@
 package wulan.transport;
 
+import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.codec.BinaryWriter;
+import wulan.runtime.codec.BinaryReader;
+import io.netty.buffer.ByteBufUtil;
+import java.io.DataOutputStream;
+import java.io.DataInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -131,6 +139,31 @@ class TransportTest {
                     TIMEOUT_NANOS,
                     Callback.createCallback(result::complete, result::completeExceptionally)));
     return result;
+  }
+
+  @Test
+  void dropsAMessageOfFormatVersion2AndRepliesWithItsOwnVersion() throws IOException {
+    Node node = startNode(findFreeAddress());
+    NodeIdentity oldNode = new NodeIdentity(new NodeId(1), 1, findFreeAddress());
+    BinaryWriter call = new BinaryWriter(FormatVersions.BASE);
+    call.writeLong(FormatVersions.BASE);
+    MessageTypes.CODEC.writeValue(call, new Rpc.Call(7, new Echo("old", new byte[0])));
+
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), node.address.port())) {
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      output.write(ByteBufUtil.getBytes(Preamble.encodePreamble(Preamble.PROTOCOL_VERSION, Lane.Kind.DATA)));
+      for (byte[] frame : List.of(RecordCodec.getCodec(NodeIdentity.class).encodeValue(oldNode), call.toByteArray())) {
+        output.writeInt(frame.length);
+        output.write(frame);
+      }
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      input.skipNBytes(input.readInt());
+      BinaryReader reply = new BinaryReader(input.readNBytes(input.readInt()));
+
+      assertThat(reply.readInt()).isEqualTo(FormatVersions.MIN_CLUSTER);
+      assertThat(reply.readFixedLong()).isZero();
+      assertThat(MessageTypes.CODEC.readLastValue(reply)).isEqualTo(new Rpc.Reply(0, null, null));
+    }
   }
 
   @Test

@@ -41,9 +41,9 @@ class CopiedMasterTest {
   private final ControlPlaneCluster cluster = new ControlPlaneCluster(4, 1, 2, false);
   private final Node master = cluster.masters.getFirst();
 
-  /** A master raises the format version by itself only if its log has no cluster UUID. */
+  /** The log has format version 2, so the master finalizes once all nodes have joined. */
   @BeforeEach
-  void startUnfinalizedCluster() throws IOException {
+  void startUpgradedCluster() throws IOException {
     NodeRuntime runtime = master.machine.startProcess();
     RaftNode raft = new RaftNode(runtime, master.listedMasters, new NoOpListener());
     cluster.runUntil(() -> raft.getStatus().leaderId() != null);
@@ -55,21 +55,11 @@ class CopiedMasterTest {
     master.restartNode();
     cluster.dataNodes.forEach(Node::startNode);
     cluster.awaitConvergence();
-    assertThat(master.getState().formatVersion()).isEqualTo(FormatVersions.BASE);
+    assertThat(master.getState().formatVersion()).isEqualTo(FormatVersions.getLatest());
   }
 
   @Test
   void originalRestartsAfterTheFinalization() {
-    master.submitRequest(new FinalizeUpgradeRequest(), Completion.ACKNOWLEDGED);
-
-    assertOriginalOutlivesItsCopy();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A mark of format version 2 has no address, so the witness stores the copy's marks.",
-      withExceptions = AssertionError.class)
-  void originalRestartsBeforeTheFinalization() {
     assertOriginalOutlivesItsCopy();
   }
 

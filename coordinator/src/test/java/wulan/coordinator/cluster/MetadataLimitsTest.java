@@ -59,7 +59,7 @@ class MetadataLimitsTest {
   }
 
   @Test
-  void boundsTheTotalSizeOnlyIfTheLimitCanBeRaised() {
+  void boundsTheTotalSize() {
     MasterRequest request =
         new CreateIndexRequest(
             new IndexUuid(nextId++),
@@ -69,20 +69,14 @@ class MetadataLimitsTest {
             List.of());
     StateChange change =
         new StateChange.PutIndex(submitRequest(request).getIndex("large").metadata());
-    IntConsumer checkChange =
-        formatVersion -> {
-          StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
-          builder.applyChange(new StateChange.SetFormatVersion(formatVersion));
+StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
           builder.applyChange(
               new StateChange.PutSettings(
                   Settings.EMPTY.withSetting(LIMIT, "1mb"), Settings.EMPTY));
           ClusterState before = builder.getState();
           builder.applyChange(change);
-          new MetadataLimits().checkChanges(request, List.of(change), before, builder.getState());
-        };
-
-    assertThatCode(() -> checkChange.accept(2)).doesNotThrowAnyException();
-    assertThatCode(() -> checkChange.accept(3)).hasMessageContaining(LIMIT);
+          
+assertThatCode(() -> new MetadataLimits().checkChanges(request, List.of(change), before, builder.getState())).hasMessageContaining(LIMIT);
   }
 
   @Test

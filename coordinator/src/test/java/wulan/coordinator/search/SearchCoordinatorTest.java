@@ -299,7 +299,8 @@ class SearchCoordinatorTest {
     SearchResponse response = searchAndCheck();
     assertThat(response.failures()).extracting(ShardFailure::shard).contains(0);
     assertThat(response.timedOut()).isFalse();
-    assertThat(response.tookMillis()).isLessThan(1_700);
+    // The coordinator probes an offline node once, with a timeout of 500 ms.
+    assertThat(response.tookMillis()).isLessThan(1_700 + 500);
   }
 
   @Test

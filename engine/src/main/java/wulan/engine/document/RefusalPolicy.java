@@ -10,12 +10,8 @@ import wulan.runtime.regex.StepBudget;
 interface RefusalPolicy {
   /** Why a value could be skipped. */
   enum Reason {
-    /** The mapping refuses it, and every release skips it when it indexes the source. */
-    REFUSED,
-    /**
-     * The mapping refuses it, and a node without format version 3 would fail to index the source.
-     */
-    REFUSED_SINCE_FORMAT_3,
+    /** The mapping refuses it. */
+ REFUSED,
     /** It would add a field to the mapping. */
     UNMAPPED
   }

@@ -149,7 +149,7 @@ final class SourceParser {
     try {
       segments = FieldNames.splitName(name);
     } catch (WulanException refusal) {
-      if (!isSkipped(Reason.REFUSED_SINCE_FORMAT_3, findContainerOffset())) {
+      if (!isSkipped(Reason.REFUSED, findContainerOffset())) {
         throw refusal;
       }
       parser.skipChildren();
@@ -300,7 +300,7 @@ final class SourceParser {
   private void parseLeaf(SchemaField field, Scope scope) throws IOException {
     long containerOffset = findContainerOffset();
     if (field.getType() == FieldType.ALIAS) {
-      if (!isSkipped(Reason.REFUSED_SINCE_FORMAT_3, containerOffset)) {
+      if (!isSkipped(Reason.REFUSED, containerOffset)) {
         throw MappingErrors.createParsingError(
             "Cannot write to a field alias [" + field.getPath() + "].");
       }
@@ -319,12 +319,8 @@ final class SourceParser {
         parser.skipChildren();
       }
     } catch (WulanException cause) {
-      Reason reason =
-          scalar && field.getType() == FieldType.TEXT
-              ? Reason.REFUSED_SINCE_FORMAT_3
-              : Reason.REFUSED;
       if (!(scalar ? field.ignoreMalformed : field.ignoresObjects)
-          && !isSkipped(reason, containerOffset)) {
+          && !isSkipped(Reason.REFUSED, containerOffset)) {
         throw createValueFailure(field, id, scalar ? parser.getText() : "{...}", cause);
       }
       parser.skipChildren();
@@ -404,7 +400,7 @@ final class SourceParser {
       targetScope = targetScope.parent();
     }
     if (targetScope == null || target.getType().isContainer()) {
-      if (isSkipped(Reason.REFUSED_SINCE_FORMAT_3, NO_CONTAINER)) {
+      if (isSkipped(Reason.REFUSED, NO_CONTAINER)) {
         return;
       }
       throw MappingErrors.createParsingError(

@@ -15,16 +15,9 @@ import wulan.state.index.IndexMetadata;
 /** Validates and merges sources for primaries. Thread-safe. */
 public final class SourceProcessor implements DocumentProcessor {
   private final IndexSchemas schemas;
-  private final IntSupplier formatVersion;
 
-  /** For a cluster of the latest format version. */
   public SourceProcessor(IndexSchemas schemas) {
-    this(schemas, FormatVersions::getLatest);
-  }
-
-  public SourceProcessor(IndexSchemas schemas, IntSupplier formatVersion) {
-    this.schemas = schemas;
-    this.formatVersion = formatVersion;
+ this.schemas = schemas;
   }
 
   @Override
@@ -34,7 +27,7 @@ public final class SourceProcessor implements DocumentProcessor {
       byte[] source,
       Supplier<@Nullable StoredSource> storedSource) {
     return new SourceValidator(schemas.getSchema(index), id, source, storedSource)
-        .validateSource(formatVersion.getAsInt());
+        .validateSource();
   }
 
   @Override

@@ -62,7 +62,7 @@ final class SourceValidator {
   }
 
   /** Returns a mapping patch with the new fields, or null if there are none. Throws a 400. */
-  @Nullable JsonNode validateSource(int formatVersion) {
+  @Nullable JsonNode validateSource() {
     WulanException failure;
     try {
       return validateOnce();
@@ -79,7 +79,7 @@ final class SourceValidator {
       policyFactory =
           () ->
               new StoredValuePolicy(
-                  storedValues, storedSource.mappingVersion(), formatVersion, mapsStoredValues);
+                  storedValues, storedSource.mappingVersion(), mapsStoredValues);
       try {
         return validateOnce();
       } catch (WulanException refusal) {
@@ -93,7 +93,6 @@ final class SourceValidator {
   private final class StoredValuePolicy implements RefusalPolicy {
     private final StoredValueSet storedValues;
     private final long storedMappingVersion;
-    private final int formatVersion;
     private final boolean mapsStoredValues;
     private final StepBudget storedTextBudget;
 
@@ -109,18 +108,11 @@ final class SourceValidator {
     StoredValuePolicy(
         StoredValueSet storedValues,
         long storedMappingVersion,
-        int formatVersion,
         boolean mapsStoredValues) {
       this.storedValues = storedValues;
       this.storedMappingVersion = storedMappingVersion;
-      this.formatVersion = formatVersion;
       this.mapsStoredValues = mapsStoredValues;
-      // Before format version 3, a failing text is refused, so it gets the steps of a copy.
-      storedTextBudget =
-          StepBudget.createShared(
-              formatVersion >= 3
-                  ? StepBudget.Origin.REQUEST
-                  : schema.getAnalyzers().getValidatedTextOrigin());
+storedTextBudget = StepBudget.createShared(StepBudget.Origin.REQUEST);
     }
 
     @Override
@@ -128,7 +120,6 @@ final class SourceValidator {
         throws IOException {
       return switch (reason) {
             case REFUSED -> true;
-            case REFUSED_SINCE_FORMAT_3 -> formatVersion >= 3;
             case UNMAPPED -> !mapsStoredValues;
           }
           && !remappedTextBudget.isExceeded()

@@ -95,7 +95,7 @@ class AnalysisLimitsTest {
                     "1",
                     toBytes(source),
                     () -> new StoredSource(toBytes(source), 1))
-                .validateSource(2))
+                .validateSource())
         .isNull();
   }
 
@@ -118,8 +118,8 @@ class AnalysisLimitsTest {
         addMapping(original, "{'properties':{'note':{'type':'text','copy_to':'title'}}}");
     String source = "{'note':'" + LONG_WORD + "'}";
 
-    validateUnchangedSource(index, "{'note':'sepeda'}", original, 3);
-    assertRefusal(() -> validateUnchangedSource(index, source, original, 3), "steps");
+    validateUnchangedSource(index, "{'note':'sepeda'}", original);
+    assertRefusal(() -> validateUnchangedSource(index, source, original), "steps");
   }
 
   @ParameterizedTest
@@ -137,8 +137,7 @@ class AnalysisLimitsTest {
     String source = "{'title':'x'}";
 
     assertThat(listIndexedTerms(index, source)).containsExactly("x");
-    validateUnchangedSource(index, source, index, 2);
-    validateUnchangedSource(index, source, index, 3);
+    validateUnchangedSource(index, source, index);
     assertRefusal(() -> validateWrite(index, source, "{'title':'xx'}"), "steps");
   }
 
@@ -150,8 +149,7 @@ class AnalysisLimitsTest {
     String source = "{'note':'x'}";
 
     assertThat(listIndexedTerms(index, source)).containsExactly("x");
-    validateUnchangedSource(index, source, original, 2);
-    validateUnchangedSource(index, source, original, 3);
+    validateUnchangedSource(index, source, original);
   }
 
   @Test
@@ -329,10 +327,10 @@ class AnalysisLimitsTest {
 
   /** Validates a write of {@code source}, which was stored with the mapping of {@code original}. */
   private static void validateUnchangedSource(
-      IndexMetadata index, String source, IndexMetadata original, int formatVersion) {
+      IndexMetadata index, String source, IndexMetadata original) {
     StoredSource stored = new StoredSource(toBytes(source), original.mapping().version());
     assertThat(
-            new SourceProcessor(SCHEMAS, () -> formatVersion)
+            new SourceProcessor(SCHEMAS)
                 .validateDocument(index, "1", toBytes(source), () -> stored))
         .isNull();
   }

@@ -22,9 +22,8 @@ import wulan.state.index.IndexMetadata;
 /** No mapping change refuses the update of a status because of a value that is already stored. */
 class LaterMappingTest {
   /**
-   * @param needsFormat3 whether a node of release 0.2.0 could not index the result
    */
-  record Case(String patch, String storedMembers, boolean needsFormat3) {
+  record Case(String patch, String storedMembers) {
     @Override
     public String toString() {
       return patch;
@@ -37,27 +36,24 @@ class LaterMappingTest {
             .mapToObj(key -> "'k" + key + "':1")
             .collect(Collectors.joining(","));
     return Stream.of(
-        new Case("{'properties':{'a':{'type':'alias','path':'status'}}}", "'a':[5,{'b':1}]", true),
-        new Case("{'properties':{'a':{'type':'object'}}}", "'a':{'':'x','size..x':[1]}", true),
-        new Case("{'properties':{'a':{'type':'nested'}}}", "'a':[{'':{'b':1}}]", true),
+        new Case("{'properties':{'a':{'type':'alias','path':'status'}}}", "'a':[5,{'b':1}]"),
+        new Case("{'properties':{'a':{'type':'object'}}}", "'a':{'':'x','size..x':[1]}"),
+        new Case("{'properties':{'a':{'type':'nested'}}}", "'a':[{'':{'b':1}}]"),
         new Case(
             "{'properties':{'a':{'type':'text','analyzer':'keyword'}}}",
-            "'a':'" + "x".repeat(40_000) + "'",
-            true),
-        new Case("{'dynamic':true}", "'a':[42,'XL']", false),
-        new Case("{'dynamic':true}", "'a':[{'b':1},2],'c':[2,{'b':1}]", false),
-        new Case("{'dynamic':true}", manyKeys, false),
-        new Case("{'dynamic':true}", "'a':{" + manyKeys + "}", false),
-        new Case("{'dynamic':true}", "'a':" + "{'b':".repeat(30) + "1" + "}".repeat(30), false),
-        new Case("{'dynamic':'strict_allow_templates'}", "'a':{'b':1}", false),
+            "'a':'" + "x".repeat(40_000) + "'"),
+        new Case("{'dynamic':true}", "'a':[42,'XL']"),
+        new Case("{'dynamic':true}", "'a':[{'b':1},2],'c':[2,{'b':1}]"),
+        new Case("{'dynamic':true}", manyKeys),
+        new Case("{'dynamic':true}", "'a':{" + manyKeys + "}"),
+        new Case("{'dynamic':true}", "'a':" + "{'b':".repeat(30) + "1" + "}".repeat(30)),
+        new Case("{'dynamic':'strict_allow_templates'}", "'a':{'b':1}"),
         new Case(
             "{'dynamic':true,'dynamic_templates':[{'t':{'match':'a','mapping':{'type':'long'}}}]}",
-            "'a':'15.000'",
-            false),
+            "'a':'15.000'"),
         new Case(
             "{'dynamic':true,'dynamic_templates':[{'t':{'match':'a','mapping':{'type':'text','analyzer':'absent'}}}]}",
-            "'a':'x'",
-            false));
+            "'a':'x'"));
   }
 
   @ParameterizedTest
@@ -142,15 +138,5 @@ class LaterMappingTest {
     assertThat(listIndexedTerms(validateWrite(index, stored, updated), updated))
         .containsExactly("sold");
     assertRefusal(() -> validateWrite(index, "{'status':'active'}", updated), "");
-    Runnable writeBeforeFinalization =
-        () ->
-            new SourceProcessor(SCHEMAS, () -> 2)
-                .validateDocument(
-                    index, "1", toBytes(updated), () -> new StoredSource(toBytes(stored), 1));
-    if (testCase.needsFormat3()) {
-      assertRefusal(writeBeforeFinalization::run, "mapper_parsing_exception");
-    } else {
-      writeBeforeFinalization.run();
-    }
   }
 }

@@ -187,8 +187,7 @@ public final class BackupComponent implements MasterComponent {
   /** From now on, a location without a root is a bare mount point and not a new repository. */
   private static void recordRoot(StateBuilder builder, String name) {
     ClusterState state = builder.getState();
-    if (state.formatVersion() >= BackupChange.PutRepository.MIN_ROOT_FORMAT_VERSION
-        && !state.backups().repositoriesWithRoot().contains(name)) {
+    if (!state.backups().repositoriesWithRoot().contains(name)) {
       applyChange(
           builder, new BackupChange.PutRepository(name, state.backups().getRepository(name), true));
     }
@@ -218,8 +217,7 @@ public final class BackupComponent implements MasterComponent {
     }
     changes.addAll(wrapChange(new BackupChange.PutRepository(name, put.definition(), false)));
     if (put.definition() != null
-        && put.definition().needsMarker()
-        && state.formatVersion() >= BackupChange.PutRepository.MIN_ROOT_FORMAT_VERSION) {
+        && put.definition().needsMarker()) {
       changes.addAll(wrapChange(new BackupChange.PutMarker(name)));
     }
     return changes;
@@ -254,7 +252,7 @@ public final class BackupComponent implements MasterComponent {
       startSnapshot(state, start.runId(), start.snapshotName(), policy.spec(), policy.name())
           .forEach(builder::applyChange);
       BackupRun run = builder.getState().backups().runs().get(start.runId());
-      if (run != null && state.formatVersion() >= SnapshotPolicy.MIN_STARTS_FORMAT_VERSION) {
+      if (run != null) {
         policy = policy.addStart(new SnapshotPolicy.Start(run.id(), run.startMillis()));
       }
     } catch (WulanException refusal) {
@@ -299,7 +297,7 @@ public final class BackupComponent implements MasterComponent {
     for (IndexState index : IndexResolver.resolveIndices(state, expression, options)) {
       indices.put(
           index.metadata().uuid(),
-          BackupRun.SourceIndex.describeIndex(index.metadata(), state.formatVersion()));
+          BackupRun.SourceIndex.describeIndex(index.metadata()));
     }
     StagedIndex.listStaged(state).forEach(staged -> indices.remove(staged.getUuid()));
     BackupRun run =
@@ -387,9 +385,6 @@ public final class BackupComponent implements MasterComponent {
   /** Returns the changes that end the pending deletions that {@code isEnded} selects by run ID. */
   private static List<StateChange> endDeletions(
       ClusterState state, String repository, Predicate<Long> isEnded) {
-    if (state.formatVersion() < BackupChange.DropSnapshot.MIN_ENDING_FORMAT_VERSION) {
-      return List.of();
-    }
     return state.backups().listPendingDeletions(repository).stream()
         .filter(isEnded)
         .<StateChange>map(

@@ -70,7 +70,7 @@ final class RestoreStart {
           closed == null ? stored : IndexReplacement.inheritAliases(stored, closed, aliasNames));
     }
     BackupRun.Restore run = start.run();
-    if (closedByRestored.isEmpty() || state.formatVersion() < StagedIndex.MIN_FORMAT_VERSION) {
+    if (closedByRestored.isEmpty()) {
       result.getChanges().forEach(changes::applyChange);
     } else {
       run = stageIndices(changes, start, result.getState(), closedByRestored);
@@ -88,14 +88,7 @@ final class RestoreStart {
     BackupRun.Restore run = start.run();
     for (BackupChange.DropSnapshot drop : state.backups().droppedSnapshots()) {
       RepositoryDefinition definition = state.backups().repositories().get(drop.repository());
-      boolean deleted;
-      if (state.formatVersion() < BackupChange.DropSnapshot.MIN_ENDING_FORMAT_VERSION) {
-        deleted = drop.repository().equals(run.repository());
-      } else if (drop.isPending()) {
-        deleted = definition != null && !definition.isReadOnly();
-      } else {
-        deleted = drop.endVersion() > start.readVersion();
-      }
+boolean deleted = drop.isPending() ? definition != null && !definition.isReadOnly() : drop.endVersion() > start.readVersion();
       if (deleted && drop.runId() == run.snapshotRunId()) {
         throw BackupFailures.createRestoreFailure(
             run.repository(),

@@ -142,7 +142,7 @@ public final class MetadataComponent implements MasterComponent {
             Mapping.EMPTY.mergePatch(request.mapping()),
             aliases,
             // Every node must know the version, and a rollback must remain possible.
-            Math.min(state.formatVersion(), IndexMetadata.LATEST_ANALYSIS_VERSION));
+            Math.min(state.getEncodingVersion(), IndexMetadata.LATEST_ANALYSIS_VERSION));
     IndexValidation.validateChange(validator, null, metadata);
     return metadata;
   }
@@ -174,8 +174,7 @@ public final class MetadataComponent implements MasterComponent {
       MappingUpdate update = updates.get(i);
       long repeatedCount =
           (requireNonNull(useCounts.get(update)) - 1L) * update.changedFields.size();
-      if (repeatedCount > Math.max(MAX_REPEATED_FIELD_COUNT, update.merged.fields().size())
-          && state.formatVersion() >= StateEncoding.SHARING_FORMAT_VERSION) {
+      if (repeatedCount > Math.max(MAX_REPEATED_FIELD_COUNT, update.merged.fields().size())) {
         changes.add(new StateChange.PutIndex(metadata.withMapping(update.merged)));
       } else if (update.merged.version() != metadata.mapping().version()) {
         changes.add(
@@ -247,7 +246,6 @@ public final class MetadataComponent implements MasterComponent {
       ClusterState state, MetadataRequest.UpdateClusterSettings request) {
     for (Settings changes : List.of(request.persistentChanges(), request.transientChanges())) {
       ClusterSettings.REGISTRY.validateSettings(changes);
-      ClusterSettings.checkFormatVersion(changes, state.formatVersion());
     }
     return List.of(
         new StateChange.PutSettings(

@@ -79,8 +79,6 @@ public final class MasterCalls {
       @Since(value = 3, droppable = true) long firstTerm,
       @Since(value = 3, droppable = true) long precedingRequestId)
       implements Request<Outcome> {
-    /** The first format version that has {@link #term}. */
-    public static final int TERM_FORMAT_VERSION = 3;
   }
 
   /** The committed version that holds the outcome, and the handler's refusal if there was one. */

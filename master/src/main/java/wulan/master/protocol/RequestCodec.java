@@ -18,11 +18,10 @@ import wulan.state.encoding.StateEncoding;
  * from bytes, so that it validates what nodes will read, also for a request of its own node.
  */
 public final class RequestCodec {
-  private static final int PACKED_FORMAT_VERSION = 3;
 
   /** A request in {@link StateEncoding}, which holds each repeated value once. */
   @TypeId(540)
-  @Since(PACKED_FORMAT_VERSION)
+  @Since(3)
   record PackedRequest(byte[] data) implements Message {}
 
   static {
@@ -43,7 +42,7 @@ public final class RequestCodec {
     }
     byte[] data = MetadataLimits.encodeBoundedRequest(request, state, formatVersion);
     return EncodedMessage.encodeNow(
-        formatVersion < PACKED_FORMAT_VERSION ? request : new PackedRequest(data),
+        new PackedRequest(data),
         formatVersion,
         data.length + 16);
   }

@@ -1,5 +1,6 @@
 package wulan.master.service;
 
+import wulan.state.UpgradeBlockers;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,39 +22,30 @@ final class FormatUpgrade {
     setVersion(builder, FormatVersions.getLatest());
   }
 
-  /**
-   * Raises the version to that of the newest node. Offline nodes count too, because they could
-   * otherwise return with a release that cannot read what they have missed.
-   */
+  /** Raises the version to that of the newest node, or throws a 400 that names the blockers. */
   static void finalizeUpgrade(StateBuilder builder) {
-    List<NodeInfo> nodes = List.copyOf(builder.getState().nodes().values());
-    int version =
-        nodes.stream()
-            .mapToInt(NodeInfo::maxFormatVersion)
-            .reduce(FormatVersions.getLatest(), Math::max);
-    List<String> olderNodes =
-        nodes.stream()
-            .filter(node -> node.maxFormatVersion() < version)
-            .map(NodeInfo::name)
-            .sorted()
-            .toList();
-    if (version > builder.getState().formatVersion()
-        && (!olderNodes.isEmpty() || version > FormatVersions.getLatest())) {
+    ClusterState state = builder.getState();
+    int version = UpgradeBlockers.findTargetVersion(state);
+    List<String> blockers = UpgradeBlockers.listBlockers(state);
+    if (version > state.formatVersion() && !blockers.isEmpty()) {
       throw WulanException.createIllegalArgument(
-          "cannot finalize format version "
-              + version
-              + ", because the elected master or the nodes "
-              + olderNodes
-              + " last joined with an earlier release; upgrade them, or run `wulan admin forget`");
+          "cannot finalize format version " + version + ", because " + String.join("; and ", blockers));
     }
     setVersion(builder, version);
   }
 
+  /** Finalizes a cluster that {@linkplain ClusterState#awaitsFinalization awaits it}, unless blocked. */
+  static void finalizeRestartedCluster(StateBuilder builder) {
+    if (builder.getBaseState().awaitsFinalization() && UpgradeBlockers.listBlockers(builder.getState()).isEmpty()) {
+      setVersion(builder, FormatVersions.getLatest());
+    }
+  }
+
   static void checkJoin(ClusterState state, NodeInfo node) {
-    if (node.maxFormatVersion() < state.formatVersion()) {
+    int requiredVersion = state.awaitsFinalization() ? FormatVersions.getLatest() : state.formatVersion();
+    if (node.maxFormatVersion() < requiredVersion) {
       throw WulanException.createIllegalArgument(
-          "the cluster has format version "
-              + state.formatVersion()
+          "the cluster has format version " + requiredVersion
               + ", but the release of node ["
               + node.name()
               + "] supports versions up to "

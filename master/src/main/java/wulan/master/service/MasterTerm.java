@@ -162,9 +162,7 @@ final class MasterTerm implements MasterContext {
   void handleSubmit(
       NodeIdentity sender, MasterCalls.Submit submit, Callback<MasterCalls.Outcome> reply) {
     // Another term can have answered the request since an attempt for an earlier term was sent.
-    if (submit.term() != term
-        && (submit.term() != 0
-            || committed.getState().formatVersion() >= MasterCalls.Submit.TERM_FORMAT_VERSION)) {
+    if (submit.term() != term) {
       throw MasterCalls.createRetryFailure(
           "the request names term " + submit.term() + ", but this node leads term " + term);
     }
@@ -391,7 +389,7 @@ final class MasterTerm implements MasterContext {
   private byte @Nullable [] encodeVerifiedEntry(StateBuilder builder) {
     ClusterState state = builder.getBaseState();
     try {
-      byte[] data = StateDelta.encodeEntry(builder.getChanges(), state.formatVersion());
+      byte[] data = StateDelta.encodeEntry(builder.getChanges(), state.getEncodingVersion());
       StateDelta.decodeEntry(data).forEach(new StateBuilder(state)::applyChange);
       return data;
     } catch (RuntimeException | StackOverflowError exception) {
@@ -437,6 +435,7 @@ final class MasterTerm implements MasterContext {
       components.reconcileAll(builder);
     }
     membership.reconcileState(builder);
+    FormatUpgrade.finalizeRestartedCluster(builder);
     batchBytes = 0;
     boolean hasRequests =
         requests.executeBatch(

@@ -53,7 +53,6 @@ final class RoutingRequests {
     }
     TermStart start = request.emptyTermStart();
     if (start != null
-        && state.formatVersion() >= TermStart.MIN_FORMAT_VERSION
         && updated.findSoleInSyncCopy() != null) {
       updated = updated.withEmptyTermStart(start);
     }

@@ -84,7 +84,7 @@ public final class ShardSupervisor implements MasterComponent {
    */
   private static ShardRouting dropOrMarkRetiring(
       ClusterState state, ShardRouting routing, ShardCopy copy) {
-    if (!leavesSoleCopy(state, routing, List.of(copy.nodeId()))) {
+    if (!leavesSoleCopy(routing, List.of(copy.nodeId()))) {
       return RoutingChanges.dropCopy(routing, copy.allocationId());
     }
     ShardCopy retiringCopy = copy.withRetiring(true);
@@ -94,10 +94,8 @@ public final class ShardSupervisor implements MasterComponent {
   }
 
   /** Returns whether dropping the copies on {@code nodeIds} makes the shard depend on witnesses. */
-  private static boolean leavesSoleCopy(
-      ClusterState state, ShardRouting routing, List<NodeId> nodeIds) {
-    return state.formatVersion() >= WalWitnesses.MIN_FORMAT_VERSION
-        && routing.findSoleInSyncCopy() == null
+  private static boolean leavesSoleCopy(ShardRouting routing, List<NodeId> nodeIds) {
+    return routing.findSoleInSyncCopy() == null
         && routing.copies().stream()
                 .filter(copy -> copy.isInSync() && !nodeIds.contains(copy.nodeId()))
                 .count()
@@ -139,7 +137,7 @@ public final class ShardSupervisor implements MasterComponent {
   private void deferUntilRetired(ClusterState state, List<NodeId> nodeIds) {
     List<ShardId> shardIds =
         state.listShardIds().stream()
-            .filter(id -> leavesSoleCopy(state, requireNonNull(state.getShard(id)), nodeIds))
+            .filter(id -> leavesSoleCopy(requireNonNull(state.getShard(id)), nodeIds))
             .toList();
     if (!shardIds.isEmpty()) {
       dirtyShards.addAll(shardIds);
@@ -360,8 +358,7 @@ public final class ShardSupervisor implements MasterComponent {
     } else if (state.mayHaveLostChanges(shardId.index())) {
       updated = RoutingChanges.updateCopy(routing, primary);
     }
-    if (state.formatVersion() >= WalWitnesses.MIN_FORMAT_VERSION
-        && updated.findSoleInSyncCopy() != null
+    if (updated.findSoleInSyncCopy() != null
         && !primary.nodeId().equals(state.masterId())) {
       // Any other process than this one can have died unnoticed.
       updated = RoutingChanges.updateCopy(updated, primary.withUnconfirmed(true));

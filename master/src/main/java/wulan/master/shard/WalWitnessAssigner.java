@@ -34,10 +34,6 @@ public final class WalWitnessAssigner implements MasterComponent {
   @Override
   public void reconcileState(StateBuilder builder) {
     ClusterState state = builder.getState();
-    // The batch that raises the format version is still written in the previous one.
-    if (builder.getBaseState().formatVersion() < WalWitnesses.MIN_FORMAT_VERSION) {
-      return;
-    }
     Set<ShardId> shardIds = new TreeSet<>(scanned ? Set.of() : state.listShardIds());
     scanned = true;
     for (StateChange change : changeCursor.readChanges(builder)) {

@@ -30,7 +30,7 @@ public final class WalWitnessComponent implements MasterComponent {
   @Override
   public boolean executeRequest(StateBuilder builder, NodeIdentity sender, MasterRequest request) {
     NodeInfo node = builder.getState().findProcess(sender);
-    if (node != null && builder.getBaseState().formatVersion() >= WalWitnesses.MIN_FORMAT_VERSION) {
+    if (node != null) {
       switch (request) {
         case WalWitnessRequest.Assign(List<NodeId> avoidedIds) ->
             WalWitnessAssigner.assignWitnesses(

@@ -204,17 +204,6 @@ class BackupComponentTest {
   }
 
   @Test
-  void replacesAClosedIndexAtOnceAndKeepsItsAliasesBeforeAnUpgradeIsFinalized() {
-    setFormatVersion(FormatVersions.BASE);
-    createClosedIndex();
-
-    executeRequest(createRestore(List.of()));
-
-    assertThat(master.getState().indexNames()).isEqualTo(Map.of("cars", RESTORED));
-    assertThat(master.getState().aliasIndices()).containsOnlyKeys("live-alias", "stored-alias");
-  }
-
-  @Test
   void refusesToRemoveAnIndexOfARunningSnapshotByAnAliasAction() {
     master.createIndex("cars", 1, 0);
     startSnapshot();

@@ -240,8 +240,7 @@ public final class InSyncTracker {
             .map(ShardCopy::nodeId)
             .toList();
     if (!removedNodeIds.isEmpty()
-        && removedNodeIds.size() == countInSyncCopies() - 1
-        && context.clusterView.getState().formatVersion() >= WalWitnesses.MIN_FORMAT_VERSION) {
+        && removedNodeIds.size() == countInSyncCopies() - 1) {
       if (!context.walMarks.isEnabled()) {
         submitRequest(new WalWitnessRequest.Assign(removedNodeIds), () -> {});
         return;

@@ -87,14 +87,6 @@ public final class WalMarkWriter {
     return enabled;
   }
 
-  /**
-   * Returns whether a sole in-sync copy needs marks. After a finalization this precedes {@link
-   * #isEnabled} by one state version, for which the marks wait.
-   */
-  boolean isRequired() {
-    return isEnabled() || state.formatVersion() >= WalWitnesses.MIN_FORMAT_VERSION;
-  }
-
   /** Runs {@code action}, never inline, once a quorum has the durable end of the WAL. */
   void awaitMark(Runnable action) {
     requestedPosition = wal.getDurablePosition();

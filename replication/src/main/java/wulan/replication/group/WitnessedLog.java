@@ -25,9 +25,6 @@ final class WitnessedLog {
    */
   long advanceMark() {
     long durableSeqNo = log.getDurableSeqNo();
-    if (!marks.isRequired()) {
-      return durableSeqNo;
-    }
     if (durableSeqNo > requestedSeqNo) {
       requestedSeqNo = durableSeqNo;
       marks.awaitMark(

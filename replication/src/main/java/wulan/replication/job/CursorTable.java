@@ -73,10 +73,10 @@ public final class CursorTable {
   }
 
   /** Makes room for one more cursor in the root, and returns the pages to log for that, by ID. */
-  Map<String, CursorRecord> evictCursors(LongPredicate isRunning, int formatVersion)
+  Map<String, CursorRecord> evictCursors(LongPredicate isRunning)
       throws IOException {
     rootCursors.keySet().removeIf(key -> !isRunning.test(key.jobId()));
-    if (rootCursors.size() < MAX_ROOT_CURSOR_COUNT || formatVersion < 3) {
+    if (rootCursors.size() < MAX_ROOT_CURSOR_COUNT) {
       return Map.of();
     }
     int number = rootCursors.keySet().iterator().next().streamIndex() / STREAMS_PER_PAGE;

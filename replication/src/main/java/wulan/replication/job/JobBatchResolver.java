@@ -117,8 +117,8 @@ public final class JobBatchResolver {
                 null));
     Map<String, String> routingsById = new LinkedHashMap<>();
     table
-        .evictCursors(state.jobs().running()::containsKey, state.formatVersion())
-        .forEach((id, page) -> routingsById.put(id, page.encodeRouting(state.formatVersion())));
+        .evictCursors(state.jobs().running()::containsKey)
+        .forEach((id, page) -> routingsById.put(id, page.encodeRouting(state.getEncodingVersion())));
     resolver.reserveSeqNos(routingsById.size() + 1);
     firstFailure = cursor.failure();
     List<WriteResult> results =
@@ -134,7 +134,7 @@ public final class JobBatchResolver {
                 firstFailure,
                 advance.delays()),
             steps);
-    routingsById.put(CursorRecord.ID, record.encodeRouting(state.formatVersion()));
+    routingsById.put(CursorRecord.ID, record.encodeRouting(state.getEncodingVersion()));
     WriteResult firstResult =
         new WriteResult.Success(
             WriteResult.Kind.NOOP,
@@ -144,7 +144,7 @@ public final class JobBatchResolver {
             0,
             0,
             CURSOR_CODEC.encodeVersioned(
-                record.applySteps(Long.MAX_VALUE).getLast(), state.formatVersion()));
+                record.applySteps(Long.MAX_VALUE).getLast(), state.getEncodingVersion()));
     return new Resolution(results, firstResult, steps.isEmpty() ? Map.of() : routingsById);
   }
 
@@ -224,8 +224,7 @@ public final class JobBatchResolver {
    * Returns the update that stores the newer version on that document meanwhile, or null.
    */
   private @Nullable WriteItem findMarkerUpdate(Job job, WriteItem item) throws IOException {
-    if (state.formatVersion() < 3
-        || !(item.action() instanceof WriteItem.Delete)
+    if (!(item.action() instanceof WriteItem.Delete)
         || !(item.condition() instanceof WriteItem.Copied copied)
         || (copied.mode() != WriteItem.CopyMode.MIRROR
             && copied.mode() != WriteItem.CopyMode.KEEP_NEWER)) {

@@ -258,11 +258,8 @@ public final class Primary {
             }));
   }
 
-  /** Returns -1 in format version 2, in which a first attempt names no commit point. */
   private long findMatchedSeqNo(long allocationId) {
-    return context.clusterView.getState().formatVersion() < 3
-        ? -1
-        : group.inSync.getReplicas().stream()
+    return group.inSync.getReplicas().stream()
             .filter(replica -> replica.allocationId == allocationId)
             .mapToLong(ReplicaProgress::getMatchedSeqNo)
             .max()

@@ -33,7 +33,7 @@ class CursorTableTest {
       assertThat(Set.copyOf(table.listCursors(jobId))).isEqualTo(Set.copyOf(expected.values()));
       assertThat(table.takeCursor(jobId, streamIndex)).isEqualTo(expected.get(streamIndex));
 
-      table.evictCursors(_ -> true, 3).forEach(this::storeRecord);
+      table.evictCursors(_ -> true).forEach(this::storeRecord);
       if (random.nextInt(4) > 0) {
         JobCursor cursor =
             new JobCursor(

@@ -28,14 +28,11 @@ final class LostWalRecordsTest {
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedMachine machine = simulation.addMachine("node");
-  private int formatVersion = 3;
   private NodeLog nodeLog;
   private ShardLog log;
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void earlierRepairDoesNotHideNewCorruption(int version) throws IOException {
-    formatVersion = version;
+  @Test
+  void earlierRepairDoesNotHideNewCorruption() throws IOException {
     openLog();
     appendEntry(1);
     long entryPosition = appendEntry(1);
@@ -62,10 +59,8 @@ final class LostWalRecordsTest {
     assertThat(log.isDamaged()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void detectsThatTheFirstSegmentIsMissing(int version) throws IOException {
-    formatVersion = version;
+  @Test
+  void detectsThatTheFirstSegmentIsMissing() throws IOException {
     openLog();
     appendEntry(1);
     startSegment();
@@ -99,10 +94,8 @@ final class LostWalRecordsTest {
     assertThat(log.isDamaged()).as("after its own repair").isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void detectsAMissingSegmentWhoseEntriesPrecedeTheLastRelease(int version) throws IOException {
-    formatVersion = version;
+  @Test
+  void detectsAMissingSegmentWhoseEntriesPrecedeTheLastRelease() throws IOException {
     openLog();
     appendUnrelatedRecord();
     startSegment();
@@ -120,12 +113,13 @@ final class LostWalRecordsTest {
 
   @Test
   void segmentThatWasReleasedBeforeTheUpgradeIsNotMissing() throws IOException {
-    formatVersion = 2;
     openLog();
     appendUnrelatedRecord();
     startSegment();
-    releaseSegment();
-    formatVersion = 3;
+    // A checkpoint of format version 2 has no position.
+    nodeLog.appendRecord(new WalRecord.Checkpoint(List.of(log.summarizeLog()), WalRecord.Checkpoint.UNKNOWN_POSITION));
+    syncGroup();
+    deleteSegment(1);
     restartNode();
     log.repairLog();
 
@@ -234,8 +228,6 @@ final class LostWalRecordsTest {
 
   private void openLog() throws IOException {
     NodeRuntime runtime = machine.startProcess();
-    runtime.getFormat().raiseVersion(1, formatVersion);
-    assertThat(runtime.getFormat().getVersion()).isEqualTo(formatVersion);
     nodeLog = new NodeLog(runtime, new MemoryStoreProvider(machine, StoreModel.FREE), 1 << 20, 64);
     log = nodeLog.getLog(SHARD_ID);
   }

@@ -171,7 +171,7 @@ public record AdminContext(
    */
   public Health qualifyHealth(Health health) {
     ClusterStats stats = clusterStats.get();
-    if (!stats.leaseValid()) {
+    if (!stats.leaseValid() || clusterView.getState().awaitsFinalization()) {
       return health.addHealth(Health.UNAVAILABLE);
     }
     return stats.voterWaitReason() == null ? health : health.addHealth(Health.DEGRADED);
@@ -239,7 +239,6 @@ public record AdminContext(
 
   /** Submits {@code request}, and once it is committed passes on whether it was acknowledged. */
   public void submitUpdate(MasterRequest request, long timeoutNanos, Callback<Boolean> callback) {
-    AliasCompatibility.checkRequest(request, clusterView.getState().formatVersion());
     masterClient.submitRequest(
         request,
         MasterClient.Completion.ACKNOWLEDGED,

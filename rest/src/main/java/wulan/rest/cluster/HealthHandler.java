@@ -1,5 +1,6 @@
 package wulan.rest.cluster;
 
+import wulan.rest.admin.FinalizationGuard;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -158,6 +159,9 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       json.putArray("waiting_for").addObject().put("reason", context.describeIsolation());
     } else if (health.status() == Health.Status.RED) {
       explainUnavailableShards(json.putArray("waiting_for"), state, indices);
+    }
+    if (state.awaitsFinalization()) {
+      json.withArrayProperty("waiting_for").addObject().put("reason", FinalizationGuard.describeWait(state));
     }
     String voterWaitReason = context.clusterStats().get().voterWaitReason();
     if (voterWaitReason != null) {

@@ -223,6 +223,7 @@ final class HttpExchange {
     format = ResponseFormat.parseFormat(restRequest);
     RestHandler.Action action = handler.prepareAction(restRequest);
     restRequest.checkFullyRead();
+    requireNonNull(route).precondition().run();
     return action;
   }
 

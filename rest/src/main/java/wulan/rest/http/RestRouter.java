@@ -14,7 +14,7 @@ import wulan.runtime.WulanException;
 /** Maps a method and a path to a handler. Routes are registered before the server starts. */
 public final class RestRouter {
   /** A handler with the privilege that it needs on the {@code {index}} of its path. */
-  record Route(RestHandler handler, @Nullable Access access, String path, List<String> template) {}
+  record Route(RestHandler handler, @Nullable Access access, String path, List<String> template, Runnable precondition) {}
 
   private static final class PathNode {
     final Map<String, PathNode> literalChildren = new HashMap<>();
@@ -24,9 +24,27 @@ public final class RestRouter {
 
   private static final Route OPTIONS_ROUTE =
       new Route(
-          _ -> callback -> callback.onSuccess(RestResponse.ofText(200, "")), null, "", List.of());
+          _ -> callback -> callback.onSuccess(RestResponse.ofText(200, "")), null, "", List.of(), () -> {});
 
-  private final PathNode root = new PathNode();
+  private final PathNode root;
+  private final Runnable precondition;
+
+  public RestRouter() {
+    this(new PathNode(), () -> {});
+  }
+
+  private RestRouter(PathNode root, Runnable precondition) {
+    this.root = root;
+    this.precondition = precondition;
+  }
+
+  /**
+   * Returns a view of this router. For each route that is registered through it, {@code check} runs
+   * before the handler, and refuses the request by throwing.
+   */
+  public RestRouter withPrecondition(Runnable check) {
+    return new RestRouter(root, check);
+  }
 
   /**
    * Registers {@code handler} for each of the comma-separated {@code methods} on each of {@code
@@ -50,7 +68,7 @@ public final class RestRouter {
       }
       for (String method : methods.split(",")) {
         Route previous =
-            node.routesByMethod.put(method, new Route(handler, access, path, template));
+            node.routesByMethod.put(method, new Route(handler, access, path, template, precondition));
         Invariants.checkInvariant(previous == null, "%s %s is registered twice", method, path);
       }
     }

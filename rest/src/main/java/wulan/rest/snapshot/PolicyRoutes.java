@@ -43,10 +43,7 @@ record PolicyRoutes(AdminContext context) {
     boolean createOnly = request.getMethod().equals("POST");
     return context.prepareUpdate(
         request,
-        state -> {
-          SnapshotSchedules.checkFormatVersion(policy, state.formatVersion());
-          return new BackupRequest.PutPolicy(context.generateId(), name, policy, createOnly);
-        },
+        _ -> new BackupRequest.PutPolicy(context.generateId(), name, policy, createOnly),
         (_, callback) ->
             callback.onSuccess(
                 RestResponse.ofJson(

@@ -10,8 +10,14 @@ public final class FormatVersions {
   /** The version of release 0.1.0. Its stored records are read, but it is never written or sent. */
   public static final int FIRST = 1;
 
-  /** The version that is written and sent until the cluster has agreed on a later one. */
+  /** The version of release 0.2.0, which stored records keep while they need no later one. */
   public static final int BASE = 2;
+
+  /**
+   * The lowest version in which a node sends messages and writes its logs. Only a cluster that has
+   * finalized this version can be upgraded node by node.
+   */
+  public static final int MIN_CLUSTER = 3;
 
   private FormatVersions() {}
 

@@ -32,21 +32,15 @@ public final class NodeFormat {
     BootRecord previous = file.readRecord();
     BootRecord current =
         previous == null
-            ? new BootRecord(new NodeId(Ids.generateId(random)), 1, FormatVersions.BASE, 0)
+            ? new BootRecord(new NodeId(Ids.generateId(random)), 1, FormatVersions.MIN_CLUSTER, 0)
             : new BootRecord(
                 previous.nodeId(),
                 previous.bootCount() + 1,
-                Math.max(previous.formatVersion(), FormatVersions.BASE),
+                Math.max(previous.formatVersion(), FormatVersions.MIN_CLUSTER),
                 previous.formatClusterUuid());
     file.writeRecord(current, current.formatVersion());
     file.reserveNextWrite();
     return new NodeFormat(file, current);
-  }
-
-  /** Returns whether a release after 0.1.0 has started on {@code disk}. It changes nothing. */
-  public static boolean isConverted(Disk disk) throws IOException {
-    BootRecord record = openFile(disk).readRecord();
-    return record != null && record.formatVersion() >= FormatVersions.BASE;
   }
 
   public BootRecord getBootRecord() {
@@ -55,6 +49,15 @@ public final class NodeFormat {
 
   public int getVersion() {
     return record.formatVersion();
+  }
+
+  /**
+   * Returns whether a cluster has confirmed the version. That is false for a new directory until
+   * its node joins, and for one of a format version below {@link FormatVersions#MIN_CLUSTER} until
+   * its cluster is finalized.
+   */
+  public boolean isFinalized() {
+    return record.formatClusterUuid() != 0;
   }
 
   /** Names the cluster that the data directory belongs to. */
@@ -68,13 +71,17 @@ public final class NodeFormat {
    * each upgrade, and throws if that fails.
    */
   public void raiseVersion(long clusterUuid, int version) {
-    if (version > getVersion() && (boundClusterUuid == 0 || boundClusterUuid == clusterUuid)) {
+    if (isNewVersion(clusterUuid, version) && (boundClusterUuid == 0 || boundClusterUuid == clusterUuid)) {
       storeVersion(clusterUuid, version);
     }
   }
 
+  private boolean isNewVersion(long clusterUuid, int version) {
+    return version > getVersion() || (version == getVersion() && clusterUuid != 0 && !isFinalized());
+  }
+
   private synchronized void storeVersion(long clusterUuid, int version) {
-    if (version <= getVersion()) {
+    if (!isNewVersion(clusterUuid, version)) {
       return;
     }
     try {

@@ -43,17 +43,6 @@ public record DataDirectory(FileDisk disk, NodeFormat format, FileChannel lockCh
     }
   }
 
-  /** Returns false for an absent directory, and for one that only release 0.1.0 has used. */
-  public static boolean isConverted(Path path) {
-    try {
-      return NodeFormat.isConverted(new FileDisk(path));
-    } catch (IOException _) {
-      // A marker that is corrupt or of a newer format needs no conversion, since openDirectory
-      // refuses it.
-      return Files.exists(path.resolve("node"));
-    }
-  }
-
   @Override
   public void close() throws IOException {
     lockChannel.close();

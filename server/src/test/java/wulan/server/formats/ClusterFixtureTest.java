@@ -1,5 +1,6 @@
 package wulan.server.formats;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,6 +25,33 @@ class ClusterFixtureTest {
 
   static Path getArchivePath(String release, String ending) {
     return Path.of("src/test/resources/data-directories", release + "-cluster-" + ending + ".zip");
+  }
+
+  @Test
+  void servesNoDocumentOfAnUnfinalizedReleaseUntilEveryNodeHasJoined() throws Exception {
+    FixtureCluster.extractArchive(getArchivePath("0.2.0", "killed"), directory);
+    JsonNode expected = Json.parseJson(Files.readAllBytes(directory.resolve("expected.json")));
+    try (FixtureCluster cluster =
+        new FixtureCluster(directory, System.getProperty("java.class.path"))) {
+      NodeProcess lateNode = cluster.listNodes().getLast();
+      cluster.startNodesExcept(lateNode);
+
+      JsonNode health = cluster.sendOk("GET", "/_cluster/health", null);
+      assertThat(health.path("status").asText()).isEqualTo("red");
+      assertThat(health.path("waiting_for").toString()).contains("finalized", "[" + lateNode.name() + "]");
+      for (String path : List.of("/_search", "/any/_doc/1")) {
+        NodeClient.Response refusal = cluster.sendRequest("GET", path, null);
+        assertThat(refusal.status()).isEqualTo(503);
+        assertThat(refusal.body().toString()).contains("finalized", lateNode.name());
+      }
+      assertThat(cluster.sendOk("GET", "/_snapshot", null).isObject()).isTrue();
+
+      lateNode.startProcess();
+      cluster.awaitGreenHealth();
+      assertThat(cluster.sendOk("GET", "/_cluster/upgrade", null).path("format_version").asInt())
+          .isEqualTo(FormatVersions.getLatest());
+      checkResponses(cluster, expected);
+    }
   }
 
   @ParameterizedTest(name = "release {0}, {1}")

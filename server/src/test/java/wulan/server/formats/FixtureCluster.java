@@ -95,6 +95,20 @@ public final class FixtureCluster implements AutoCloseable {
     ClusterLauncher.startCluster(options);
     TestCluster.waitUntilStarted(
         listNodes(), () -> client.fetchHealth(listNodes().getFirst()).isPresent());
+    awaitGreenHealth();
+  }
+
+  /** Starts all nodes but {@code excludedNode}, and waits until only that node blocks the finalization. */
+  void startNodesExcept(NodeProcess excludedNode) throws Exception {
+    List<NodeProcess> nodes = listNodes().stream().filter(node -> !node.equals(excludedNode)).toList();
+    for (NodeProcess node : nodes) {
+      node.startProcess();
+    }
+    String blocker = "the nodes [" + excludedNode.name() + "]";
+    TestCluster.waitUntilStarted(nodes, () -> client.fetchHealth(nodes.getFirst()).filter(health -> health.path("waiting_for").toString().contains(blocker)).isPresent());
+  }
+
+  void awaitGreenHealth() throws Exception {
     client.disableDiskWatermarks(listNodes().getFirst().http());
     sendOk("GET", "/_cluster/health?wait_for_status=green&wait_for_nodes=5&timeout=110s", null);
   }

@@ -99,11 +99,8 @@ public final class RepositoryVerifier {
   public void verifyRepository(
       ClusterState state, RepositoryDefinition definition, Callback<List<NodeInfo>> callback) {
     List<NodeInfo> nodes = state.nodes().values().stream().filter(NodeInfo::online).toList();
-    if (definition.isReadOnly() && state.formatVersion() >= 3) {
+    if (definition.isReadOnly()) {
       compareRoots(nodes, definition, 1, callback);
-      return;
-    } else if (definition.isReadOnly()) {
-      verifyNodes(nodes, new VerifyRequest(definition, null), callback);
       return;
     }
     String name = "test-" + Ids.formatId(Ids.generateId(lane.scheduler().getRandom()));

@@ -37,8 +37,6 @@ public final class SnapshotSchedules {
   private static final Pattern SUNDAY_RANGE_START =
       Pattern.compile("\\bSUN-(?!SUN|7)", Pattern.CASE_INSENSITIVE);
 
-  /** A master of release 0.2.0 cannot parse such a range, and would take no snapshot. */
-  private static final int MIN_SUNDAY_RANGE_FORMAT_VERSION = 3;
 
   private static final DateTimeFormatter NAME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd-HHmmss", Locale.ROOT);
@@ -52,20 +50,6 @@ public final class SnapshotSchedules {
   private static final int MAX_AGED_COUNT = 2;
 
   private SnapshotSchedules() {}
-
-  /**
-   * Throws a 400 unless every master of a cluster with {@code formatVersion} can parse the
-   * schedule.
-   */
-  public static void checkFormatVersion(SnapshotPolicy policy, int formatVersion) {
-    if (formatVersion < MIN_SUNDAY_RANGE_FORMAT_VERSION
-        && SUNDAY_RANGE_START.matcher(policy.cron()).find()) {
-      throw FormatVersions.createNotFinalizedError(
-          "a cron range that starts with [SUN] instead of [0]",
-          MIN_SUNDAY_RANGE_FORMAT_VERSION,
-          formatVersion);
-    }
-  }
 
   /** Returns the first scheduled time after the last start, or throws a 400 if there is none. */
   public static long computeNextStartMillis(SnapshotPolicy policy) {

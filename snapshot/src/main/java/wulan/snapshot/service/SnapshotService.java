@@ -247,10 +247,6 @@ public final class SnapshotService {
       Set<Long> runIds,
       long timeoutNanos,
       Callback<Unit> callback) {
-    if (runtime.getFormat().getVersion() < BackupChange.DropSnapshot.MIN_ENDING_FORMAT_VERSION) {
-      callback.onSuccess(Unit.INSTANCE);
-      return;
-    }
     masterClient.submitRequest(
         new BackupRequest.EndDeletions(definition.name(), runIds.stream().sorted().toList()),
         MasterClient.Completion.APPLIED_LOCALLY,

@@ -93,7 +93,6 @@ final class SnapshotSupervisor {
   private final Set<String> deferredRepositories = new HashSet<>();
   private final Set<RepositoryDefinition> probedRepositories = new HashSet<>();
   private List<BackupChange.DropSnapshot> knownDrops = List.of();
-  private int knownFormatVersion;
   private boolean elected;
   private boolean scheduling;
   private boolean recordingFingerprint;
@@ -138,11 +137,9 @@ final class SnapshotSupervisor {
       runStates.clear();
       return;
     } else if (!wasElected
-        || backups.droppedSnapshots() != knownDrops
-        || state.formatVersion() != knownFormatVersion) {
+        || backups.droppedSnapshots() != knownDrops) {
       // The node that asked for a deletion can fail before it has changed the repository.
       knownDrops = backups.droppedSnapshots();
-      knownFormatVersion = state.formatVersion();
       dirtyRepositories.addAll(backups.repositories().keySet());
     }
     for (Long runId : List.copyOf(runStates.keySet())) {
@@ -172,15 +169,13 @@ final class SnapshotSupervisor {
       }
     }
     cleanDirtyRepositories(state);
-    if (state.formatVersion() >= BackupChange.PutRepository.MIN_ROOT_FORMAT_VERSION) {
       backups.repositories().values().stream()
           .filter(definition -> !backups.repositoriesWithRoot().contains(definition.name()))
           .forEach(this::probeRoot);
-    }
   }
 
   private void recordFingerprint(ClusterState state) {
-    if (!recordingFingerprint && state.formatVersion() >= SnapshotOwner.MIN_FORMAT_VERSION) {
+    if (!recordingFingerprint) {
       recordingFingerprint = true;
       submitRequest(
           new BackupRequest.RecordFingerprint(fingerprint),

@@ -41,15 +41,6 @@ class SnapshotSchedulesTest {
     assertThat(daysOfMonth).hasToString(expectedDaysOfMonth);
   }
 
-  @Test
-  void refusesARangeFromSundayUntilFinalization() {
-    SnapshotSchedules.checkFormatVersion(createPolicy("0-SAT", 0), 2);
-    SnapshotSchedules.checkFormatVersion(createPolicy("SUN-SAT", 0), 3);
-
-    assertThatThrownBy(() -> SnapshotSchedules.checkFormatVersion(createPolicy("SUN-SAT", 0), 2))
-        .hasMessageContaining("finalize-upgrade");
-  }
-
   private static SnapshotPolicy createPolicy(String daysOfWeek, long lastStartMillis) {
     SnapshotSpec spec =
         new SnapshotSpec("backups", List.of(), false, false, true, Json.createObject());

@@ -13,7 +13,6 @@ public sealed interface BackupChange {
   record PutRepository(
       String name, @Nullable RepositoryDefinition definition, @Since(3) boolean hasRoot)
       implements BackupChange {
-    public static final int MIN_ROOT_FORMAT_VERSION = 3;
   }
 
   /** Records that the latest registration of {@code repository} has written a marker into it. */
@@ -45,8 +44,6 @@ public sealed interface BackupChange {
   @TypeId(6)
   record DropSnapshot(String repository, long runId, @Since(3) long endVersion)
       implements BackupChange {
-    /** In an earlier format version, a deletion stays pending for as long as it is recorded. */
-    public static final int MIN_ENDING_FORMAT_VERSION = 3;
 
     public boolean isPending() {
       return endVersion == 0;

@@ -125,14 +125,14 @@ public sealed interface BackupRun {
       SortedMap<String, Alias> aliases,
       @Since(3) @Nullable Settings blocks)
       implements RunIndex {
-    public static SourceIndex describeIndex(IndexMetadata index, int formatVersion) {
+    public static SourceIndex describeIndex(IndexMetadata index) {
       SortedMap<String, JsonNode> blocks = new TreeMap<>(index.settings().values());
       blocks.keySet().removeIf(key -> !key.startsWith(IndexBlock.KEY_PREFIX));
       return new SourceIndex(
           index.name(),
           index.shardCount(),
           index.aliases(),
-          formatVersion < 3 ? null : new Settings(blocks));
+          new Settings(blocks));
     }
 
     /** Returns {@code current} with the aliases and the blocks of the start. */

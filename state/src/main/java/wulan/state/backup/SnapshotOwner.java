@@ -13,7 +13,6 @@ import wulan.state.ClusterState;
  * @param fingerprints for each master, a hash of its address and the identity of its directory
  */
 public record SnapshotOwner(long id, SortedMap<NodeId, Long> fingerprints) {
-  public static final int MIN_FORMAT_VERSION = 3;
 
   static final SnapshotOwner INITIAL = new SnapshotOwner(0, new TreeMap<>());
 

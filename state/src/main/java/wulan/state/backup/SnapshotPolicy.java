@@ -28,7 +28,6 @@ public record SnapshotPolicy(
     long lastStartMillis,
     @Nullable String lastFailure,
     @Since(3) List<Start> starts) {
-  public static final int MIN_STARTS_FORMAT_VERSION = 3;
   private static final int MAX_START_COUNT = 1024;
 
   /** The start of a scheduled snapshot. One with the run ID 0 marks when the recording began. */

@@ -19,8 +19,6 @@ import wulan.state.index.IndexState;
  */
 public record StagedIndex(
     BackupRun.Restore run, IndexState index, BackupRun.Replacement replacement) {
-  /** In an earlier format version, a restore deletes the closed index when it starts. */
-  public static final int MIN_FORMAT_VERSION = 3;
 
   public static String formatName(IndexUuid uuid) {
     return ".restore-" + uuid;

@@ -1,5 +1,6 @@
 package wulan.state.encoding;
 
+import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -27,21 +28,18 @@ public final class MetadataSize {
   /** The ratio for the definition of a field, whose strings and maps dominate outside JSON. */
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 8;
 
-  private final boolean repeatsValues;
   private final BinaryWriter writer = new BinaryWriter(FormatVersions.getLatest());
-  private final IdentityHashMap<Object, Integer> encodedSizes = new IdentityHashMap<>();
+  private final Set<Object> countedValues = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<String> digests = new HashSet<>();
   private long byteCount;
 
-  /** {@code formatVersion} decides whether an encoding repeats equal values. */
-  public MetadataSize(int formatVersion) {
-    repeatsValues = formatVersion < SharedValueWriter.FORMAT_VERSION;
+  public MetadataSize() {
     writer.setSharedValues((_, codec, value) -> addShareable(codec, value));
   }
 
   /** Returns the size of all that clients define in {@code state}, except the jobs. */
   public static long estimateState(ClusterState state) {
-    MetadataSize size = new MetadataSize(state.formatVersion());
+    MetadataSize size = new MetadataSize();
     state.indices().values().forEach(index -> size.addValue(IndexMetadata.class, index.metadata()));
     state.templates().values().forEach(template -> size.addValue(Template.class, template));
     state
@@ -72,22 +70,20 @@ public final class MetadataSize {
   }
 
   private void addShareable(Codec<Object> codec, Object value) {
-    Integer encodedSize = encodedSizes.get(value);
-    if (encodedSize != null) {
-      byteCount += repeatsValues ? encodedSize : 0;
-    } else if (value instanceof JsonNode tree) {
+    if (countedValues.contains(value)) {
+      return;
+    }
+    if (value instanceof JsonNode tree) {
       byte[] bytes = Json.toBytes(tree);
       boolean shared = bytes.length >= JsonInterner.MIN_SHARED_BYTES;
       if (shared) {
-        encodedSizes.put(tree, bytes.length);
+        countedValues.add(tree);
       }
       if (!shared || digests.add(JsonInterner.computeDigest(bytes))) {
         byteCount += Json.estimateBytes(tree) + bytes.length;
-      } else if (repeatsValues) {
-        byteCount += bytes.length;
       }
     } else {
-      encodedSizes.put(value, 0); // A snapshot of any format version holds a mapping once.
+      countedValues.add(value);
       codec.writeValue(writer, value);
     }
   }

@@ -1,5 +1,6 @@
 package wulan.state.encoding;
 
+import wulan.runtime.codec.Feature;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -16,9 +17,6 @@ import wulan.runtime.codec.SharedValues;
  * order in which values end.
  */
 final class SharedValueWriter implements SharedValues.Writer {
-  /** Earlier format versions repeat each value, and have no varint. */
-  static final int FORMAT_VERSION = 3;
-
   static final int UNSHARED = 0;
   static final int SHARED = 1;
   static final int FIRST_ORDINAL = 2;
@@ -37,7 +35,7 @@ final class SharedValueWriter implements SharedValues.Writer {
   public void writeValue(BinaryWriter writer, Codec<Object> codec, Object value) {
     if (writer.getSize() > maxBytes) {
       return;
-    } else if (writer.getFormatVersion() < FORMAT_VERSION) {
+    } else if (!Feature.SHARED_VALUES.isEnabled(writer.getFormatVersion())) {
       codec.writeValue(writer, value);
       return;
     }

@@ -1,5 +1,6 @@
 package wulan.state.encoding;
 
+import wulan.runtime.codec.Feature;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -15,9 +16,6 @@ import wulan.runtime.codec.UnsupportedFormatException;
  * Repeated values are written once; see {@link SharedValueWriter}.
  */
 public final class StateEncoding {
-  /** The first format version that encodes a repeated value once. */
-  public static final int SHARING_FORMAT_VERSION = SharedValueWriter.FORMAT_VERSION;
-
   private StateEncoding() {}
 
   public static <T> byte[] encodeValue(Codec<T> codec, T value, int formatVersion) {
@@ -41,7 +39,7 @@ public final class StateEncoding {
     reader.setFormatVersion(
         reader.peekLong() < 0 ? -reader.readInt() : FormatVersions.FIRST, subject);
     reader.setSharedValues(
-        new SharedValueReader(reader.getFormatVersion() >= SharedValueWriter.FORMAT_VERSION));
+        new SharedValueReader(Feature.SHARED_VALUES.isEnabled(reader.getFormatVersion())));
     return codec.readLastValue(reader);
   }
 }

@@ -29,9 +29,6 @@ public final class ClusterSettings {
   public static final Setting<Integer> MAX_SHARDS_PER_NODE =
       REGISTRY.registerSetting(ofInt("cluster.max_shards_per_node", 1000, 1));
 
-  /** The first format version with {@link #MAX_METADATA_SIZE}. */
-  public static final int METADATA_SIZE_FORMAT_VERSION = 3;
-
   private static final String MAX_METADATA_SIZE_KEY = "cluster.max_metadata_size";
 
   /** Bounds {@link MetadataSize#estimateState}. It is absolute, because heaps can differ. */
@@ -164,18 +161,6 @@ public final class ClusterSettings {
   /** Sets the limits of this process to their values in {@code state}. */
   public static void applyLimits(ClusterState state) {
     Limit.listLimits().forEach(limit -> limit.setValue(toSetting(limit).getValue(state)));
-  }
-
-  /**
-   * Throws a 400 if {@code changes} set a key that an earlier release of {@code formatVersion} does
-   * not know, and could not reset after a rollback.
-   */
-  public static void checkFormatVersion(Settings changes, int formatVersion) {
-    JsonNode value = changes.values().get(MAX_METADATA_SIZE_KEY);
-    if (value != null && !value.isNull() && formatVersion < METADATA_SIZE_FORMAT_VERSION) {
-      throw FormatVersions.createNotFinalizedError(
-          "[" + MAX_METADATA_SIZE_KEY + "]", METADATA_SIZE_FORMAT_VERSION, formatVersion);
-    }
   }
 
   /** The minimum leaves room for the request that restores the default. */

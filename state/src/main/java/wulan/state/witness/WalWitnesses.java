@@ -18,7 +18,6 @@ import wulan.state.node.NodeInfo;
  * @param walPosition covers the operations that were committed without these witnesses
  */
 public record WalWitnesses(long bootId, long version, long walPosition, List<NodeId> nodeIds) {
-  public static final int MIN_FORMAT_VERSION = 3;
 
   private static final int MAX_NODE_COUNT = 3;
 

@@ -66,8 +66,7 @@ public final class OfflinePeers {
   public Status checkStatus(SearchPeer peer) {
     NodeInfo node = clusterView.getState().findProcess(peer.getNode().identity());
     if (node == null
-        || node.cleanShutdown() != null
-        || runtime.getFormat().getVersion() < ConfirmStateRequest.FORMAT_VERSION) {
+        || node.cleanShutdown() != null) {
       return Status.UNREACHABLE;
     }
     Entry entry = getEntry(node);
