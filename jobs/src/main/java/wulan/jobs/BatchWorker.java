@@ -109,12 +109,7 @@ final class BatchWorker {
         copyOperations(
             new ScanRequest.Changes(afterSeqNo, mirror.sourceFilter(), stream.startSeqNo()), true);
       } else if (request.tombstones()) {
-        copyOperations(
-            job.parameters()
-                .selectTombstones(
-                    job.aliasFilters(),
-                    afterSeqNo),
-            true);
+        copyOperations(job.parameters().selectTombstones(job.aliasFilters(), afterSeqNo), true);
       } else {
         matchLists.readPage(job, request, JobContext.continueWith(callback, this::handleMatches));
       }
@@ -186,10 +181,7 @@ final class BatchWorker {
 
     private void addOperation(IndexMetadata destination, Operation operation, long seqNo) {
       WriteItem item =
-          JobItems.convertOperation(
-              job,
-              operation,
-              operation.seqNo() > stream.startSeqNo());
+          JobItems.convertOperation(job, operation, operation.seqNo() > stream.startSeqNo());
       if (item == null) {
         return;
       }

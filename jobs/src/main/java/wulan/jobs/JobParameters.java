@@ -58,10 +58,8 @@ public record JobParameters(
   }
 
   /** Returns what a reindex copies after its documents. Version markers need format version 3. */
-  ScanRequest.Tombstones selectTombstones(
-      Map<IndexUuid, Query> aliasFilters, long afterSeqNo) {
-    return new ScanRequest.Tombstones(
-        afterSeqNo, excludesDocuments(aliasFilters));
+  ScanRequest.Tombstones selectTombstones(Map<IndexUuid, Query> aliasFilters, long afterSeqNo) {
+    return new ScanRequest.Tombstones(afterSeqNo, excludesDocuments(aliasFilters));
   }
 
   boolean selectsBySort() {

@@ -198,8 +198,7 @@ final class JobPlanner {
     ShardCalls.scanShard(
         context,
         shardId,
-        parameters.selectTombstones(
-            aliasFilters, afterSeqNo),
+        parameters.selectTombstones(aliasFilters, afterSeqNo),
         1,
         JobContext.continueWith(
             reply,

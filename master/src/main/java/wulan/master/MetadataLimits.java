@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.network.Message;
 import wulan.state.ClusterState;
@@ -97,8 +96,7 @@ public final class MetadataLimits {
     }
     long newBoundBytes =
         upperBoundBytes < 0 ? -1 : upperBoundBytes + estimateGrowth(changes, after);
-    if ((newBoundBytes < 0 || newBoundBytes > limit)
-        && addsDefinitions(request)) {
+    if ((newBoundBytes < 0 || newBoundBytes > limit) && addsDefinitions(request)) {
       newBoundBytes = MetadataSize.estimateState(after);
       long oldBytes = newBoundBytes > limit ? MetadataSize.estimateState(before) : Long.MAX_VALUE;
       if (newBoundBytes > oldBytes) {

@@ -8,7 +8,6 @@ import static wulan.replication.ShardFixture.toSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
-import wulan.state.StateChange;
 
 /** A feed's external versions beside unversioned writes. */
 final class ExternalVersionTest extends WriteTestBase {

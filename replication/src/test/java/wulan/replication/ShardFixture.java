@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.state.witness.WalWitnessRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,6 +42,7 @@ import wulan.state.settings.Settings;
 import wulan.state.shard.AcceptDataLossRequest;
 import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
+import wulan.state.witness.WalWitnessRequest;
 
 /** One shard on simulated data nodes, with a client that sends single attempts. */
 public final class ShardFixture {
@@ -116,9 +116,16 @@ public final class ShardFixture {
             builder.applyChange(new StateChange.PutShard(SHARD, getRouting().withCopies(copies))));
   }
 
-  /** Gives {@code node} WAL witnesses that exclude {@code avoidedNode}, as its primaries would ask. */
+  /**
+   * Gives {@code node} WAL witnesses that exclude {@code avoidedNode}, as its primaries would ask.
+   */
   void assignWitnesses(DataNode node, DataNode avoidedNode) {
-    master.commitBatch(builder -> master.executeRequest(builder, node.runtime.getIdentity(), new WalWitnessRequest.Assign(List.of(avoidedNode.getId()))));
+    master.commitBatch(
+        builder ->
+            master.executeRequest(
+                builder,
+                node.runtime.getIdentity(),
+                new WalWitnessRequest.Assign(List.of(avoidedNode.getId()))));
     runForMillis(100);
   }
 

@@ -1,6 +1,5 @@
 package wulan.replication;
 
-import wulan.state.shard.ChangeInSyncRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.createIndexItem;
 import static wulan.replication.ShardFixture.createItem;
@@ -21,6 +20,7 @@ import wulan.replication.protocol.MaintenanceResponse;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Failure;
+import wulan.state.shard.ChangeInSyncRequest;
 
 /** Versions, conditions, partial updates, dynamic mappings and limits on a healthy shard. */
 final class WriteSemanticsTest {
@@ -173,7 +173,9 @@ final class WriteSemanticsTest {
             outcome ->
                 outcome instanceof WriteResponse.NotExecuted(Failure failure)
                     && failure.status() == 429);
-    assertThat(fixture.master.executedRequests).filteredOn(ChangeInSyncRequest.class::isInstance).hasSize(1);
+    assertThat(fixture.master.executedRequests)
+        .filteredOn(ChangeInSyncRequest.class::isInstance)
+        .hasSize(1);
     replica.machine.setDiskStalled(false);
     fixture.assertConverges(List.of(primary, replica));
   }

@@ -85,10 +85,7 @@ final class SnapshotWriter {
     SnapshotSpec spec =
         new SnapshotSpec("backups", List.of(), false, false, false, Json.createObject());
     SortedMap<IndexUuid, BackupRun.SourceIndex> indices =
-        new TreeMap<>(
-            Map.of(
-                SHARD.index(),
-                BackupRun.SourceIndex.describeIndex(METADATA)));
+        new TreeMap<>(Map.of(SHARD.index(), BackupRun.SourceIndex.describeIndex(METADATA)));
     BackupRun.Snapshot run =
         new BackupRun.Snapshot(
             runId, "snapshot-" + runId, spec, null, startMillis, 1, indices, 0, new TreeMap<>());

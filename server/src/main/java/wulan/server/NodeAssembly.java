@@ -1,6 +1,5 @@
 package wulan.server;
 
-import wulan.rest.admin.FinalizationGuard;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -28,6 +27,7 @@ import wulan.replication.ReplicationService;
 import wulan.repository.BlobStores;
 import wulan.rest.AdminRoutes;
 import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.FinalizationGuard;
 import wulan.rest.cat.CatRoutes;
 import wulan.rest.document.AnalyzeHandler;
 import wulan.rest.document.DocumentRoutes;
@@ -169,7 +169,8 @@ final class NodeAssembly implements Closeable {
     AdminContext adminContext =
         new AdminContext(runtime, view, masterClient, clusterService::getStats);
     SearchCoordinator searches = services.getSearchCoordinator();
-    RestRouter documentRouter = router.withPrecondition(new FinalizationGuard(runtime.getFormat(), view)::checkFinalized);
+    RestRouter documentRouter =
+        router.withPrecondition(new FinalizationGuard(runtime.getFormat(), view)::checkFinalized);
     JobRoutes.registerRoutes(
         documentRouter,
         runtime.getLane(Lane.Kind.DATA).scheduler(),

@@ -80,8 +80,9 @@ public record ClusterState(
           FormatVersions.BASE);
 
   /**
-   * Returns whether the cluster comes from a format version below {@link FormatVersions#MIN_CLUSTER}.
-   * It then serves no documents, and its master finalizes the upgrade once nothing blocks that.
+   * Returns whether the cluster comes from a format version below {@link
+   * FormatVersions#MIN_CLUSTER}. It then serves no documents, and its master finalizes the upgrade
+   * once nothing blocks that.
    */
   public boolean awaitsFinalization() {
     return clusterUuid != 0 && formatVersion < FormatVersions.MIN_CLUSTER;

@@ -9,5 +9,4 @@ import wulan.runtime.codec.TypeId;
  */
 @TypeId(795)
 @Since(3)
-public record ConfirmStateRequest() implements MasterRequest {
-}
+public record ConfirmStateRequest() implements MasterRequest {}

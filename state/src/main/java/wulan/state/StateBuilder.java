@@ -1,6 +1,5 @@
 package wulan.state;
 
-import wulan.runtime.codec.Feature;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -21,6 +20,7 @@ import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.FormatVersions;
 import wulan.state.backup.BackupChange;
 import wulan.state.backup.BackupState;

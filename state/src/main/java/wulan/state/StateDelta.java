@@ -68,6 +68,7 @@ public record StateDelta(long term, long version, long previousHash, List<StateC
 
   /** Returns this delta as a master publishes it in {@link FormatVersions#MIN_CLUSTER}. */
   public byte[] toBytes() {
-    return encodeDelta(term, version, previousHash, encodeEntry(changes, FormatVersions.MIN_CLUSTER));
+    return encodeDelta(
+        term, version, previousHash, encodeEntry(changes, FormatVersions.MIN_CLUSTER));
   }
 }

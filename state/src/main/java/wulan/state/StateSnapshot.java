@@ -1,6 +1,5 @@
 package wulan.state;
 
-import wulan.runtime.codec.FormatVersions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,6 +10,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.UnsupportedFormatException;
@@ -98,7 +98,8 @@ public record StateSnapshot(
   }
 
   public byte[] toBytes() {
-    return StateEncoding.encodeValue(CODEC, this, Math.max(formatVersion, FormatVersions.MIN_CLUSTER));
+    return StateEncoding.encodeValue(
+        CODEC, this, Math.max(formatVersion, FormatVersions.MIN_CLUSTER));
   }
 
   public ClusterState toState() {

@@ -1,6 +1,5 @@
 package wulan.transport;
 
-import wulan.runtime.Unit;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -256,14 +255,17 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   /**
-   * Drops a message of a {@code version} below {@link FormatVersions#MIN_CLUSTER}. A node of release
-   * 0.3.0 sends those until a message tells it that its cluster is finalized, so the first one gets
-   * a reply that answers no call.
+   * Drops a message of a {@code version} below {@link FormatVersions#MIN_CLUSTER}. A node of
+   * release 0.3.0 sends those until a message tells it that its cluster is finalized, so the first
+   * one gets a reply that answers no call.
    */
   private void refuseOldVersion(NodeIdentity sender, int version) {
     if (!oldVersionRefused) {
       oldVersionRefused = true;
-      LOG.warn("dropping messages of format version {} from {}; unless its cluster has finalized release 0.3.0, stop all nodes and start them on this release", version, sender.address());
+      LOG.warn(
+          "dropping messages of format version {} from {}; unless its cluster has finalized release 0.3.0, stop all nodes and start them on this release",
+          version,
+          sender.address());
       network.scheduler.runTask(() -> sendMessage(new Rpc.Reply(0, null, null)));
     }
   }

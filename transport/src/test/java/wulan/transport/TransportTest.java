@@ -1,22 +1,17 @@
 package wulan.transport;
 
-import wulan.runtime.codec.RecordCodec;
-import wulan.runtime.codec.MessageTypes;
-import wulan.runtime.codec.FormatVersions;
-import wulan.runtime.codec.BinaryWriter;
-import wulan.runtime.codec.BinaryReader;
-import io.netty.buffer.ByteBufUtil;
-import java.io.DataOutputStream;
-import java.io.DataInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -39,6 +34,11 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Unit;
+import wulan.runtime.codec.BinaryReader;
+import wulan.runtime.codec.BinaryWriter;
+import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.ByteChunk;
 import wulan.runtime.network.Lane;
@@ -151,8 +151,11 @@ class TransportTest {
 
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), node.address.port())) {
       DataOutputStream output = new DataOutputStream(socket.getOutputStream());
-      output.write(ByteBufUtil.getBytes(Preamble.encodePreamble(Preamble.PROTOCOL_VERSION, Lane.Kind.DATA)));
-      for (byte[] frame : List.of(RecordCodec.getCodec(NodeIdentity.class).encodeValue(oldNode), call.toByteArray())) {
+      output.write(
+          ByteBufUtil.getBytes(Preamble.encodePreamble(Preamble.PROTOCOL_VERSION, Lane.Kind.DATA)));
+      for (byte[] frame :
+          List.of(
+              RecordCodec.getCodec(NodeIdentity.class).encodeValue(oldNode), call.toByteArray())) {
         output.writeInt(frame.length);
         output.write(frame);
       }

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.consensus.LogEntry;
 import wulan.consensus.RaftListener;
 import wulan.consensus.RaftNode;
@@ -14,10 +13,8 @@ import wulan.consensus.Snapshot;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.codec.FormatVersions;
-import wulan.state.MasterClient.Completion;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
-import wulan.state.admin.FinalizeUpgradeRequest;
 
 /** A copy of an upgraded cluster's only master runs while a witness restarts. */
 class CopiedMasterTest {

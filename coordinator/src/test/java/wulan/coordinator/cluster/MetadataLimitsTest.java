@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,14 +68,17 @@ class MetadataLimitsTest {
             List.of());
     StateChange change =
         new StateChange.PutIndex(submitRequest(request).getIndex("large").metadata());
-StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
-          builder.applyChange(
-              new StateChange.PutSettings(
-                  Settings.EMPTY.withSetting(LIMIT, "1mb"), Settings.EMPTY));
-          ClusterState before = builder.getState();
-          builder.applyChange(change);
-          
-assertThatCode(() -> new MetadataLimits().checkChanges(request, List.of(change), before, builder.getState())).hasMessageContaining(LIMIT);
+    StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
+    builder.applyChange(
+        new StateChange.PutSettings(Settings.EMPTY.withSetting(LIMIT, "1mb"), Settings.EMPTY));
+    ClusterState before = builder.getState();
+    builder.applyChange(change);
+
+    assertThatCode(
+            () ->
+                new MetadataLimits()
+                    .checkChanges(request, List.of(change), before, builder.getState()))
+        .hasMessageContaining(LIMIT);
   }
 
   @Test

@@ -11,7 +11,7 @@ interface RefusalPolicy {
   /** Why a value could be skipped. */
   enum Reason {
     /** The mapping refuses it. */
- REFUSED,
+    REFUSED,
     /** It would add a field to the mapping. */
     UNMAPPED
   }

@@ -2,14 +2,12 @@ package wulan.engine.document;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.document.DocumentProcessor;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
 import wulan.runtime.Json;
-import wulan.runtime.codec.FormatVersions;
 import wulan.state.index.IndexMetadata;
 
 /** Validates and merges sources for primaries. Thread-safe. */
@@ -17,7 +15,7 @@ public final class SourceProcessor implements DocumentProcessor {
   private final IndexSchemas schemas;
 
   public SourceProcessor(IndexSchemas schemas) {
- this.schemas = schemas;
+    this.schemas = schemas;
   }
 
   @Override
@@ -26,8 +24,7 @@ public final class SourceProcessor implements DocumentProcessor {
       String id,
       byte[] source,
       Supplier<@Nullable StoredSource> storedSource) {
-    return new SourceValidator(schemas.getSchema(index), id, source, storedSource)
-        .validateSource();
+    return new SourceValidator(schemas.getSchema(index), id, source, storedSource).validateSource();
   }
 
   @Override

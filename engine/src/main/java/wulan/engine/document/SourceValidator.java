@@ -78,8 +78,7 @@ final class SourceValidator {
     for (boolean mapsStoredValues : new boolean[] {true, false}) {
       policyFactory =
           () ->
-              new StoredValuePolicy(
-                  storedValues, storedSource.mappingVersion(), mapsStoredValues);
+              new StoredValuePolicy(storedValues, storedSource.mappingVersion(), mapsStoredValues);
       try {
         return validateOnce();
       } catch (WulanException refusal) {
@@ -106,13 +105,11 @@ final class SourceValidator {
     private final Map<String, List<String>> validatedPathsByField = new HashMap<>();
 
     StoredValuePolicy(
-        StoredValueSet storedValues,
-        long storedMappingVersion,
-        boolean mapsStoredValues) {
+        StoredValueSet storedValues, long storedMappingVersion, boolean mapsStoredValues) {
       this.storedValues = storedValues;
       this.storedMappingVersion = storedMappingVersion;
       this.mapsStoredValues = mapsStoredValues;
-storedTextBudget = StepBudget.createShared(StepBudget.Origin.REQUEST);
+      storedTextBudget = StepBudget.createShared(StepBudget.Origin.REQUEST);
     }
 
     @Override

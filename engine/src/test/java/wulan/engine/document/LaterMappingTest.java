@@ -1,11 +1,9 @@
 package wulan.engine.document;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static wulan.engine.document.TestSchemas.SCHEMAS;
 import static wulan.engine.document.TestSchemas.assertRefusal;
 import static wulan.engine.document.TestSchemas.createIndex;
 import static wulan.engine.document.TestSchemas.listIndexedTerms;
-import static wulan.engine.document.TestSchemas.toBytes;
 import static wulan.engine.document.TestSchemas.toJson;
 import static wulan.engine.document.TestSchemas.validateWrite;
 
@@ -16,13 +14,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import wulan.engineapi.document.DocumentProcessor.StoredSource;
 import wulan.state.index.IndexMetadata;
 
 /** No mapping change refuses the update of a status because of a value that is already stored. */
 class LaterMappingTest {
-  /**
-   */
+  /** */
   record Case(String patch, String storedMembers) {
     @Override
     public String toString() {

@@ -216,8 +216,7 @@ public final class BackupComponent implements MasterComponent {
       }
     }
     changes.addAll(wrapChange(new BackupChange.PutRepository(name, put.definition(), false)));
-    if (put.definition() != null
-        && put.definition().needsMarker()) {
+    if (put.definition() != null && put.definition().needsMarker()) {
       changes.addAll(wrapChange(new BackupChange.PutMarker(name)));
     }
     return changes;
@@ -295,9 +294,7 @@ public final class BackupComponent implements MasterComponent {
     List<String> expression =
         policyName == null ? spec.indices() : omitMissingExclusions(state, spec.indices());
     for (IndexState index : IndexResolver.resolveIndices(state, expression, options)) {
-      indices.put(
-          index.metadata().uuid(),
-          BackupRun.SourceIndex.describeIndex(index.metadata()));
+      indices.put(index.metadata().uuid(), BackupRun.SourceIndex.describeIndex(index.metadata()));
     }
     StagedIndex.listStaged(state).forEach(staged -> indices.remove(staged.getUuid()));
     BackupRun run =

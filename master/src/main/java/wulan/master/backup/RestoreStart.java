@@ -88,7 +88,10 @@ final class RestoreStart {
     BackupRun.Restore run = start.run();
     for (BackupChange.DropSnapshot drop : state.backups().droppedSnapshots()) {
       RepositoryDefinition definition = state.backups().repositories().get(drop.repository());
-boolean deleted = drop.isPending() ? definition != null && !definition.isReadOnly() : drop.endVersion() > start.readVersion();
+      boolean deleted =
+          drop.isPending()
+              ? definition != null && !definition.isReadOnly()
+              : drop.endVersion() > start.readVersion();
       if (deleted && drop.runId() == run.snapshotRunId()) {
         throw BackupFailures.createRestoreFailure(
             run.repository(),

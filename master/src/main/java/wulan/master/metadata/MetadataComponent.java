@@ -19,7 +19,6 @@ import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.backup.StagedIndex;
-import wulan.state.encoding.StateEncoding;
 import wulan.state.index.Alias;
 import wulan.state.index.CreateIndexRequest;
 import wulan.state.index.IndexBlock;

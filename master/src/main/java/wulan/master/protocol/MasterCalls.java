@@ -78,8 +78,7 @@ public final class MasterCalls {
       @Since(value = 3, droppable = true) long term,
       @Since(value = 3, droppable = true) long firstTerm,
       @Since(value = 3, droppable = true) long precedingRequestId)
-      implements Request<Outcome> {
-  }
+      implements Request<Outcome> {}
 
   /** The committed version that holds the outcome, and the handler's refusal if there was one. */
   @TypeId(508)

@@ -41,10 +41,7 @@ public final class RequestCodec {
       return EncodedMessage.encodeNow(request, formatVersion, 256);
     }
     byte[] data = MetadataLimits.encodeBoundedRequest(request, state, formatVersion);
-    return EncodedMessage.encodeNow(
-        new PackedRequest(data),
-        formatVersion,
-        data.length + 16);
+    return EncodedMessage.encodeNow(new PackedRequest(data), formatVersion, data.length + 16);
   }
 
   /** Throws a 400 if {@code encoded} is malformed. */

@@ -1,6 +1,5 @@
 package wulan.master.service;
 
-import wulan.state.UpgradeBlockers;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -9,6 +8,7 @@ import wulan.runtime.codec.FormatVersions;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.UpgradeBlockers;
 import wulan.state.node.NodeInfo;
 
 /** Keeps the cluster's format version at one that every registered node supports. */
@@ -29,23 +29,32 @@ final class FormatUpgrade {
     List<String> blockers = UpgradeBlockers.listBlockers(state);
     if (version > state.formatVersion() && !blockers.isEmpty()) {
       throw WulanException.createIllegalArgument(
-          "cannot finalize format version " + version + ", because " + String.join("; and ", blockers));
+          "cannot finalize format version "
+              + version
+              + ", because "
+              + String.join("; and ", blockers));
     }
     setVersion(builder, version);
   }
 
-  /** Finalizes a cluster that {@linkplain ClusterState#awaitsFinalization awaits it}, unless blocked. */
+  /**
+   * Finalizes a cluster that {@linkplain ClusterState#awaitsFinalization awaits it}, unless
+   * blocked.
+   */
   static void finalizeRestartedCluster(StateBuilder builder) {
-    if (builder.getBaseState().awaitsFinalization() && UpgradeBlockers.listBlockers(builder.getState()).isEmpty()) {
+    if (builder.getBaseState().awaitsFinalization()
+        && UpgradeBlockers.listBlockers(builder.getState()).isEmpty()) {
       setVersion(builder, FormatVersions.getLatest());
     }
   }
 
   static void checkJoin(ClusterState state, NodeInfo node) {
-    int requiredVersion = state.awaitsFinalization() ? FormatVersions.getLatest() : state.formatVersion();
+    int requiredVersion =
+        state.awaitsFinalization() ? FormatVersions.getLatest() : state.formatVersion();
     if (node.maxFormatVersion() < requiredVersion) {
       throw WulanException.createIllegalArgument(
-          "the cluster has format version " + requiredVersion
+          "the cluster has format version "
+              + requiredVersion
               + ", but the release of node ["
               + node.name()
               + "] supports versions up to "

@@ -52,8 +52,7 @@ final class RoutingRequests {
       }
     }
     TermStart start = request.emptyTermStart();
-    if (start != null
-        && updated.findSoleInSyncCopy() != null) {
+    if (start != null && updated.findSoleInSyncCopy() != null) {
       updated = updated.withEmptyTermStart(start);
     }
     builder.applyChange(new StateChange.PutShard(request.shardId(), updated));

@@ -358,8 +358,7 @@ public final class ShardSupervisor implements MasterComponent {
     } else if (state.mayHaveLostChanges(shardId.index())) {
       updated = RoutingChanges.updateCopy(routing, primary);
     }
-    if (updated.findSoleInSyncCopy() != null
-        && !primary.nodeId().equals(state.masterId())) {
+    if (updated.findSoleInSyncCopy() != null && !primary.nodeId().equals(state.masterId())) {
       // Any other process than this one can have died unnoticed.
       updated = RoutingChanges.updateCopy(updated, primary.withUnconfirmed(true));
     }

@@ -331,8 +331,8 @@ public final class ModelMaster implements MasterContext, Scheduler {
         .isEqualTo(after.copies().size());
     for (ShardCopy copy : after.copies()) {
       if (copy.retiring()) {
- recoveringShards.add(shardId);
- }
+        recoveringShards.add(shardId);
+      }
       if (!copy.isInSync()) {
         recoveringShards.add(shardId);
         recoveryCount +=
@@ -349,7 +349,9 @@ public final class ModelMaster implements MasterContext, Scheduler {
     List<ShardCopy> copies = new ArrayList<>();
     long primaryId = routing.primaryAllocationId();
     for (ShardCopy copy : routing.copies()) {
-      if (copy.retiring() && copy.allocationId() != primaryId && routing.findActivePrimary(state) != null) {
+      if (copy.retiring()
+          && copy.allocationId() != primaryId
+          && routing.findActivePrimary(state) != null) {
         continue; // Only the primary removes its last replica.
       }
       NodeInfo node = requireNonNull(state.getNode(copy.nodeId()));

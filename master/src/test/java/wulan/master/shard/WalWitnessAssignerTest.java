@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import wulan.master.allocation.ModelMaster;
 import wulan.runtime.ShardId;
 import wulan.state.StateBuilder;
-import wulan.state.StateChange;
 import wulan.state.shard.ShardCopy;
 
 final class WalWitnessAssignerTest {

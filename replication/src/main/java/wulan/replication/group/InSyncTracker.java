@@ -28,7 +28,6 @@ import wulan.state.shard.ChangeInSyncRequest.Addition;
 import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
 import wulan.state.witness.WalWitnessRequest;
-import wulan.state.witness.WalWitnesses;
 
 /**
  * Decides which copies a primary requires for a commit, and asks the master to change the in-sync
@@ -239,8 +238,7 @@ public final class InSyncTracker {
             .filter(copy -> copy.isInSync() && removals.contains(copy.allocationId()))
             .map(ShardCopy::nodeId)
             .toList();
-    if (!removedNodeIds.isEmpty()
-        && removedNodeIds.size() == countInSyncCopies() - 1) {
+    if (!removedNodeIds.isEmpty() && removedNodeIds.size() == countInSyncCopies() - 1) {
       if (!context.walMarks.isEnabled()) {
         submitRequest(new WalWitnessRequest.Assign(removedNodeIds), () -> {});
         return;

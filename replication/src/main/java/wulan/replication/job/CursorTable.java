@@ -73,8 +73,7 @@ public final class CursorTable {
   }
 
   /** Makes room for one more cursor in the root, and returns the pages to log for that, by ID. */
-  Map<String, CursorRecord> evictCursors(LongPredicate isRunning)
-      throws IOException {
+  Map<String, CursorRecord> evictCursors(LongPredicate isRunning) throws IOException {
     rootCursors.keySet().removeIf(key -> !isRunning.test(key.jobId()));
     if (rootCursors.size() < MAX_ROOT_CURSOR_COUNT) {
       return Map.of();

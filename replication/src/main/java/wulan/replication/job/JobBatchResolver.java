@@ -118,7 +118,8 @@ public final class JobBatchResolver {
     Map<String, String> routingsById = new LinkedHashMap<>();
     table
         .evictCursors(state.jobs().running()::containsKey)
-        .forEach((id, page) -> routingsById.put(id, page.encodeRouting(state.getEncodingVersion())));
+        .forEach(
+            (id, page) -> routingsById.put(id, page.encodeRouting(state.getEncodingVersion())));
     resolver.reserveSeqNos(routingsById.size() + 1);
     firstFailure = cursor.failure();
     List<WriteResult> results =

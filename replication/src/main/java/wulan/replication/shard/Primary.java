@@ -260,10 +260,10 @@ public final class Primary {
 
   private long findMatchedSeqNo(long allocationId) {
     return group.inSync.getReplicas().stream()
-            .filter(replica -> replica.allocationId == allocationId)
-            .mapToLong(ReplicaProgress::getMatchedSeqNo)
-            .max()
-            .orElse(-1);
+        .filter(replica -> replica.allocationId == allocationId)
+        .mapToLong(ReplicaProgress::getMatchedSeqNo)
+        .max()
+        .orElse(-1);
   }
 
   /** Waits for the visibility of the unverifiable writes, and forces the refresh that they need. */

@@ -606,9 +606,9 @@ public final class WriteResolver {
               index.mapping().version(),
               DocumentVersions.computeExternalVersion(item, latest, findJobSource()),
               shard.elapsedMillis());
-        operation =
-            DocumentVersions.completeOperation(
-                operation, item, latest, write.jobId != 0, findJobSource());
+      operation =
+          DocumentVersions.completeOperation(
+              operation, item, latest, write.jobId != 0, findJobSource());
       boolean existed = latest != null && !latest.deleted();
       WriteResult result =
           reserveResponse(

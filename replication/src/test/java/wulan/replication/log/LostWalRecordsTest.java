@@ -117,7 +117,9 @@ final class LostWalRecordsTest {
     appendUnrelatedRecord();
     startSegment();
     // A checkpoint of format version 2 has no position.
-    nodeLog.appendRecord(new WalRecord.Checkpoint(List.of(log.summarizeLog()), WalRecord.Checkpoint.UNKNOWN_POSITION));
+    nodeLog.appendRecord(
+        new WalRecord.Checkpoint(
+            List.of(log.summarizeLog()), WalRecord.Checkpoint.UNKNOWN_POSITION));
     syncGroup();
     deleteSegment(1);
     restartNode();

@@ -8,7 +8,8 @@ import wulan.state.UpgradeBlockers;
 
 /**
  * Refuses requests for documents while the cluster {@linkplain ClusterState#awaitsFinalization
- * awaits its finalization}, because a node of the earlier release may still serve them. Thread-safe.
+ * awaits its finalization}, because a node of the earlier release may still serve them.
+ * Thread-safe.
  */
 public record FinalizationGuard(NodeFormat format, ClusterView clusterView) {
   /** Throws a 503 unless documents may be served. */
@@ -27,7 +28,9 @@ public record FinalizationGuard(NodeFormat format, ClusterView clusterView) {
   /** Returns why {@code state} serves no documents. */
   public static String describeWait(ClusterState state) {
     return "the cluster serves no documents until its upgrade is finalized, which waits because "
-        + UpgradeBlockers.listBlockers(state).stream().reduce((first, second) -> first + "; and " + second).orElse("the master has not committed it yet");
+        + UpgradeBlockers.listBlockers(state).stream()
+            .reduce((first, second) -> first + "; and " + second)
+            .orElse("the master has not committed it yet");
   }
 
   private static WulanException createRefusal(String reason) {

@@ -1,6 +1,5 @@
 package wulan.rest.cluster;
 
-import wulan.rest.admin.FinalizationGuard;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Locale;
 import wulan.master.shard.ShardDescriptions;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.CopyView;
+import wulan.rest.admin.FinalizationGuard;
 import wulan.rest.admin.Health;
 import wulan.rest.admin.Nodes;
 import wulan.rest.http.RestHandler;
@@ -161,7 +161,9 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       explainUnavailableShards(json.putArray("waiting_for"), state, indices);
     }
     if (state.awaitsFinalization()) {
-      json.withArrayProperty("waiting_for").addObject().put("reason", FinalizationGuard.describeWait(state));
+      json.withArrayProperty("waiting_for")
+          .addObject()
+          .put("reason", FinalizationGuard.describeWait(state));
     }
     String voterWaitReason = context.clusterStats().get().voterWaitReason();
     if (voterWaitReason != null) {

@@ -14,7 +14,12 @@ import wulan.runtime.WulanException;
 /** Maps a method and a path to a handler. Routes are registered before the server starts. */
 public final class RestRouter {
   /** A handler with the privilege that it needs on the {@code {index}} of its path. */
-  record Route(RestHandler handler, @Nullable Access access, String path, List<String> template, Runnable precondition) {}
+  record Route(
+      RestHandler handler,
+      @Nullable Access access,
+      String path,
+      List<String> template,
+      Runnable precondition) {}
 
   private static final class PathNode {
     final Map<String, PathNode> literalChildren = new HashMap<>();
@@ -24,7 +29,11 @@ public final class RestRouter {
 
   private static final Route OPTIONS_ROUTE =
       new Route(
-          _ -> callback -> callback.onSuccess(RestResponse.ofText(200, "")), null, "", List.of(), () -> {});
+          _ -> callback -> callback.onSuccess(RestResponse.ofText(200, "")),
+          null,
+          "",
+          List.of(),
+          () -> {});
 
   private final PathNode root;
   private final Runnable precondition;
@@ -68,7 +77,8 @@ public final class RestRouter {
       }
       for (String method : methods.split(",")) {
         Route previous =
-            node.routesByMethod.put(method, new Route(handler, access, path, template, precondition));
+            node.routesByMethod.put(
+                method, new Route(handler, access, path, template, precondition));
         Invariants.checkInvariant(previous == null, "%s %s is registered twice", method, path);
       }
     }

@@ -71,13 +71,15 @@ public final class NodeFormat {
    * each upgrade, and throws if that fails.
    */
   public void raiseVersion(long clusterUuid, int version) {
-    if (isNewVersion(clusterUuid, version) && (boundClusterUuid == 0 || boundClusterUuid == clusterUuid)) {
+    if (isNewVersion(clusterUuid, version)
+        && (boundClusterUuid == 0 || boundClusterUuid == clusterUuid)) {
       storeVersion(clusterUuid, version);
     }
   }
 
   private boolean isNewVersion(long clusterUuid, int version) {
-    return version > getVersion() || (version == getVersion() && clusterUuid != 0 && !isFinalized());
+    return version > getVersion()
+        || (version == getVersion() && clusterUuid != 0 && !isFinalized());
   }
 
   private synchronized void storeVersion(long clusterUuid, int version) {

@@ -1,6 +1,5 @@
 package wulan.server.formats;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,7 +38,8 @@ class ClusterFixtureTest {
 
       JsonNode health = cluster.sendOk("GET", "/_cluster/health", null);
       assertThat(health.path("status").asText()).isEqualTo("red");
-      assertThat(health.path("waiting_for").toString()).contains("finalized", "[" + lateNode.name() + "]");
+      assertThat(health.path("waiting_for").toString())
+          .contains("finalized", "[" + lateNode.name() + "]");
       for (String path : List.of("/_search", "/any/_doc/1")) {
         NodeClient.Response refusal = cluster.sendRequest("GET", path, null);
         assertThat(refusal.status()).isEqualTo(503);

@@ -98,14 +98,24 @@ public final class FixtureCluster implements AutoCloseable {
     awaitGreenHealth();
   }
 
-  /** Starts all nodes but {@code excludedNode}, and waits until only that node blocks the finalization. */
+  /**
+   * Starts all nodes but {@code excludedNode}, and waits until only that node blocks the
+   * finalization.
+   */
   void startNodesExcept(NodeProcess excludedNode) throws Exception {
-    List<NodeProcess> nodes = listNodes().stream().filter(node -> !node.equals(excludedNode)).toList();
+    List<NodeProcess> nodes =
+        listNodes().stream().filter(node -> !node.equals(excludedNode)).toList();
     for (NodeProcess node : nodes) {
       node.startProcess();
     }
     String blocker = "the nodes [" + excludedNode.name() + "]";
-    TestCluster.waitUntilStarted(nodes, () -> client.fetchHealth(nodes.getFirst()).filter(health -> health.path("waiting_for").toString().contains(blocker)).isPresent());
+    TestCluster.waitUntilStarted(
+        nodes,
+        () ->
+            client
+                .fetchHealth(nodes.getFirst())
+                .filter(health -> health.path("waiting_for").toString().contains(blocker))
+                .isPresent());
   }
 
   void awaitGreenHealth() throws Exception {

@@ -83,7 +83,8 @@ public record RestoreSpec(
                 .formatted(index.name()));
       }
       // The previous release, which a node can still run, cannot serve an index of a later format.
-      IndexContent content = repository.readIndex(contentName, index.uuid(), state.getEncodingVersion());
+      IndexContent content =
+          repository.readIndex(contentName, index.uuid(), state.getEncodingVersion());
       if (content.metadata() == null) {
         throw createFailure(
             repository,
@@ -102,7 +103,9 @@ public record RestoreSpec(
       checkAliasesAreFree(state, indices);
     }
     GlobalContent global =
-        includeGlobalState ? repository.readGlobalState(contentName, state.getEncodingVersion()) : null;
+        includeGlobalState
+            ? repository.readGlobalState(contentName, state.getEncodingVersion())
+            : null;
     return new BackupRequest.StartRestore(
         new BackupRun.Restore(
             runId, repositoryName, snapshotName, entry.runId(), nowMillis, restored),

@@ -21,7 +21,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.runtime.Ids;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.FormatVersions;
 import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.ClusterState;
 import wulan.state.backup.BackupState;
@@ -36,7 +35,6 @@ public final class SnapshotSchedules {
   /** The parser reads {@code SUN} as 7, but a range from it to another day must start at 0. */
   private static final Pattern SUNDAY_RANGE_START =
       Pattern.compile("\\bSUN-(?!SUN|7)", Pattern.CASE_INSENSITIVE);
-
 
   private static final DateTimeFormatter NAME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd-HHmmss", Locale.ROOT);

@@ -22,7 +22,6 @@ import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
-import wulan.state.backup.BackupChange;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.BackupRun;
 import wulan.state.backup.RepositoryDefinition;

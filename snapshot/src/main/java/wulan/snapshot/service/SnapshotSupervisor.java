@@ -136,8 +136,7 @@ final class SnapshotSupervisor {
     if (!elected) {
       runStates.clear();
       return;
-    } else if (!wasElected
-        || backups.droppedSnapshots() != knownDrops) {
+    } else if (!wasElected || backups.droppedSnapshots() != knownDrops) {
       // The node that asked for a deletion can fail before it has changed the repository.
       knownDrops = backups.droppedSnapshots();
       dirtyRepositories.addAll(backups.repositories().keySet());
@@ -169,9 +168,9 @@ final class SnapshotSupervisor {
       }
     }
     cleanDirtyRepositories(state);
-      backups.repositories().values().stream()
-          .filter(definition -> !backups.repositoriesWithRoot().contains(definition.name()))
-          .forEach(this::probeRoot);
+    backups.repositories().values().stream()
+        .filter(definition -> !backups.repositoriesWithRoot().contains(definition.name()))
+        .forEach(this::probeRoot);
   }
 
   private void recordFingerprint(ClusterState state) {

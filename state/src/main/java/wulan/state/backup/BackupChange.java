@@ -12,8 +12,7 @@ public sealed interface BackupChange {
   @TypeId(1)
   record PutRepository(
       String name, @Nullable RepositoryDefinition definition, @Since(3) boolean hasRoot)
-      implements BackupChange {
-  }
+      implements BackupChange {}
 
   /** Records that the latest registration of {@code repository} has written a marker into it. */
   @TypeId(7)

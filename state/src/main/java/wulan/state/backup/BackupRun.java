@@ -129,10 +129,7 @@ public sealed interface BackupRun {
       SortedMap<String, JsonNode> blocks = new TreeMap<>(index.settings().values());
       blocks.keySet().removeIf(key -> !key.startsWith(IndexBlock.KEY_PREFIX));
       return new SourceIndex(
-          index.name(),
-          index.shardCount(),
-          index.aliases(),
-          new Settings(blocks));
+          index.name(), index.shardCount(), index.aliases(), new Settings(blocks));
     }
 
     /** Returns {@code current} with the aliases and the blocks of the start. */

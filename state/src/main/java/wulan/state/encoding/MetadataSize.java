@@ -1,7 +1,7 @@
 package wulan.state.encoding;
 
-import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package wulan.state.encoding;
 
-import wulan.runtime.codec.Feature;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -8,6 +7,7 @@ import java.util.Map;
 import wulan.runtime.Json;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.SharedValues;
 
 /**

@@ -1,12 +1,12 @@
 package wulan.state.encoding;
 
-import wulan.runtime.codec.Feature;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.BinaryWriter;
 import wulan.runtime.codec.Codec;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.UnsupportedFormatException;
 

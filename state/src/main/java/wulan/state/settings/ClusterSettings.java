@@ -6,12 +6,10 @@ import static wulan.state.settings.Setting.ofChoice;
 import static wulan.state.settings.Setting.ofInt;
 import static wulan.state.settings.Setting.ofList;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import wulan.runtime.Limit;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.disk.Disk;
 import wulan.state.ClusterState;
 import wulan.state.encoding.MetadataSize;

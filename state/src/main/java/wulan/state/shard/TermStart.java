@@ -7,5 +7,4 @@ package wulan.state.shard;
  *
  * @param inheritedSeqNo the end of the log with which the primary of {@code term} was promoted
  */
-public record TermStart(long term, long inheritedSeqNo) {
-}
+public record TermStart(long term, long inheritedSeqNo) {}

@@ -10,7 +10,6 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
-import wulan.state.ConfirmStateRequest;
 import wulan.state.node.NodeInfo;
 
 /**
@@ -38,14 +37,12 @@ public final class OfflinePeers {
     }
   }
 
-  private final NodeRuntime runtime;
   private final Lane lane;
   private final ClusterView clusterView;
   private final Map<NodeIdentity, Entry> entries = new HashMap<>();
   private ClusterState state = ClusterState.EMPTY;
 
   public OfflinePeers(NodeRuntime runtime, ClusterView clusterView) {
-    this.runtime = runtime;
     this.lane = runtime.getLane(Lane.Kind.SEARCH);
     this.clusterView = clusterView;
   }
@@ -65,8 +62,7 @@ public final class OfflinePeers {
   /** Returns the status of the process of {@code peer}, and probes it if that is due. */
   public Status checkStatus(SearchPeer peer) {
     NodeInfo node = clusterView.getState().findProcess(peer.getNode().identity());
-    if (node == null
-        || node.cleanShutdown() != null) {
+    if (node == null || node.cleanShutdown() != null) {
       return Status.UNREACHABLE;
     }
     Entry entry = getEntry(node);
