@@ -75,15 +75,14 @@ public final class ShardSupervisor implements MasterComponent {
         || (copy.isInSync() && routing.findActivePrimary(state) == null)) {
       return routing;
     }
-    return dropOrMarkRetiring(state, routing, copy);
+    return dropOrMarkRetiring(routing, copy);
   }
 
   /**
    * Only the primary can reduce the in-sync set to itself, because its WAL position must replace
    * the other copy as the evidence of an old disk.
    */
-  private static ShardRouting dropOrMarkRetiring(
-      ClusterState state, ShardRouting routing, ShardCopy copy) {
+  private static ShardRouting dropOrMarkRetiring(ShardRouting routing, ShardCopy copy) {
     if (!leavesSoleCopy(routing, List.of(copy.nodeId()))) {
       return RoutingChanges.dropCopy(routing, copy.allocationId());
     }
@@ -471,7 +470,7 @@ public final class ShardSupervisor implements MasterComponent {
    */
   private static ShardRouting failCopy(ClusterState state, ShardRouting routing, ShardCopy copy) {
     if (findSuccessor(state, routing, copy.allocationId()) != null) {
-      return dropOrMarkRetiring(state, routing, copy.markStoreFailed());
+      return dropOrMarkRetiring(routing, copy.markStoreFailed());
     }
     return copy.getSyncState() == ShardCopy.SyncState.IN_SYNC
         ? RoutingChanges.updateCopy(routing, copy.markStoreFailed())
