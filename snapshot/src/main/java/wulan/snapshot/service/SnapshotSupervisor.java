@@ -129,7 +129,7 @@ final class SnapshotSupervisor {
     boolean relocated = recorded != null && recorded != fingerprint;
     if ((relocated && SnapshotOwner.canRecordRelocation(state, nodeId))
         || (recorded == null && !backups.repositories().isEmpty())) {
-      recordFingerprint(state);
+      recordFingerprint();
     }
     // Until a relocation is recorded, the runs and snapshots of the state can be another cluster's.
     elected = nodeId.equals(state.masterId()) && !relocated;
@@ -173,7 +173,7 @@ final class SnapshotSupervisor {
         .forEach(this::probeRoot);
   }
 
-  private void recordFingerprint(ClusterState state) {
+  private void recordFingerprint() {
     if (!recordingFingerprint) {
       recordingFingerprint = true;
       submitRequest(
