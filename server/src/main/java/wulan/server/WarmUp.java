@@ -34,7 +34,7 @@ import wulan.server.security.SecurityDirectory;
 /**
  * Has the JVM compile the paths of writes and searches before a node joins its cluster. It runs two
  * temporary nodes in this process, on loopback ports and in a subdirectory of the data directory,
- * and sends them a {@link WarmUpLoad}. See journal/cold-processes.md.
+ * and sends them a {@link WarmUpLoad}. See journal/decisions/cold-processes.md.
  */
 final class WarmUp {
   private static final org.slf4j.Logger LOG = LoggerFactory.getLogger(WarmUp.class);

@@ -16,7 +16,8 @@ import wulan.runtime.Nanos;
  * Makes an event loop poll at most once an interval while the machine is short of CPU, so that each
  * wake-up handles more events. The interval follows the time that the loop's thread waits for a
  * core, and is zero while it hardly waits. Only socket events are delayed: a pause ends at the
- * loop's next timer, and when {@link #wakeup} announces a task. See journal/runtime-tuning.md.
+ * loop's next timer, and when {@link #wakeup} announces a task. See
+ * journal/decisions/runtime-tuning.md.
  */
 final class CoalescingIoHandler implements IoHandler {
   /** Its second field is the nanoseconds that the reading thread has spent in a run queue. */

@@ -158,7 +158,7 @@ class WriteAheadLogTest {
 
   @Test
   @ExpectedToFail(
-      value = "journal/corrupt-empty-wal-group.md",
+      value = "journal/bugs/replication/corrupt-empty-wal-group.md",
       withExceptions = AssertionError.class)
   void zeroedGroupWithoutRecordsIsNotReportedAsCorruption() throws IOException {
     appendDurably(openLog(), new byte[] {1});

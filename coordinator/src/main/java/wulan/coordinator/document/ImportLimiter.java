@@ -15,7 +15,7 @@ import wulan.runtime.task.Scheduler;
 /**
  * Limits the concurrent imports into an index whose primaries have reported overload. A primary
  * rejects only its own part of a request, after that has been parsed and sent; this rejects whole
- * requests before either. See journal/imports.md. Data loop only, except for {@link
+ * requests before either. See journal/decisions/imports.md. Data loop only, except for {@link
  * #checkCapacity}.
  */
 final class ImportLimiter {

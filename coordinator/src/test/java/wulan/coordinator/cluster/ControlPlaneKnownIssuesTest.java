@@ -9,7 +9,7 @@ import wulan.state.MasterClient;
 
 /**
  * The conflicts between availability and the detection of old disks. See
- * journal/limits-of-old-disk-detection.md.
+ * journal/bugs/replication/limits-of-old-disk-detection.md.
  */
 class ControlPlaneKnownIssuesTest {
   @Test

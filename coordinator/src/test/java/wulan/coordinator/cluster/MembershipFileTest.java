@@ -77,7 +77,9 @@ final class MembershipFileTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/unwritable-empty-wal.md", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "journal/bugs/replication/unwritable-empty-wal.md",
+      withExceptions = AssertionError.class)
   void reportsThePositionAfterOneStartWithAnUnwritableEmptyWal() throws IOException {
     replaceWal("original", "empty");
     machine.getDisk().setFull(true);

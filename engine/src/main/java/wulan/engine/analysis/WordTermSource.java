@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Analyzes a text word by word, for an analyzer whose tokens depend only on the run of characters
  * between two spaces. Lucene analyzes each distinct word, and a {@link WordCache} repeats the
- * result. See journal/word-analysis.md.
+ * result. See journal/decisions/word-analysis.md.
  */
 final class WordTermSource implements TermSource {
   /** The tokenizers that end every token at a space, a tab or a line break. */

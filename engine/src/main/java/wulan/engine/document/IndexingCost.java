@@ -14,7 +14,7 @@ import wulan.engine.analysis.ExpansionLimits;
 /**
  * Estimates the heap that indexing one document takes, during one walk of its source. An upper
  * bound needs no analysis for most analyzers. A measurement analyzes all text and counts distinct
- * terms. Single use; see journal/document-cost.md.
+ * terms. Single use; see journal/decisions/document-cost.md.
  */
 final class IndexingCost {
   /** Ends a walk whose cost has passed its maximum. */

@@ -6,7 +6,7 @@ import wulan.engine.store.MergePlanner.Goal;
 /**
  * The recent share of searches among the searches and writes of one copy. It decides how much
  * merging pays: the work that a write causes is recovered only by the searches that follow it. See
- * journal/merge-policy.md. Thread-safe, but one thread ends the periods.
+ * journal/decisions/merge-policy.md. Thread-safe, but one thread ends the periods.
  */
 final class TrafficMix {
   /** Two searches for each write. */

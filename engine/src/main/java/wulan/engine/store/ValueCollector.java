@@ -51,7 +51,7 @@ final class ValueCollector {
     void visitValue(ValueFile file, ValueReference reference, String documentId);
   }
 
-  /** A lower share of a store's bytes costs more writes; see journal/large-values.md. */
+  /** A lower share of a store's bytes costs more writes; see journal/decisions/large-values.md. */
   private static final double MAX_GARBAGE_SHARE = 0.25;
 
   /** Lower than the maximum, because each collection reads the headers of all records. */

@@ -10,7 +10,10 @@ import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
 import wulan.state.settings.ClusterSettings;
 
-/** How the copies of an index are arranged on nodes. See journal/placement.md for the figures. */
+/**
+ * How the copies of an index are arranged on nodes. See journal/decisions/placement.md for the
+ * figures.
+ */
 enum Layout {
   /** Rows of shards in one copy set and columns in the next: low fan-out and spread failover. */
   GRID,

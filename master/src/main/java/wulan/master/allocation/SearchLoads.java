@@ -24,7 +24,7 @@ final class SearchLoads {
 
   private static final Work NO_WORK = new Work(0, 0);
 
-  // CPU times, of which only the ratios matter. See journal/request-cost.md.
+  // CPU times, of which only the ratios matter. See journal/decisions/request-cost.md.
   private static final double REQUEST_MICROS = 530;
   private static final double SHARD_SEARCH_MICROS = 20;
   private static final double DOCUMENT_MICROS = 0.0005;

@@ -4,7 +4,7 @@ import wulan.runtime.Nanos;
 
 /**
  * Chooses the highest recovery rate that keeps the tail latencies of searches and writes near what
- * they are without recovery. Data loop only. See journal/recovery-throttle.md.
+ * they are without recovery. Data loop only. See journal/decisions/recovery-throttle.md.
  */
 public final class RateController {
   /** The rate that a recovery keeps however much it slows requests, so that it ends. */

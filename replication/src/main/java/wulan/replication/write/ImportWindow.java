@@ -11,8 +11,8 @@ import wulan.runtime.task.Scheduler;
 /**
  * Bounds the bytes of imports that the primaries of a node have started and that are not yet
  * indexed. A small write waits for at most that much work. The bound follows the time that parts
- * take, so it shrinks when other requests use the processors. See journal/imports.md. Data loop
- * only.
+ * take, so it shrinks when other requests use the processors. See journal/decisions/imports.md.
+ * Data loop only.
  */
 public final class ImportWindow {
   /** The largest part, and the time for a part, while the node serves small writes or searches. */

@@ -10,7 +10,7 @@ import wulan.state.settings.ClusterSettings;
 /**
  * Starts the small writes of all shards of a node together, once per interval, so that they share
  * fsyncs, frames and thread wake-ups. The node's replicas wait for the same fsync. See
- * journal/write-path-cpu.md. Data loop only.
+ * journal/decisions/write-path-cpu.md. Data loop only.
  *
  * <p>Pacing would throttle clients that send a write only after the previous answer. To tell them
  * from an independent stream of writes, each cycle begins with a short probe at another interval:

@@ -12,7 +12,7 @@ import wulan.runtime.memory.NodeMemory;
 /**
  * Bounds the size of one request body, and the heap that all bodies take once they are parsed. A
  * body of tiny values takes up to 60 times its size, so the bound is on an estimate that is made
- * before parsing; see journal/request-memory.md. Thread-safe.
+ * before parsing; see journal/decisions/request-memory.md. Thread-safe.
  */
 final class BodyBudget {
   /** The received bytes, the copies of the documents, and the messages that carry them. */

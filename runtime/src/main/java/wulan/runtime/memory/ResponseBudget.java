@@ -11,7 +11,8 @@ import wulan.runtime.network.NodeAddress;
 
 /**
  * Bounds what one request gathers on one node, and what all requests gather together; see
- * journal/request-memory.md. Its owner closes it when it passes the result on. Thread-safe.
+ * journal/decisions/request-memory.md. Its owner closes it when it passes the result on.
+ * Thread-safe.
  */
 public final class ResponseBudget implements AutoCloseable {
   private static final long SEND_POLL_INTERVAL_NANOS = Nanos.ofMillis(5);

@@ -12,7 +12,7 @@ import wulan.runtime.codec.TypeId;
  */
 @TypeId(6481)
 public record ByteChunk(ByteBuffer bytes) implements Message {
-  /** Smaller chunks cost more CPU time for each byte; see journal/file-transfer.md. */
+  /** Smaller chunks cost more CPU time for each byte; see journal/decisions/file-transfer.md. */
   public static final int MAX_BYTES = 8 << 20;
 
   /** The alignment of addresses, offsets and lengths that direct I/O needs. */

@@ -46,7 +46,7 @@ final class ChunkBuffers {
 
   /**
    * Direct I/O pins each page for each request, so huge pages save a third of its CPU time; see
-   * journal/file-transfer.md. The arena has already filled the memory with small pages.
+   * journal/decisions/file-transfer.md. The arena has already filled the memory with small pages.
    */
   @SuppressWarnings("restricted")
   private static void requestHugePages(MemorySegment memory) {

@@ -175,7 +175,7 @@ public record Manifest(List<NodeProcess> nodes) {
                 // Identifies the process: the JDK shows only the first 4 KiB of a command line.
                 "-Dwulan.pid_file=" + pidFile,
                 // A heap that may shrink is collected ten times as often
-                // (journal/runtime-tuning.md).
+                // (journal/decisions/runtime-tuning.md).
                 "-Xms" + options.heapSize,
                 "-Xmx" + options.heapSize,
                 "-XX:ActiveProcessorCount=" + processorCount));

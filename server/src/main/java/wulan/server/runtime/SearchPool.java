@@ -19,7 +19,8 @@ import wulan.runtime.task.Scheduler;
  * The threads of shard searches. A task that uses more CPU time than a slice becomes a <em>long
  * task</em>: the pool gains a thread in its place, and the long tasks share a fixed number of
  * permits in round-robin order. So a short task never waits for a long one to end. Long tasks use
- * half of the processors beside short ones, and all of them alone. See journal/search-isolation.md.
+ * half of the processors beside short ones, and all of them alone. See
+ * journal/decisions/search-isolation.md.
  */
 final class SearchPool implements PriorityExecutor {
   private static final long SLICE_NANOS = Nanos.ofMillis(20);

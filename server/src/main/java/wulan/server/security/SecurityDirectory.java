@@ -86,7 +86,7 @@ public record SecurityDirectory(Path path) {
 
   /**
    * Both ends must present a certificate of the cluster's own CA, which is what makes a node a
-   * member. Nodes use BoringSSL if it is available; see journal/file-transfer.md.
+   * member. Nodes use BoringSSL if it is available; see journal/decisions/file-transfer.md.
    */
   public ChannelSecurity createChannelSecurity() throws SSLException {
     SslContext server =

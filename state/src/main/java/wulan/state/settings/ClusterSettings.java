@@ -111,7 +111,7 @@ public final class ClusterSettings {
   /**
    * Lets a client send a scroll's first ID for every page, as OpenSearch does. It is off because a
    * retry after a lost response then skips a page. Turn it on only for clients that cannot send the
-   * latest ID; see journal/repeated-first-scroll-id.md.
+   * latest ID; see journal/bugs/search/repeated-first-scroll-id.md.
    */
   public static final Setting<Boolean> ALLOW_FIRST_SCROLL_ID_REUSE =
       REGISTRY.registerSetting(ofBoolean("search.scroll.allow_first_id_reuse", false));
@@ -133,7 +133,7 @@ public final class ClusterSettings {
   /**
    * {@code feedback} follows search and write latency up to the ceiling. {@code fixed} (the
    * ceiling) and {@code none} recover faster but slow searches down; see
-   * journal/recovery-throttle.md.
+   * journal/decisions/recovery-throttle.md.
    */
   public static final Setting<String> RECOVERY_THROTTLE =
       REGISTRY.registerSetting(

@@ -57,7 +57,7 @@ public final class CopyIo {
   static void writeRange(Path path, long offset, ByteBuffer bytes, boolean cached)
       throws IOException {
     int directLength = 0;
-    // Given a heap buffer, JDK 25 leaks a native one; see journal/recovery-page-cache.md.
+    // Given a heap buffer, JDK 25 leaks a native one; see journal/decisions/recovery-page-cache.md.
     if (DIRECT != null && !cached && bytes.isDirect() && bytes.limit() >= ALIGNMENT) {
       try (FileChannel channel = FileChannel.open(path, CREATE, WRITE, DIRECT)) {
         int alignedLength = bytes.limit() / ALIGNMENT * ALIGNMENT;

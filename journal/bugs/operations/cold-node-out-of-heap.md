@@ -1,6 +1,6 @@
 # A cold node ran out of heap
 
-**Found by** a run with 400 nodes before release 0.1.0; see [scatter and gather](scatter-and-gather.md). It left no heap dump.
+**Found by** a run with 400 nodes before release 0.1.0; see [scatter and gather](../../decisions/scatter-and-gather.md). It left no heap dump.
 
 **Attempt.** Three nodes with 12 shards and one replica got bulks, single writes, gets and searches with an aggregation, with up to 15,000 concurrent
 requests for 120 s. One node had one core and no warm-up. Each run was on a busy machine.

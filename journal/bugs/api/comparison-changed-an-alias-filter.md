@@ -1,6 +1,6 @@
 # An upgrade turned an alias filter into a range
 
-**Found by** an independent test of the [fix for comparisons](comparison-on-the-default-field.md). An alias of 0.2.0 with the query string `<none>` selected 60 documents instead of 20
+**Found by** an independent test of the [fix for comparisons](../search/comparison-on-the-default-field.md). An alias of 0.2.0 with the query string `<none>` selected 60 documents instead of 20
 after the upgrade, also for a confined credential. Before the finalization, a count of `>b` was 19 or 21, by the coordinating node, instead of 0 or 40.
 
 **Cause.** The new rule applied to every index. Its flag was dropped from messages of format version 2, so only local shards saw it.

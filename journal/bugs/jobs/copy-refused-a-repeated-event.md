@@ -1,6 +1,6 @@
 # A copy refused the repetition of its last event
 
-**Found by** an independent test of the fix for [repeated events](repeated-events.md), which had caused it.
+**Found by** an independent test of the fix for [repeated events](../replication/repeated-events.md), which had caused it.
 
 **How it showed.** After `_reindex` with `version_type: external`, repeating a document's last event with `external_gte` was a 409 on the copy and a 200 on the source.
 

@@ -1,6 +1,6 @@
 # Large searches rejected each other
 
-**Found by** a load test of [request memory](request-memory.md): with 48 clients, only 2 or 3 responses of 52 MB completed in 8 s.
+**Found by** a load test of [request memory](../../decisions/request-memory.md): with 48 clients, only 2 or 3 responses of 52 MB completed in 8 s.
 
 **Cause.** A search reserves response memory part by part, on several nodes. Concurrent searches each held a part, and all failed on a later one.
 

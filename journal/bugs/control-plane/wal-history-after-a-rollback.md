@@ -1,6 +1,6 @@
 # The WAL history marked a current disk as old after a rollback
 
-**Finder.** An independent test of the [WAL history](start-without-the-wal.md), which caused it.
+**Finder.** An independent test of the [WAL history](../replication/start-without-the-wal.md), which caused it.
 
 **Symptom.** A node was rolled back to 0.2.0, got the data role or its `wal` mount there, and was upgraded again. Its sole copies were red.
 Separately, a corrupt `cluster/wal-history` prevented a start, also without the data role.

@@ -59,4 +59,4 @@ now ends a chunk of operations by the first estimate, and a costly chunk takes o
 **Memory is not the only cost.** 100 documents of 50 KB, with 40 million distinct n-grams in all, were acknowledged in
 1.7 s, and the following flush took 45 s, because the backlog was counted in source bytes. A search would have waited as
 long. The primary now also ends a batch, and delays the next, at 2 GB of the first estimate. The same request takes 48 s
-and its flush 3.6 s (one run each). A slower replica has [its own bound](replica-backlog-of-costly-documents.md).
+and its flush 3.6 s (one run each). A slower replica has [its own bound](../bugs/replication/replica-backlog-of-costly-documents.md).

@@ -1,6 +1,6 @@
 # The next master of a copied cluster committed the original's snapshot
 
-**Found by** a code review of the [detection of copies](first-retention-of-a-copied-cluster.md), and reproduced in simulation. The copy committed a snapshot that the original
+**Found by** a code review of the [detection of copies](../snapshots/first-retention-of-a-copied-cluster.md), and reproduced in simulation. The copy committed a snapshot that the original
 was still taking, with its own data.
 
 **Cause.** Only the changed fingerprint of the elected master ended the running snapshots. If that master failed before it had recorded its own, a follower

@@ -1,6 +1,6 @@
 # A `terms` aggregation over millions of distinct terms was a 429
 
-**Found by** [the work on large facets](large-facets.md). An independent test of documents saw it from 3 million terms on a heap of 512 MB.
+**Found by** [the work on large facets](../../decisions/large-facets.md). An independent test of documents saw it from 3 million terms on a heap of 512 MB.
 
 **Cause.** A node kept about 30 bytes for each distinct matched term, although it returns only a few hundred buckets.
 

@@ -1,6 +1,6 @@
 # Writes wait if all masters fail during a swap (open)
 
-**Found by** a code review of the [live reindex](live-reindex.md), and reproduced in simulation. Writes to the alias wait until a master returns, although its shards are healthy.
+**Found by** a code review of the [live reindex](../../decisions/live-reindex.md), and reproduced in simulation. Writes to the alias wait until a master returns, although its shards are healthy.
 
 **Cause.** The source's primaries hold writes for the swap, and only a change of the cluster state ends that hold.
 

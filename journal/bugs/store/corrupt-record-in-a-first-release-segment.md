@@ -1,6 +1,6 @@
 # A corrupt record in a segment of 0.1.0 prevented every file copy
 
-**Found by** a review of [an earlier fix](corrupt-document-prevented-file-copies.md).
+**Found by** a review of [an earlier fix](../replication/corrupt-document-prevented-file-copies.md).
 
 **How it showed.** The shard got no replica until the document was overwritten.
 

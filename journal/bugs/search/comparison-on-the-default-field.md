@@ -6,6 +6,6 @@
 
 **Fix.** `QueryString` has the droppable component `hasDefaultField` in format version 3.
 
-**Cost.** The first version changed stored alias filters, so the rule now applies [only to a new index](comparison-changed-an-alias-filter.md).
+**Cost.** The first version changed stored alias filters, so the rule now applies [only to a new index](../api/comparison-changed-an-alias-filter.md).
 
 **Test.** `RecordedRequestsTest` with `recorded-edge-cases.json`, which `RecordedValuesDifferentialTest` checks against OpenSearch.

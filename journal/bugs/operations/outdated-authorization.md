@@ -14,7 +14,7 @@ resolve names later. A refusal by a node without the lease is a 503. Health, met
 they are how an operator sees that it is missing.
 
 A write [repeats them before each attempt](waiting-write-of-a-deleted-credential.md). An item whose name
-[becomes a filtered alias](write-through-a-newly-filtered-alias.md) before it is routed gets a 503.
+[becomes a filtered alias](../api/write-through-a-newly-filtered-alias.md) before it is routed gets a 503.
 
 **Cost.** `local=true` reads other than health need the lease, unless the client is the built-in `admin`.
 

@@ -16,7 +16,7 @@ once if it has applied the removal, restarted, stopped cleanly or been forgotten
 for the whole cluster.
 
 **Cost.** After a kill, a freeze or a partition, the writes of the affected shards wait 5.6 s longer;
-[the failover times](../docs/guarantees.md#failover-times) have the figures. With most data nodes offline, they time out until the node returns or
+[the failover times](../../../docs/guarantees.md#failover-times) have the figures. With most data nodes offline, they time out until the node returns or
 is forgotten. That follows from another promise: a majority of data nodes keeps answering searches without a master, and the master cannot
 tell such a majority from stopped nodes. `AwaitAcknowledgement` has one more component in format version 3.
 

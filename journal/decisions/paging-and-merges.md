@@ -39,4 +39,4 @@ A search that is sorted by score gives up its preference for the local node, and
 candidate is congested. We did not find the cause of the 10; a merge that the last write had started, or congestion on the busy
 machine, would explain it. Statistics of the live documents only would remove both causes, and both workarounds.
 
-Those statistics [were built later](live-statistics.md), and replaced the deferred compaction.
+Those statistics [were built later](../bugs/search/live-statistics.md), and replaced the deferred compaction.

@@ -1,0 +1,405 @@
+# Journal
+
+`decisions/` has one file for each design decision, and `bugs/AREA/` one for each bug. Each file describes the code
+as it was when the file was written. `bin/index-journal` generates this index.
+
+## decisions
+
+- [Which differences from OpenSearch to close](decisions/api-compatibility.md)
+- [Searching on bit sets and cached arrays](decisions/array-search.md)
+- [The baseline, and how to compare with it](decisions/baseline.md)
+- [Checking every answer of the load generator](decisions/benchmark-model.md)
+- [Block checksums in private memory](decisions/block-checksums.md)
+- [Catching a copy up from the store](decisions/catch-up.md)
+- [Code reviews against Lucene, Netty and the JDK](decisions/code-review.md)
+- [Cold processes and the collector](decisions/cold-processes.md)
+- [Indexing a listing again, instead of an overlay on its columns](decisions/column-overlay.md)
+- [What the fixes after 0.2.0 cost under a steady load](decisions/cost-of-the-correctness-fixes.md)
+- [Bounding what one document costs to index](decisions/document-cost.md)
+- [Validating a document before it is acknowledged](decisions/document-validation.md)
+- [Jobs that resume and write each document once](decisions/durable-jobs.md)
+- [Exact terms facets](decisions/exact-terms-facets.md)
+- [One executor, with bounds and cancellation](decisions/executor.md)
+- [External versions and the age of tombstones](decisions/external-versions.md)
+- [Facet execution without global ordinals](decisions/facet-execution.md)
+- [Failure detection: 1.5 s without false evictions](decisions/failure-detection.md)
+- [Timing every feature](decisions/feature-breadth.md)
+- [The transfer of files](decisions/file-transfer.md)
+- [Formats that can change](decisions/format-evolution.md)
+- [Full disks](decisions/full-disks.md)
+- [Imports and overload](decisions/imports.md)
+- [Independent check of the promises](decisions/independent-check.md)
+- [An index format that is searched in place](decisions/index-format.md)
+- [Facets on fields with many terms](decisions/large-facets.md)
+- [Sources apart from the index](decisions/large-values.md)
+- [Moving an alias under edits](decisions/live-reindex.md)
+- [A merge policy that follows the searches](decisions/merge-policy.md)
+- [Metadata changes and the size of the state](decisions/metadata-changes.md)
+- [Modules and packages by job](decisions/modules-and-packages.md)
+- [Following the manual on 2 cores](decisions/new-user-check.md)
+- [Paging by score after the last write](decisions/paging-and-merges.md)
+- [One-way and partial partitions](decisions/partial-partitions.md)
+- [Placement](decisions/placement.md)
+- [A benchmark of one index of the real size](decisions/production-profile.md)
+- [Deleting the protocols of 0.1.0 and 0.2.0](decisions/protocols-of-earlier-releases.md)
+- [Publishing deltas, and knowing when a change is acknowledged](decisions/publication-and-acknowledgement.md)
+- [The token graph of full-text queries](decisions/query-token-graph.md)
+- [File copies and the page cache](decisions/recovery-page-cache.md)
+- [The recovery throttle](decisions/recovery-throttle.md)
+- [The replication protocol: where it differs from the starting design](decisions/replication-protocol.md)
+- [What a node request costs, and how far to split groups](decisions/request-cost.md)
+- [Bounding the heap of request bodies](decisions/request-memory.md)
+- [The cost of a search outside the shards](decisions/request-path.md)
+- [Restarted copies, restored masters and retained files](decisions/restarted-copies.md)
+- [Restarted voters: old disks, empty disks and witness marks](decisions/restarted-voters.md)
+- [JVM options, codecs and the event loop](decisions/runtime-tuning.md)
+- [The full node count on real processes](decisions/scale.md)
+- [Scatter and gather](decisions/scatter-and-gather.md)
+- [Retried scroll pages](decisions/scroll-retries.md)
+- [The threads of a search, and its isolation](decisions/search-isolation.md)
+- [A search kernel that ranks best first](decisions/search-kernel.md)
+- [A search sees every acknowledged write](decisions/search-visibility.md)
+- [The control plane at 400 and 1,000 simulated nodes](decisions/simulated-scale.md)
+- [The simulator: how it checks, what it found, and what it can miss](decisions/simulator.md)
+- [Late, slow and failed nodes](decisions/slow-nodes.md)
+- [Snapshots](decisions/snapshots.md)
+- [Status page](decisions/status-page.md)
+- [Corruption of an open store](decisions/store-corruption.md)
+- [A mutable tail segment instead of an IndexWriter](decisions/tail-segment.md)
+- [Telling a torn tail from corruption in the WAL](decisions/wal-layout.md)
+- [One derived codec for messages and stored values](decisions/wire-and-storage-encoding.md)
+- [Analyzing text word by word](decisions/word-analysis.md)
+- [Write blocks and required copies](decisions/write-blocks.md)
+- [CPU of a single-document write](decisions/write-path-cpu.md)
+- [Retrying writes and gets at the coordinator](decisions/write-retries.md)
+- [Deciding a write by query on the primary](decisions/writes-by-query.md)
+
+## bugs/api
+
+- [An absent endpoint was reported as an invalid index](bugs/api/absent-endpoints.md)
+- [An alias swap dropped the alias](bugs/api/alias-removals.md)
+- [A restore dropped the aliases of a closed index](bugs/api/aliases-of-a-replaced-index.md)
+- [Comma-separated analysis lists were misread](bugs/api/comma-separated-analysis-lists.md)
+- [An upgrade turned an alias filter into a range](bugs/api/comparison-changed-an-alias-filter.md)
+- [Updates grew a document until reading it ended the node](bugs/api/documents-grew-without-a-limit.md)
+- [`100 Continue` overtook an earlier response](bugs/api/early-continue.md)
+- [One item's failure failed other items](bugs/api/failures-of-one-item.md)
+- [Java clients could not read some failures](bugs/api/failures-that-clients-cannot-read.md)
+- [`filter_path` hid a failed search of an `_msearch`](bugs/api/filter-path-hid-failed-items.md)
+- [A fractional number as a date was truncated](bugs/api/fractional-date-numbers.md)
+- [The high-level REST client and Spring Data did not work](bugs/api/high-level-client.md)
+- [Exclusions that excluded nothing](bugs/api/ignored-exclusions.md)
+- [A later mapping refused the update of an existing listing](bugs/api/later-mapping-refused-updates.md)
+- [One long synonym rule ended the masters in turn](bugs/api/long-synonym-rule.md)
+- [An alias filter with `multi_value_mode: median` was stored before the finalization](bugs/api/median-alias-filter-before-finalization.md)
+- [The documented migration rounded large integers](bugs/api/migration-rounding.md)
+- [An `_mget` waited for each document of an unavailable shard](bugs/api/multi-get-waited-for-each-document-of-a-shard.md)
+- [`must_exist` was satisfied by any one index](bugs/api/must-exist-on-several-indices.md)
+- [The state took values that release 0.2.0 cannot use after a rollback](bugs/api/new-values-before-finalization.md)
+- [A metadata response over the size limit was a 500](bugs/api/oversized-tree-response.md)
+- [The step limit of regular expressions refused ordinary texts, and failed searches of stored ones](bugs/api/pattern-steps-refused-ordinary-texts.md)
+- [`_mget?realtime=false` read whole sources](bugs/api/refreshed-get-ignored-the-source-filter.md)
+- [A rejected `_mget` waited for each of its documents](bugs/api/rejected-multi-get-waited-for-each-document.md)
+- [Small requests exhausted the heap](bugs/api/small-requests-exhausted-the-heap.md)
+- [A reverted mapping change lifted the step limit](bugs/api/step-limit-after-a-reverted-mapping-change.md)
+- [The step limit left a text of 0.2.0 unindexed](bugs/api/step-limit-applied-to-earlier-texts.md)
+- [Stored values were compared and printed by the wrong text](bugs/api/stored-values-compared-as-text.md)
+- [A text that ended in half an emoji was not found](bugs/api/truncated-emoji.md)
+- [A regular expression hung every copy of a shard, or left a document unindexed](bugs/api/unbounded-regular-expressions.md)
+- [Returned sources and small bodies were outside the memory budget](bugs/api/uncounted-sources-and-small-bodies.md)
+- [Week patterns were off by up to 8 days, and aggregations ignored `locale`](bugs/api/week-patterns-and-locales.md)
+- [A `wrapper` query passed the check of new alias filter options](bugs/api/wrapped-alias-filter-before-finalization.md)
+- [A waiting write followed an alias that had got a filter](bugs/api/write-through-a-newly-filtered-alias.md)
+
+## bugs/control-plane
+
+- [A clean stop of the data nodes left one witness](bugs/control-plane/clean-stop-leaves-one-witness.md)
+- [Accepted requests committed a state that exhausted the heap](bugs/control-plane/cluster-state-exhausts-heap.md)
+- [A copied data directory replaced its original](bugs/control-plane/copied-directory-replaced-its-original.md)
+- [A master on a copied data directory voted as the original](bugs/control-plane/copied-master-directory-votes.md)
+- [A copy of the master's directory took over the cluster](bugs/control-plane/copied-master-took-over.md)
+- [A copied directory joined while its original had a state lease](bugs/control-plane/copy-joined-beside-a-leased-original.md)
+- [After `force-master`, health recommended deleting the only copy of the data](bugs/control-plane/deletion-advice-after-force-master.md)
+- [No master was elected over slow links, or behind a master that only sent](bugs/control-plane/election-livelock.md)
+- [Rebalancing never ended on unequal machines](bugs/control-plane/endless-rebalancing.md)
+- [Two runs of `force-master` on one backup chose the same term](bugs/control-plane/equal-terms-after-two-rollbacks.md)
+- [A node that returned from a partition failed a transfer](bugs/control-plane/failures-of-isolated-nodes.md)
+- [A shard reused its first term after `force-master`](bugs/control-plane/first-term-reused-after-force-master.md)
+- [`force-master` at a new address left the cluster without a master](bugs/control-plane/force-master-at-a-new-address.md)
+- [A fuzzy term passed the check of a filtered alias](bugs/control-plane/fuzzy-term-after-a-quotation-mark.md)
+- [Healthy nodes were evicted for their unreachable peers](bugs/control-plane/healthy-nodes-evicted-for-unreachable-pairs.md)
+- [`force-master` of 0.2.0 chooses a lower term after one of this release](bugs/control-plane/lower-term-after-a-release-rollback.md)
+- [A mapping change of many indices ended the master](bugs/control-plane/mapping-change-of-many-indices.md)
+- [A shard served nothing after `force-master` lost a mapping change](bugs/control-plane/mapping-version-lost-by-force-master.md)
+- [A returning master sent its mark to the previous address of a voter](bugs/control-plane/marks-for-a-moved-voter.md)
+- [A metadata request ran again after its answer](bugs/control-plane/metadata-request-runs-again.md)
+- [Data nodes missed the stop of a follower that ended the quorum](bugs/control-plane/missed-stop-of-a-follower.md)
+- [Data nodes missed the stop of their master](bugs/control-plane/missed-stop-of-the-master.md)
+- [Writes waited for a second slow node, and for a lossy link](bugs/control-plane/more-slow-nodes.md)
+- [A moved master reported green without a vote](bugs/control-plane/moved-master-green-without-vote.md)
+- [The next master of a copied cluster committed the original's snapshot](bugs/control-plane/next-master-of-a-copied-cluster.md)
+- [Existing sole copies got no witnesses at finalization](bugs/control-plane/no-witnesses-after-finalization.md)
+- [A master's disk looked old after a failed fsync and a later power loss](bugs/control-plane/raft-record-lost-after-a-failed-fsync.md)
+- [Refused fields stalled the master](bugs/control-plane/refused-fields-stalled-the-master.md)
+- [Data nodes halted beside restored masters](bugs/control-plane/restored-masters-halt-data-nodes.md)
+- [Two crashes with intact disks left files waiting for an operator](bugs/control-plane/retained-files-after-a-term-without-writes.md)
+- [A returning master waits for a voter that was replaced (open)](bugs/control-plane/returning-master-waits-for-a-replaced-voter.md)
+- [A sole master halted after its second recovery from one backup](bugs/control-plane/second-force-master-halts-sole-master.md)
+- [The creation of an index acknowledged its shards, but not the index](bugs/control-plane/shards-of-an-unacknowledged-index.md)
+- [A large message on a slow link was reported as lost](bugs/control-plane/slow-links.md)
+- [A sole master missed that its disk was old](bugs/control-plane/sole-master-on-an-old-disk.md)
+- [A sole master waited for a witness whose disk had been replaced](bugs/control-plane/sole-master-waited-for-a-wiped-witness.md)
+- [The term caches were outside the memory budget](bugs/control-plane/term-caches-outside-the-budget.md)
+- [Restores, swaps and `force-master` raised terms by unrelated rules](bugs/control-plane/terms-jumped-by-unrelated-rules.md)
+- [One request committed an entry that no master could decode](bugs/control-plane/undecodable-raft-entry.md)
+- [A replica without a target blocked the rebuilds and drains of its shard](bugs/control-plane/unplaceable-replica-blocks-rebuild.md)
+- [A sole copy acknowledged writes between the finalization and its first witnesses](bugs/control-plane/unwitnessed-write-after-finalization.md)
+- [A change of many indices blocked the master's state loop](bugs/control-plane/validation-blocked-the-state-loop.md)
+- [The WAL history marked a current disk as old after a rollback](bugs/control-plane/wal-history-after-a-rollback.md)
+- [A witness's fence outlived `force-master`](bugs/control-plane/witness-fence-outlived-a-rollback.md)
+
+## bugs/jobs
+
+- [A swap broke the filter of an alias](bugs/jobs/alias-filter-after-a-swap.md)
+- [Other aliases served outdated documents after a swap](bugs/jobs/aliases-after-a-swap.md)
+- [A bulk item overwrote a later one after the swap of a live reindex](bugs/jobs/bulk-item-overtaken-during-a-swap.md)
+- [A copy refused the repetition of its last event](bugs/jobs/copy-refused-a-repeated-event.md)
+- [A reindex with external versions overwrote newer edits](bugs/jobs/external-reindex-over-unversioned-edits.md)
+- [A filtered reindex let a sold listing return](bugs/jobs/filtered-reindex.md)
+- [A reindex loses the version of an ID that is created again](bugs/jobs/id-created-again-during-a-reindex.md)
+- [A job that moved lost its retries and throttled time](bugs/jobs/job-delays-after-a-move.md)
+- [`_delete_by_query` deleted edited documents that a search no longer found](bugs/jobs/job-expansions.md)
+- [`_delete_by_query` exceeded `max_docs` after a failover](bugs/jobs/job-limits.md)
+- [Jobs exhausted the heap, and stalled their owner](bugs/jobs/job-memory.md)
+- [Jobs reported wrong counts, answered late, or lost their outcome](bugs/jobs/job-reports.md)
+- [A write by query restored an old routing](bugs/jobs/job-routing.md)
+- [A job evaluated edited documents with the time of its start](bugs/jobs/job-time.md)
+- [A live reindex swapped in outdated documents after a stale copy was promoted](bugs/jobs/jobs-after-data-loss.md)
+- [A live reindex failed on routed edits, and misled other jobs](bugs/jobs/live-reindex-edits.md)
+- [A version marker ignored edits, and replaced a delete's version](bugs/jobs/markers-of-edited-documents.md)
+- [Parallel slices with `version_type` omitted edited documents](bugs/jobs/markers-of-parallel-slices.md)
+- [The cursors of a reindex were quadratic in the shard count](bugs/jobs/quadratic-job-cursors.md)
+- [A reindex kept writing to a former write index](bugs/jobs/reindex-into-a-rolled-alias.md)
+- [A reindex depended on the order of a rerouted document's records](bugs/jobs/reindex-of-a-rerouted-document.md)
+- [A reindex omits rerouted documents if its source is replaced between two slices](bugs/jobs/source-replaced-between-slices.md)
+- [A swap lifted a block, and a late cancellation reported success](bugs/jobs/swap-guards.md)
+- [Writes wait if all masters fail during a swap (open)](bugs/jobs/swap-without-a-master.md)
+- [A repeated reindex missed a delete or an edit without a version](bugs/jobs/unversioned-write-after-a-copied-event.md)
+- [A write by query kept the former filter of its alias](bugs/jobs/write-by-query-after-a-filter-change.md)
+- [A write by query continued after its alias had moved](bugs/jobs/write-by-query-after-an-alias-move.md)
+
+## bugs/operations
+
+- [Coalesced polling delayed timers and tasks](bugs/operations/coalesced-polling-delayed-tasks.md)
+- [A cold node ran out of heap](bugs/operations/cold-node-out-of-heap.md)
+- [Requests that passed their guards](bugs/operations/destructive-request-guards.md)
+- [The documented launcher command never joined the documented masters](bugs/operations/documented-launcher-command.md)
+- [`drain` returned before the files were deleted](bugs/operations/drain-returns-before-files-are-deleted.md)
+- [An empty variable discarded the zone of the file](bugs/operations/empty-zone-variable.md)
+- [A malformed duration or size had the exit status of a crash](bugs/operations/exit-status-of-a-malformed-unit.md)
+- [`force-master` as root stopped the master from starting](bugs/operations/force-master-as-root.md)
+- [A stop of the whole cluster recorded no clean shutdown behind a load balancer](bugs/operations/full-stop-behind-a-load-balancer.md)
+- [An exclusion in a grant was ignored](bugs/operations/grant-exclusions.md)
+- [`_cat/indices` listed hidden indices](bugs/operations/hidden-indices-in-cat.md)
+- [The documented installation and renewal did not work](bugs/operations/installation-commands.md)
+- [An upgrade in place mixed the jars of two releases](bugs/operations/jars-of-two-releases.md)
+- [Only the first line of the JVM options took effect](bugs/operations/java-options-on-several-lines.md)
+- [A deleted credential still acted](bugs/operations/outdated-authorization.md)
+- [Creating a credential revoked another](bugs/operations/replaced-credentials.md)
+- [Small gaps in roles and in escaping](bugs/operations/role-and-escaping-gaps.md)
+- [Small nodes ran the serial collector](bugs/operations/serial-collector.md)
+- [The slow-query log printed values](bugs/operations/slow-log-masking.md)
+- [The status page showed false information](bugs/operations/status-page-truth.md)
+- [The systemd unit allowed less time than a master's stop](bugs/operations/stop-timeout-of-the-systemd-unit.md)
+- [The documented upgrade from 0.1.0 was never finalized](bugs/operations/unfinalized-first-upgrade.md)
+- [A directory of 0.1.0 was converted while that release still ran](bugs/operations/upgrade-beside-running-first-release.md)
+- [SIGTERM closed the connection of a waiting client](bugs/operations/waiting-clients-at-stop.md)
+- [A waiting write executed after its credential was deleted](bugs/operations/waiting-write-of-a-deleted-credential.md)
+
+## bugs/replication
+
+- [A sole master acknowledged a change that no witness had a mark of](bugs/replication/acknowledged-without-a-mark.md)
+- [A write by query stopped after its first batch](bugs/replication/batch-size-as-limit.md)
+- [A catch-up was refused for a corrupt record that it did not need](bugs/replication/catch-up-refused-for-an-older-record.md)
+- [A corrupt deleted record blocked every catch-up](bugs/replication/corrupt-deleted-record-blocked-catch-ups.md)
+- [One corrupt document prevented every file copy](bugs/replication/corrupt-document-prevented-file-copies.md)
+- [A corrupt WAL group without records makes sole copies red](bugs/replication/corrupt-empty-wal-group.md)
+- [An acknowledged WAL group was unrecoverable after one checksum error](bugs/replication/discarded-wal-group-was-unrecoverable.md)
+- [An empty shard of a restore replaced the intact closed index](bugs/replication/empty-shard-replaced-a-closed-index.md)
+- [A second live reindex failed after routed edits](bugs/replication/eviction-tombstones.md)
+- [File copies never finished under a low throttle](bugs/replication/file-copies-under-a-low-throttle.md)
+- [A file copy deleted the last intact version of a lost document](bugs/replication/file-copy-deleted-an-intact-document.md)
+- [A full WAL mount stalled reads after a restart](bugs/replication/full-wal-mount-stalled-reads.md)
+- [The last replica was dropped without evidence of the primary's log](bugs/replication/last-replica-dropped-without-evidence.md)
+- [A late replica was removed as if its disk had stalled](bugs/replication/late-replica-removed-as-stalled.md)
+- [An earlier attempt of a write ran after the write was answered](bugs/replication/late-write-attempts.md)
+- [Where availability and the detection of old disks conflict](bugs/replication/limits-of-old-disk-detection.md)
+- [`_flush` and `_forcemerge` failed when a replica moved](bugs/replication/maintenance-during-moves.md)
+- [A missing oldest WAL segment looked released](bugs/replication/missing-oldest-wal-segment.md)
+- [The promotion of retained files without their store emptied the shard](bugs/replication/promotion-of-a-missing-retained-store.md)
+- [The JavaScript client's bulk helper aborted on an idle node](bugs/replication/queued-imports.md)
+- [A recovery left no record in the WAL](bugs/replication/recovery-left-no-wal-record.md)
+- [The recovery throttle yielded too late](bugs/replication/recovery-slow-start.md)
+- [The recovery throttle did not yield below 48 MiB/s](bugs/replication/recovery-throttle-floor.md)
+- [A repeated event undid a later write](bugs/replication/repeated-events.md)
+- [A slow replica accumulated costly documents](bugs/replication/replica-backlog-of-costly-documents.md)
+- [A request through an alias got a 404 when its former index was deleted](bugs/replication/request-outlived-its-index.md)
+- [A new copy discarded the retained log of a missing store](bugs/replication/retained-log-of-an-assigned-copy.md)
+- [One start without a retained store discarded its WAL entries](bugs/replication/retained-log-without-its-store.md)
+- [A retried update returned no source](bugs/replication/retried-update-source.md)
+- [A lost write had an unknown outcome after an import](bugs/replication/retry-after-an-import.md)
+- [A discarded WAL group was replayed once it could be read again](bugs/replication/revived-wal-group.md)
+- [A repair hid a later corruption of the WAL](bugs/replication/second-wal-corruption.md)
+- [A sole copy served from a disk that was rolled back](bugs/replication/sole-copy-on-a-rolled-back-disk.md)
+- [A read through an alias missed a write during an alias change](bugs/replication/stale-read-during-an-alias-change.md)
+- [Searches of a removed copy missed acknowledged writes](bugs/replication/stale-searches-of-removed-copies.md)
+- [One start without the current store discarded intact WAL entries](bugs/replication/start-without-the-store.md)
+- [One start without the WAL marked a disk as old for good](bugs/replication/start-without-the-wal.md)
+- [A store of a discarded history was joined to the current WAL](bugs/replication/store-of-another-history.md)
+- [A corrupt copy was deleted before the other one was verified](bugs/replication/two-corrupt-copies.md)
+- [Unassigned files were deleted with the last intact version of a document](bugs/replication/unassigned-files-had-an-intact-document.md)
+- [The WAL rewrite of a failed store was unbounded](bugs/replication/unbounded-wal-rewrite.md)
+- [The relocation of a primary gave writes an unknown outcome](bugs/replication/unknown-outcomes-during-a-relocation.md)
+- [An unreadable WAL segment that no copy needed stopped every start](bugs/replication/unreadable-wal-segment-stopped-a-start.md)
+- [One start with an unwritable empty WAL marks a disk as old](bugs/replication/unwritable-empty-wal.md)
+- [A shard that was never written stayed red](bugs/replication/unwritten-shard-stayed-red.md)
+- [A restarted node refused all writes while one new index was unacknowledged](bugs/replication/writes-after-restart.md)
+
+## bugs/search
+
+- [A fuzzy clause lowered the score of an exact one under `dfs_query_then_fetch`](bugs/search/blended-global-statistics.md)
+- [Fuzzy scores under `dfs_query_then_fetch` changed during a rolling upgrade](bugs/search/blended-statistics-in-a-mixed-cluster.md)
+- [The boost of a `boosting` query changed its matches](bugs/search/boost-of-a-boosting-query.md)
+- [`bucket_sort` dropped a bucket without a value for its first key](bugs/search/bucket-sort-gaps.md)
+- [`>b` was text on the default field](bugs/search/comparison-on-the-default-field.md)
+- [A `composite` aggregation exhausted the heap](bugs/search/composite-keys-not-counted.md)
+- [A point in time returned hits of a closed index](bugs/search/contexts-of-a-closed-index.md)
+- [`cross_fields` scored too low](bugs/search/cross-fields-with-a-sparse-field.md)
+- [`default_search` was ignored for a field with an `analyzer`](bugs/search/default-search-analyzer.md)
+- [A dynamic field undid an explicit mapping](bugs/search/dynamic-field-undoes-mapping.md)
+- [Nested facets with empty buckets always got a 429](bugs/search/empty-buckets-exhausted-memory.md)
+- [`fields` omitted an indexed value, and highlighting it failed the search](bugs/search/fetch-charged-stored-texts-as-requests.md)
+- [A field listed with its alias scored once](bugs/search/field-listed-with-its-alias.md)
+- [A field named `wrapper` was decoded as a query](bugs/search/field-named-wrapper.md)
+- [A credential on a filtered alias learned excluded values](bugs/search/filtered-alias-disclosure.md)
+- [`format` was ignored on an unmapped field](bugs/search/format-of-an-unmapped-field.md)
+- [A hedge discarded a timely answer](bugs/search/hedge-discarded-a-timely-answer.md)
+- [An `ids` query inside `nested` matched nothing](bugs/search/ids-inside-nested.md)
+- [Searches silently missed a document that was not fully indexed](bugs/search/incomplete-documents-fail-searches.md)
+- [One invalid value failed every search of an `_msearch`](bugs/search/invalid-value-failed-a-multi-search.md)
+- [An isolated node answered 400 to a sort on a new field](bugs/search/isolated-node-refused-a-new-sort-field.md)
+- [Large searches rejected each other](bugs/search/large-searches-rejected-each-other.md)
+- [`more_like_this` by ID failed on several indices](bugs/search/liked-document-in-several-indices.md)
+- [Scores changed without a write](bugs/search/live-statistics.md)
+- [One failed lookup failed a whole multi-search](bugs/search/lookup-failed-a-whole-multi-search.md)
+- [A lookup inside `wrapper` was not read](bugs/search/lookup-inside-a-wrapper.md)
+- [Paging lost hits whose sort value is -0.0](bugs/search/negative-zero-sort-value.md)
+- [`nested` inside `nested` of the same path was empty](bugs/search/nested-aggregation-of-the-same-path.md)
+- [A number as the text of a query matched nothing](bugs/search/number-as-query-text.md)
+- [One outdated cursor failed every search of an `_msearch`](bugs/search/outdated-cursor-failed-a-multi-search.md)
+- [Late and repeated scroll requests skipped pages or failed](bugs/search/outdated-scroll-ids.md)
+- [Pages by score came from different copies](bugs/search/pages-by-score-switched-copies.md)
+- [Searches were partial although an in-sync copy ran](bugs/search/partial-searches-beside-running-copies.md)
+- [A phrase with many synonyms missed its own text](bugs/search/phrase-with-many-synonyms.md)
+- [A queued commit delayed the writes of a new term](bugs/search/queued-commit-delayed-a-new-term.md)
+- [A refined facet counted other documents than the hits](bugs/search/refinement-counted-other-documents.md)
+- [Some bucket paths and options were a 400, and a rescored top hit had the wrong explanation](bugs/search/refused-bucket-paths-and-options.md)
+- [A repeated first scroll ID can skip a page](bugs/search/repeated-first-scroll-id.md)
+- [An ordinary facet passed the response limit and lost shards](bugs/search/response-limit-dropped-shards.md)
+- [A scroll looked expired while its node was paused](bugs/search/scroll-of-a-paused-node.md)
+- [A scroll over two numeric types skipped hits or never ended](bugs/search/scroll-over-mixed-numeric-types.md)
+- [A search missed an acknowledged write that added a field](bugs/search/search-with-outdated-mapping.md)
+- [Searches outlasted their timeout](bugs/search/searches-outlasted-their-timeout.md)
+- [`_shard_doc` exceeded the precision of JavaScript](bugs/search/shard-doc-above-double-precision.md)
+- [Small wrong answers of queries, aggregations, mappings and templates](bugs/search/small-wrong-answers.md)
+- [A get omitted a stored field that its document had added](bugs/search/stored-field-of-a-new-mapping.md)
+- [`stored_fields` returned other values than the mapping indexes](bugs/search/stored-fields-differed-from-the-index.md)
+- [A `terms` aggregation over millions of distinct terms was a 429](bugs/search/terms-beyond-memory.md)
+- [`min_doc_count` gave results that depended on the placement of shards](bugs/search/terms-depended-on-placement.md)
+- [`terms` on more than 1,024 addresses or dates was a 400](bugs/search/terms-of-many-addresses.md)
+- [Two blending clauses shared one frequency under `dfs_query_then_fetch`](bugs/search/two-blending-clauses.md)
+- [The history checker ignored hit order and points in time](bugs/search/unchecked-order-and-points-in-time.md)
+- [`insert_zeros` counted the bucket before the first derivative](bugs/search/zero-for-the-first-derivative.md)
+
+## bugs/snapshots
+
+- [A snapshot of a lost cluster ran for ever](bugs/snapshots/abandoned-snapshots.md)
+- [The restore of a read-only index could not be aborted](bugs/snapshots/abort-of-a-read-only-restore.md)
+- [The end of a restore undid changes that were made during it](bugs/snapshots/changes-during-a-restore.md)
+- [The cron range `SUN-SAT` was refused](bugs/snapshots/cron-range-from-sunday.md)
+- [One damaged manifest stopped every deletion from freeing space](bugs/snapshots/damaged-manifest-stopped-deletions.md)
+- [A drain waited for a failed restore](bugs/snapshots/drain-waited-for-a-failed-restore.md)
+- [An empty repository path allowed the working directory](bugs/snapshots/empty-repository-path.md)
+- [A copied cluster expired the original's snapshots at its first retention](bugs/snapshots/first-retention-of-a-copied-cluster.md)
+- [The first snapshot went to a bare mount point](bugs/snapshots/first-snapshot-without-a-mount.md)
+- [`force-master` repeated a restore over newer files](bugs/snapshots/force-master-repeated-a-restore.md)
+- [A full repository could not be freed](bugs/snapshots/full-repository.md)
+- [Requests passed the guards of snapshots](bugs/snapshots/guards-of-snapshot-requests.md)
+- [A repository that was copied over itself gave an unclear error](bugs/snapshots/merged-repository-root.md)
+- [The time value `1M` was read as one minute](bugs/snapshots/month-read-as-minute.md)
+- [A mount point that 0.2.0 registered can pass for a new repository (open)](bugs/snapshots/mount-point-of-an-earlier-release.md)
+- [A snapshot policy stopped when an excluded index was deleted](bugs/snapshots/policy-with-a-missing-exclusion.md)
+- [The systemd unit made the repository read-only](bugs/snapshots/read-only-repository-under-systemd.md)
+- [The verification of a read-only repository passed without a mount](bugs/snapshots/read-only-verification.md)
+- [A repeated registration accepted a bare mount point](bugs/snapshots/repeated-registration-without-a-mount.md)
+- [A repository was identified by its name](bugs/snapshots/repository-identity.md)
+- [A short outage of a repository failed a restore for good](bugs/snapshots/repository-outages.md)
+- [A symbolic link hid an unmounted repository from a registration](bugs/snapshots/repository-registered-through-a-link.md)
+- [A snapshot in format version 3 made a shared repository unusable for 0.2.0](bugs/snapshots/repository-shared-with-an-earlier-release.md)
+- [A request got a 404 across a restore onto its closed index](bugs/snapshots/request-across-a-restore-onto-a-closed-index.md)
+- [A restore before finalization broke the rollback](bugs/snapshots/restore-of-a-later-format.md)
+- [A failed restore lost the closed index](bugs/snapshots/restore-onto-a-closed-index.md)
+- [A restore ignored the size of its shards](bugs/snapshots/restore-placement-by-size.md)
+- [A restore reported success although a shard was lost](bugs/snapshots/restore-result-of-a-lost-shard.md)
+- [A restore reported an index as restored that was still the closed one](bugs/snapshots/restore-result-of-a-pending-replacement.md)
+- [A restore of the global state undid a drain](bugs/snapshots/restore-undid-a-drain.md)
+- [A write that got a 404 was present after a restore](bugs/snapshots/restored-write-had-got-a-404.md)
+- [`_cat/recovery` omitted running restores](bugs/snapshots/restores-in-cat-recovery.md)
+- [Snapshots without an index expired those with data](bugs/snapshots/retention-by-empty-snapshots.md)
+- [A cloned cluster deleted the original's snapshots](bugs/snapshots/retention-of-a-cloned-cluster.md)
+- [A snapshot reused corrupt blobs](bugs/snapshots/reuse-of-corrupt-blobs.md)
+- [A search directly after a restore missed shards](bugs/snapshots/search-after-a-restore.md)
+- [A second name disabled the mount check of a repository of 0.2.0](bugs/snapshots/second-name-of-an-unmounted-repository.md)
+- [A snapshot across an alias swap restored a write block](bugs/snapshots/snapshot-across-an-alias-swap.md)
+- [SIGTERM closed the connection of a client that waited for a snapshot](bugs/snapshots/snapshot-clients-at-stop.md)
+- [A shard with many large values had no backup](bugs/snapshots/snapshots-of-many-values.md)
+- [A stalled repository could not be left, and stopped the others](bugs/snapshots/stalled-repository.md)
+- [Deleting a snapshot deleted another repository](bugs/snapshots/sweep-of-foreign-files.md)
+- [A short unmount failed a snapshot, which stayed `IN_PROGRESS`](bugs/snapshots/unmounted-repository.md)
+
+## bugs/store
+
+- [The conversion of 0.1.0 segments exhausted the heap](bugs/store/conversion-exhausted-the-heap.md)
+- [One corrupt document failed the other items of a multi-get](bugs/store/corrupt-document-failed-a-multi-get.md)
+- [A corrupt record header prevented overwriting its document](bugs/store/corrupt-header-prevented-an-overwrite.md)
+- [A corrupt layout version kept a node from starting](bugs/store/corrupt-layout-version.md)
+- [One corrupt block of metadata made a last copy red](bugs/store/corrupt-metadata-made-a-shard-red.md)
+- [A corrupt record in a segment of 0.1.0 prevented every file copy](bugs/store/corrupt-record-in-a-first-release-segment.md)
+- [A corrupt ID table or dictionary without parity made a last copy red](bugs/store/corrupt-tables-without-parity.md)
+- [A corrupt tombstone could not be cleared](bugs/store/corrupt-tombstone-was-permanent.md)
+- [A force merge delayed its shard's commits and file copies](bugs/store/force-merge-delayed-commits.md)
+- [A node could not restart on a full copy-on-write file system](bugs/store/full-copy-on-write-file-system.md)
+- [Keyword sorts failed on unconverted segments](bugs/store/keyword-sort-before-conversion.md)
+- [Reads of a large head exhausted the heap](bugs/store/large-heads-outside-the-budget.md)
+- [Concurrent merges of large heads exhausted the heap](bugs/store/merges-of-large-heads.md)
+- [Overload ended nodes, because searches kept flushed tails](bugs/store/overload-pinned-tails.md)
+- [An overwrite of a whole document kept a corrupt value](bugs/store/overwrite-kept-a-corrupt-value.md)
+- [A patch over a corrupt record header lost intact values](bugs/store/patch-over-a-corrupt-header.md)
+- [A transient read error lost values and deleted intact copies](bugs/store/read-errors-are-not-corruption.md)
+- [A node could not restart on a disk that stayed full](bugs/store/restart-on-a-disk-that-stays-full.md)
+- [One bit in a segment's header made a last copy red](bugs/store/segment-version-bit.md)
+- [The history checker accepted a compare-and-set with an outdated token](bugs/store/unchecked-outdated-tokens.md)
+- [One aggregation ended every data node](bugs/store/unmerged-results-not-counted.md)
+- [A corrupt record header gave a wrong external version and no routing](bugs/store/versions-of-a-corrupt-header.md)
+
+## bugs/tests
+
+- [A test of heap allocation failed on two cores](bugs/tests/allocation-test-on-two-cores.md)
+- [A test of corruption passed on a timeout](bugs/tests/corruption-test-accepted-a-timeout.md)
+- [The simulator required liveness outside the promises](bugs/tests/false-liveness-failures.md)
+- [The history checker passed a load without a successful search](bugs/tests/final-searches-hid-a-failed-load.md)
+- [A client without a credential took all request memory](bugs/tests/probe-request-memory.md)
+- [The simulator expected a full request table to keep all its entries](bugs/tests/probe-with-a-full-request-table.md)
+- [The history checker accepted wrong pages and orders](bugs/tests/search-checks-that-could-not-fail.md)
+- [No process test took snapshots under heavy writes of large values](bugs/tests/snapshot-fault-test.md)
+- [Tests could lose their ports](bugs/tests/test-port-collisions.md)
