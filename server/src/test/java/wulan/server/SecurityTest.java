@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -95,6 +96,85 @@ class SecurityTest {
                 .fetchHealth(manifest.nodes().getLast())
                 .map(health -> health.path("number_of_nodes").asInt() == nodeCount)
                 .orElse(false));
+  }
+
+  @Test
+  void scoresSearchesOfConfinedKeyByItsOwnDocuments() throws Exception {
+    startCluster(2);
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        """
+        {"settings": {"number_of_shards": 1}, "aliases": {"seller-1": {"filter": {"term": {"seller": "own"}}}}}""");
+    for (String id : List.of("1", "2")) {
+      sendRequest(
+          adminCredential,
+          "PUT",
+          "/listings/_doc/" + id,
+          "{\"seller\":\"own\",\"title\":\"meja\"}");
+    }
+    String key =
+        "seller:"
+            + sendRequest(
+                    adminCredential,
+                    "PUT",
+                    "/_security/credentials/seller",
+                    "{\"read\":[\"seller-1\"]}")
+                .body()
+                .path("secret")
+                .asText();
+    List<String> expectedScores = readScores(key);
+    assertThat(readScores(adminCredential)).isEqualTo(expectedScores);
+
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings/_doc/3",
+        "{\"seller\":\"other\",\"title\":\"meja jati\"}");
+
+    assertThat(readScores(key)).isEqualTo(expectedScores);
+    assertThat(readScores(adminCredential)).doesNotContainAnyElementsOf(expectedScores);
+  }
+
+  /** Returns what each kind of request through the alias seller-1 reveals of a score. */
+  private List<String> readScores(String credential) throws Exception {
+    String query = "{\"query\":{\"match\":{\"title\":\"meja\"}}";
+    String score = "/hits/hits/0/_score";
+    JsonNode firstPage =
+        sendRequest(credential, "POST", "/seller-1/_search?scroll=1m&size=1", query + "}").body();
+    JsonNode pointInTimeId =
+        sendRequest(credential, "POST", "/seller-1/_search/point_in_time?keep_alive=1m", null)
+            .body()
+            .required("pit_id");
+    return Stream.of(
+            firstPage.requiredAt(score),
+            sendRequest(
+                    credential,
+                    "POST",
+                    "/_search/scroll?scroll=1m",
+                    "{\"scroll_id\":" + firstPage.required("_scroll_id") + "}")
+                .body()
+                .requiredAt(score),
+            sendRequest(
+                    credential,
+                    "POST",
+                    "/_search",
+                    query + ",\"pit\":{\"id\":" + pointInTimeId + "}}")
+                .body()
+                .requiredAt(score),
+            sendRequest(
+                    credential,
+                    "POST",
+                    "/seller-1/_search?search_type=dfs_query_then_fetch",
+                    query + "}")
+                .body()
+                .requiredAt(score),
+            sendRequest(credential, "POST", "/seller-1/_count?min_score=0.08", query + "}")
+                .body()
+                .required("count"))
+        .map(JsonNode::asText)
+        .toList();
   }
 
   @Test

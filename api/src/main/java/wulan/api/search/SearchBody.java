@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.query.Query;
+import wulan.runtime.codec.Since;
 
 /**
  * What a search asks of each shard.
@@ -11,6 +12,8 @@ import wulan.api.query.Query;
  * @param postFilter restricts the hits and their count, but not the aggregations
  * @param totalHitsLimit the count up to which matches are counted exactly, or {@link #COUNT_NONE}
  * @param terminateAfter the most matches to collect on each shard, or 0 for all
+ * @param isConfined whether term and field statistics count only the documents that each shard's
+ *     alias filter matches, because the client may not read the others
  */
 public record SearchBody(
     Query query,
@@ -22,13 +25,55 @@ public record SearchBody(
     int totalHitsLimit,
     int terminateAfter,
     List<Aggregation> aggregations,
-    @Nullable Rescore rescore) {
+    @Nullable Rescore rescore,
+    @Since(value = 4, droppable = true) boolean isConfined) {
   public static final int COUNT_NONE = -1;
   public static final int COUNT_ALL = Integer.MAX_VALUE;
+
+  /** Creates a search that is not confined. */
+  public SearchBody(
+      Query query,
+      @Nullable Query postFilter,
+      @Nullable Float minScore,
+      HitsRequest hits,
+      @Nullable SearchAfter searchAfter,
+      @Nullable Collapse collapse,
+      int totalHitsLimit,
+      int terminateAfter,
+      List<Aggregation> aggregations,
+      @Nullable Rescore rescore) {
+    this(
+        query,
+        postFilter,
+        minScore,
+        hits,
+        searchAfter,
+        collapse,
+        totalHitsLimit,
+        terminateAfter,
+        aggregations,
+        rescore,
+        false);
+  }
 
   /** Returns a search for {@code hits} of {@code query}, with an exact count. */
   public static SearchBody createBody(Query query, HitsRequest hits) {
     return new SearchBody(query, null, null, hits, null, null, COUNT_ALL, 0, List.of(), null);
+  }
+
+  public SearchBody toConfined() {
+    return new SearchBody(
+        query,
+        postFilter,
+        minScore,
+        hits,
+        searchAfter,
+        collapse,
+        totalHitsLimit,
+        terminateAfter,
+        aggregations,
+        rescore,
+        true);
   }
 
   public SearchBody withAggregations(List<Aggregation> newAggregations) {
@@ -42,7 +87,8 @@ public record SearchBody(
         totalHitsLimit,
         terminateAfter,
         newAggregations,
-        rescore);
+        rescore,
+        isConfined);
   }
 
   public SearchBody withSearchAfter(SearchAfter position) {
@@ -56,7 +102,8 @@ public record SearchBody(
         totalHitsLimit,
         terminateAfter,
         aggregations,
-        rescore);
+        rescore,
+        isConfined);
   }
 
   /** Returns a search for the page after {@code position}, without count and aggregations. */
@@ -71,7 +118,8 @@ public record SearchBody(
         COUNT_NONE,
         terminateAfter,
         List.of(),
-        null);
+        null,
+        isConfined);
   }
 
   /** Returns a search for {@code innerHits} among the matches of {@code groupFilter}. */
@@ -88,7 +136,8 @@ public record SearchBody(
         COUNT_ALL,
         0,
         List.of(),
-        null);
+        null,
+        isConfined);
   }
 
   /** Merges the hits of disjoint sets of shards. */
@@ -112,6 +161,7 @@ public record SearchBody(
         newTotalHitsLimit,
         terminateAfter,
         aggregations,
-        rescore);
+        rescore,
+        isConfined);
   }
 }

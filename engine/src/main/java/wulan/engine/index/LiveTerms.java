@@ -103,6 +103,12 @@ final class LiveTerms extends FilterLeafReader.FilterTerms {
           : liveDocs.countDocs(requireNonNull(index.findPostings(field, in.term())));
     }
 
+    /** Lucene asserts that no term has more occurrences than its field. */
+    @Override
+    public long totalTermFreq() throws IOException {
+      return Math.min(in.totalTermFreq(), getSumTotalTermFreq());
+    }
+
     private boolean hasLiveDoc() throws IOException {
       return countLiveDocs(1) > 0;
     }

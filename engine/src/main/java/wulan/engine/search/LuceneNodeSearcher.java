@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
@@ -141,7 +142,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     IndexSearch search = new IndexSearch(job, shards.getFirst(), schemas);
     warmer.recordSearch(shards.getFirst().id().index(), job);
     recordFilters(search, shards);
-    return search.searchShards(shards, executorFactory);
+    return search.searchShards(confineShards(job, shards, _ -> true), executorFactory);
   }
 
   /** The group's first copy decides whether the search is in the sample of all of them. */
@@ -167,11 +168,16 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         checkDeadline,
         () -> {
           Map<IndexUuid, IndexFetch> fetches = new HashMap<>();
+          List<Shard> confinedShards =
+              confineShards(
+                  job,
+                  shards,
+                  shard -> hits.stream().anyMatch(hit -> hit.shardOrdinal() == shard.ordinal()));
           List<Hit> fetchedHits = new ArrayList<>(hits.size());
           try (ResponseBudget budget = new ResponseBudget()) {
             for (Hit hit : hits) {
               checkDeadline.run();
-              Shard shard = findShard(shards, hit);
+              Shard shard = findShard(confinedShards, hit);
               fetchedHits.add(
                   fetches
                       .computeIfAbsent(shard.id().index(), _ -> new IndexFetch(job, shard, schemas))
@@ -192,10 +198,11 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         checkDeadline,
         () -> {
           Map<IndexUuid, IndexSearch> searches = new HashMap<>();
+          List<Shard> confinedShards = confineShards(job, shards, _ -> true);
           List<Hit> fetchedHits = new ArrayList<>(hits.size());
           for (DeferredHit deferred : hits) {
             checkDeadline.run();
-            Shard shard = findShard(shards, deferred.hit());
+            Shard shard = findShard(confinedShards, deferred.hit());
             fetchedHits.add(
                 searches
                     .computeIfAbsent(shard.id().index(), _ -> new IndexSearch(job, shard, schemas))
@@ -216,7 +223,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           List<ScoreStatistics> statistics = new ArrayList<>();
           for (List<Shard> indexShards : groupByIndex(shards)) {
             IndexSearch search = new IndexSearch(job, indexShards.getFirst(), schemas);
-            for (Shard shard : indexShards) {
+            for (Shard shard : confineShards(job, indexShards, _ -> true)) {
               checkDeadline.run();
               statistics.add(
                   search.createSearcher(shard).collectStatistics(search.getScoringQuery()));
@@ -224,6 +231,38 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           }
           return ScoreStatistics.sumStatistics(statistics);
         });
+  }
+
+  /**
+   * Returns {@code shards}; in a confined search, each one that {@code isRead} accepts has only the
+   * documents of its alias filter.
+   */
+  private List<Shard> confineShards(
+      ShardSearchRequest job, List<Shard> shards, Predicate<Shard> isRead) throws IOException {
+    if (!job.body().isConfined()) {
+      return shards;
+    }
+    List<Shard> confinedShards = new ArrayList<>(shards.size());
+    for (List<Shard> indexShards : groupByIndex(shards)) {
+      Shard first = indexShards.getFirst();
+      if (first.filter() == null) {
+        confinedShards.addAll(indexShards);
+        continue;
+      }
+      AliasConfinement confinement =
+          new AliasConfinement(
+              new QueryCompiler(first.index(), schemas.getSchema(first.index()), job.nowMillis())
+                  .compileQuery(first.filter()));
+      for (Shard shard : indexShards) {
+        ShardReader reader =
+            isRead.test(shard)
+                ? new SnapshotReader(confinement.restrictSnapshot(getSnapshot(shard)))
+                : shard.reader();
+        confinedShards.add(
+            new Shard(shard.ordinal(), shard.id(), shard.index(), shard.filter(), reader));
+      }
+    }
+    return confinedShards;
   }
 
   private static List<List<Shard>> groupByIndex(List<Shard> shards) {

@@ -1,6 +1,7 @@
 package wulan.engine.store;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -59,6 +60,12 @@ public interface ShardSnapshot extends AutoCloseable {
    * use. Concurrent first calls can each run {@code factory}.
    */
   <T> T getAttachment(Class<T> type, Function<ShardSnapshot, T> factory);
+
+  /**
+   * Returns a snapshot with the same leaves and doc IDs, in which only {@code liveDocsByLeaf} are
+   * live, so that only they count in statistics. It shares the references of this snapshot.
+   */
+  ShardSnapshot restrictDocuments(List<FixedBitSet> liveDocsByLeaf);
 
   /** Returns whether the snapshot keeps a tail on the heap that the store no longer writes. */
   boolean hasSealedTail();

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.MultiReader;
@@ -60,6 +61,15 @@ final class StoreSnapshot implements ShardSnapshot {
     }
     maxDoc = docCount;
     docBases = Arrays.copyOf(bases, leafViews.size());
+  }
+
+  private StoreSnapshot(StoreSnapshot whole, List<SegmentView> leafViews) {
+    segments = whole.segments;
+    views = whole.views;
+    visibleSeqNo = whole.visibleSeqNo;
+    maxDoc = whole.maxDoc;
+    docBases = whole.docBases;
+    this.leafViews = leafViews;
   }
 
   List<SegmentView> getViews() {
@@ -161,6 +171,15 @@ final class StoreSnapshot implements ShardSnapshot {
       attachment = result;
     }
     return type.cast(result);
+  }
+
+  @Override
+  public ShardSnapshot restrictDocuments(List<FixedBitSet> liveDocsByLeaf) {
+    return new StoreSnapshot(
+        this,
+        IntStream.range(0, leafViews.size())
+            .mapToObj(leaf -> leafViews.get(leaf).restrictDocuments(liveDocsByLeaf.get(leaf)))
+            .toList());
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationReducer;
+import wulan.api.query.Query;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
 import wulan.dsl.aggregation.BucketLabels;
@@ -106,13 +107,20 @@ public final class LocalIndices implements AutoCloseable {
 
   /** Returns the {@code hits} and {@code aggregations} of the response, or its {@code error}. */
   public JsonNode runSearch(JsonNode json, boolean usesGlobalStatistics) throws IOException {
+    return runConfinedSearch(json, usesGlobalStatistics, null);
+  }
+
+  /** As {@link #runSearch}, for a client that may read only the matches of {@code aliasFilter}. */
+  public JsonNode runConfinedSearch(JsonNode json, boolean usesGlobalStatistics, Query aliasFilter)
+      throws IOException {
     List<Shard> shards = new ArrayList<>();
     for (Copy copy : copies) {
       shards.add(
-          new Shard(shards.size(), copy.id, copy.index, null, searcher.acquireReader(copy.id)));
+          new Shard(
+              shards.size(), copy.id, copy.index, aliasFilter, searcher.acquireReader(copy.id)));
     }
     try {
-      SearchBody body = SearchBodyParser.parseBody(json, null, false).body();
+      SearchBody body = SearchBodyParser.parseBody(json, null, false).body().toConfined();
       ScoreStatistics statistics =
           usesGlobalStatistics
               ? searcher.collectStatistics(new ShardSearchRequest(body, 0, null), shards, () -> {})

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import wulan.api.query.Query;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
+import wulan.coordinator.search.SearchScope;
 import wulan.dsl.search.SearchBodyParser;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
@@ -38,16 +39,18 @@ final class CountHandler implements RestHandler {
 
   private ThreadSafeAction prepareCount(RestRequest request, ObjectNode json) {
     Query uriQuery = SearchParameters.parseUriQuery(request);
+    SearchScope scope = SearchParameters.parseScope(request);
     SearchRequest search =
         new SearchRequest(
-            SearchParameters.parseScope(request),
-            SearchBodyParser.parseBody(json, uriQuery, true).body(),
+            scope,
+            SearchParameters.authorizeSearch(
+                request, scope, null, SearchBodyParser.parseBody(json, uriQuery, true).body()),
             SearchRequest.getClientTimeoutNanos(),
             !SearchResponseWriter.parseParameters(request).hidesFailures()
                 && coordinator.allowsPartialResultsByDefault(),
             false,
             SearchParameters.getSource(request, json));
-    SearchParameters.authorizeSearch(request, search.scope(), null, search.body());
+
     return callback ->
         coordinator.executeSearch(
             search,

@@ -2,6 +2,7 @@ package wulan.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -93,22 +94,30 @@ public final class SearchParameters {
         Preference.parsePreference(request.getString("preference")));
   }
 
-  /** A search that can depend on the documents outside an alias's filter needs more access. */
-  static void authorizeSearch(
+  /**
+   * Checks the client's access, and returns {@code body}, confined if the client may read only the
+   * documents of an alias's filter. A search that can depend on other documents needs more access.
+   */
+  static SearchBody authorizeSearch(
       RestRequest request, SearchScope scope, @Nullable ContextId pointInTimeId, SearchBody body) {
     Authorizer authorizer = request.getAuthorizer();
     String expression =
         pointInTimeId != null ? pointInTimeId.indexExpression() : scope.toIndexExpression();
-    if (authorizer.isRevocable() && TermDisclosure.revealsUnmatchedDocuments(body)) {
-      authorizer.authorizeRequest(Access.READ, expression);
-      if (pointInTimeId != null) {
-        pointInTimeId
-            .listFilteredIndices()
-            .forEach(index -> authorizer.authorizeRequest(Access.READ, index));
-      }
-    } else {
-      authorizer.authorizeRequest(Access.SEARCH, expression);
+    authorizer.authorizeRequest(Access.SEARCH, expression);
+    if (!authorizer.isRevocable()) {
+      return body;
     }
+    List<String> expressions = new ArrayList<>(List.of(expression));
+    if (pointInTimeId != null) {
+      expressions.addAll(pointInTimeId.listFilteredIndices());
+    }
+    if (TermDisclosure.revealsUnmatchedDocuments(body)) {
+      expressions.forEach(indices -> authorizer.authorizeRequest(Access.READ, indices));
+      return body;
+    }
+    return expressions.stream().allMatch(indices -> authorizer.permitsRequest(Access.READ, indices))
+        ? body
+        : body.toConfined();
   }
 
   /** Combines {@code parsed} with the parameters, and checks the client's access to the indices. */
@@ -125,7 +134,7 @@ public final class SearchParameters {
       throw WulanException.createValidationError(
           "[indices], [indicesOptions], [routing] and [preference] cannot be used with point in time");
     }
-    authorizeSearch(request, scope, pointInTimeId, parsed.body());
+    SearchBody body = authorizeSearch(request, scope, pointInTimeId, parsed.body());
     if (pointInTimeId == null
         && parsed.body().hits().sort().stream().anyMatch(SortKey.ShardDoc.class::isInstance)) {
       throw WulanException.createValidationError(
@@ -142,7 +151,7 @@ public final class SearchParameters {
         };
     return new SearchRequest(
         scope,
-        parsed.body(),
+        body,
         parsed.timeoutNanos() > 0 ? parsed.timeoutNanos() : SearchRequest.getClientTimeoutNanos(),
         request.getBoolean("allow_partial_search_results", allowsPartialByDefault)
             && !writer.hidesFailures(),

@@ -48,6 +48,12 @@ public record SegmentView(
     return content.recordCount() - content.tombstoneCount() - deletedWriteCount;
   }
 
+  /** Returns a view for searches in which only {@code docs}, a part of the live ones, are live. */
+  public SegmentView restrictDocuments(FixedBitSet docs) {
+    return new SegmentView(
+        segment, content, docs, content.docCount() - docs.cardinality(), deletedWriteCount);
+  }
+
   public boolean isLive(int doc) {
     return liveDocs == null || liveDocs.get(doc);
   }
