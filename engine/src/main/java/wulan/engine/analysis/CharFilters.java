@@ -24,7 +24,7 @@ final class CharFilters {
       case "html_strip" -> {
         triggerCharacters.set('<');
         triggerCharacters.set('&');
-        Set<String> escapedTags = new TreeSet<>(options.getList("escaped_tags"));
+        Set<String> escapedTags = new TreeSet<>(options.getWords("escaped_tags"));
         yield reader -> new HTMLStripCharFilter(reader, escapedTags.isEmpty() ? null : escapedTags);
       }
       case "mapping" -> {

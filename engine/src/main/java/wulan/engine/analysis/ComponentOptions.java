@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.CharArraySet;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
@@ -17,11 +18,13 @@ import wulan.state.settings.Settings;
 final class ComponentOptions {
   private final String description;
   private final JsonNode definition;
+  private final int analysisVersion;
   private final Set<String> unreadKeys = new TreeSet<>();
 
   /** {@code description} names the component in messages, as in {@code filter [prefixes]}. */
-  ComponentOptions(String description, JsonNode definition) {
+  ComponentOptions(String description, JsonNode definition, int analysisVersion) {
     this.description = description;
+    this.analysisVersion = analysisVersion;
     this.definition = definition;
     definition.fieldNames().forEachRemaining(unreadKeys::add);
   }
@@ -62,15 +65,22 @@ final class ComponentOptions {
     return text.equals("true");
   }
 
+  /**
+   * Returns whether lists are read as {@link ListLines}, as they are from analysis version 4 on.
+   */
+  boolean readsListsAsLines() {
+    return analysisVersion >= 4;
+  }
+
   /** Returns an array's elements, or the comma-separated parts of a single value. */
   List<String> getList(String key) {
     return definition.path(key).isTextual()
         ? Settings.splitList(getString(key, ""))
-        : getRules(key);
+        : getElements(key);
   }
 
-  /** Returns an array's elements, or a single value as one element. */
-  List<String> getRules(String key) {
+  /** Returns an array's elements unchanged, or a single value as one element. */
+  List<String> getElements(String key) {
     unreadKeys.remove(key);
     JsonNode value = definition.path(key);
     return value.isValueNode()
@@ -78,18 +88,45 @@ final class ComponentOptions {
         : value.valueStream().map(JsonNode::asText).toList();
   }
 
-  List<String> getRequiredRules(String key) {
+  List<String> getRequiredElements(String key) {
     if (!hasOption(key)) {
       throw createError(
           "option [" + key + "] is required; reading it from a file is not supported");
     }
-    return getRules(key);
+    return getElements(key);
   }
 
-  /** As {@link #getList}; before analysis version 3, a single value is one element. */
-  List<String> getRequiredWords(String key, AnalysisSettings settings) {
-    List<String> elements = getRequiredRules(key);
-    return settings.analysisVersion() < 3 ? elements : getList(key);
+  /** Returns the rules of the form {@code a => b}. */
+  List<String> getRequiredRules(String key) {
+    List<String> elements = getRequiredElements(key);
+    return readsListsAsLines() ? ListLines.readRules(elements) : elements;
+  }
+
+  List<String> getWords(String key) {
+    return readsListsAsLines() ? ListLines.readWords(getList(key)) : getList(key);
+  }
+
+  /** As {@link #getWords}; before analysis version 3, a single value is one element. */
+  List<String> getRequiredWords(String key) {
+    List<String> elements = getRequiredElements(key);
+    return analysisVersion < 3 ? elements : getWords(key);
+  }
+
+  /** As {@link #getRequiredWords}, but an element of one character, such as a space, is kept. */
+  List<String> getRequiredCharacters(String key) {
+    List<String> elements = getRequiredElements(key);
+    if (elements.size() == 1 && CharFilters.unescapeText(elements.getFirst()).length() == 1) {
+      return elements;
+    }
+    return readsListsAsLines()
+        ? getList(key).stream()
+            .flatMap(
+                element ->
+                    element.length() == 1
+                        ? Stream.of(element)
+                        : ListLines.readWords(List.of(element)).stream())
+            .toList()
+        : getRequiredWords(key);
   }
 
   /** Returns the words of {@code key}, with names such as {@code _english_} expanded. */
@@ -98,7 +135,7 @@ final class ComponentOptions {
       return new CharArraySet(defaultWords, ignoreCase);
     }
     CharArraySet words = new CharArraySet(16, ignoreCase);
-    for (String word : getList(key)) {
+    for (String word : getWords(key)) {
       if (word.length() > 2 && word.startsWith("_") && word.endsWith("_")) {
         Language language = Language.findByName(word.substring(1, word.length() - 1));
         if (language != null) {

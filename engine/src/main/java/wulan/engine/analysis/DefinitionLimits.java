@@ -43,7 +43,7 @@ public final class DefinitionLimits {
         for (String stageKind : COMPONENT_KINDS) {
           limits.addStages(
               stageKind,
-              new ComponentOptions("", entry.getValue())
+              new ComponentOptions("", entry.getValue(), settings.analysisVersion())
                   .getList(stageKind).stream().<JsonNode>map(TextNode::valueOf).toList());
         }
       }
@@ -88,9 +88,11 @@ public final class DefinitionLimits {
     JsonNode definition = settings.resolveDefinition(kind, reference);
     ComponentOptions options =
         new ComponentOptions(
-            kind + " [" + IndexAnalyzers.getComponentName(reference) + "]", definition);
+            kind + " [" + IndexAnalyzers.getComponentName(reference) + "]",
+            definition,
+            settings.analysisVersion());
     for (String key : List.of("pattern", "patterns", "keywords_pattern")) {
-      options.getRules(key).forEach(BoundedPattern::checkLength);
+      options.getElements(key).forEach(BoundedPattern::checkLength);
     }
     long pairCount = SynonymRules.countPairs(options);
     if (pairCount > MAX_SYNONYM_PAIR_COUNT) {

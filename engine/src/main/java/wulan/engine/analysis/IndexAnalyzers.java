@@ -118,7 +118,8 @@ public final class IndexAnalyzers {
 
   private NamedAnalyzer createAnalyzer(String name) {
     JsonNode definition = settings.resolveDefinition("analyzer", TextNode.valueOf(name));
-    ComponentOptions options = new ComponentOptions("analyzer [" + name + "]", definition);
+    ComponentOptions options =
+        new ComponentOptions("analyzer [" + name + "]", definition, settings.analysisVersion());
     String type = options.getString("type", "custom");
     NamedAnalyzer analyzer =
         switch (type) {
@@ -165,7 +166,7 @@ public final class IndexAnalyzers {
             Analyzer languageAnalyzer =
                 language.createAnalyzer(
                     options.getStopWords("stopwords", language.getStopWords(), false),
-                    new CharArraySet(options.getList("stem_exclusion"), false));
+                    new CharArraySet(options.getWords("stem_exclusion"), false));
             if (settings.analysisVersion() >= 3) {
               languageAnalyzer = FinalSurrogateReader.wrapAnalyzer(languageAnalyzer);
             }
@@ -218,7 +219,7 @@ public final class IndexAnalyzers {
     ObjectNode component = Json.createObject().put("type", type);
     for (String key : keys) {
       if (options.hasOption(key)) {
-        options.getRules(key);
+        options.getElements(key);
         component.set(key, definition.get(key));
       }
     }
@@ -234,7 +235,8 @@ public final class IndexAnalyzers {
       return createNormalizerChain(
           name, List.of(), List.of(Json.createObject().put("type", "lowercase")));
     }
-    ComponentOptions options = new ComponentOptions("normalizer [" + name + "]", definition);
+    ComponentOptions options =
+        new ComponentOptions("normalizer [" + name + "]", definition, settings.analysisVersion());
     if (!options.getString("type", "custom").equals("custom")) {
       throw options.createError("option [type] must be [custom]");
     }
@@ -366,7 +368,10 @@ public final class IndexAnalyzers {
     JsonNode definition = settings.resolveDefinition(kind, reference);
 
     ComponentOptions options =
-        new ComponentOptions(kind + " [" + getComponentName(reference) + "]", definition);
+        new ComponentOptions(
+            kind + " [" + getComponentName(reference) + "]",
+            definition,
+            settings.analysisVersion());
     T component = factory.apply(options.getRequiredString("type"), options);
     options.checkFullyRead();
     return component;

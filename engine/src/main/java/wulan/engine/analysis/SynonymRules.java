@@ -3,8 +3,16 @@ package wulan.engine.analysis;
 import java.io.IOException;
 import java.io.StringReader;
 import java.text.ParseException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharacterUtils;
 import org.apache.lucene.analysis.synonym.SolrSynonymParser;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.util.CharsRef;
@@ -15,12 +23,18 @@ final class SynonymRules {
 
   static final Set<String> TYPES = Set.of("synonym", "synonym_graph");
 
+  /** A line such as {@code s(100000001,1,'woods',n,1,0).}, with its synset ID and its term. */
+  private static final Pattern WORDNET_ENTRY = Pattern.compile("s\\((\\d++),[^']*+'(.+)'[^']*+");
+
   private SynonymRules() {}
 
-  static SynonymMap parseSynonyms(ComponentOptions options, ChainAnalyzer precedingChain) {
+  /** With {@code ignoreCase}, the map's inputs are in lower case, as Lucene's filters require. */
+  static SynonymMap parseSynonyms(
+      ComponentOptions options, ChainAnalyzer precedingChain, boolean ignoreCase) {
     // Every synonym filter of a search analyzer can be updated, so the option is only checked.
     options.getBoolean("updateable", false);
-    String rules = String.join("\n", options.getRequiredRules("synonyms"));
+    String rules =
+        String.join("\n", readSolrLines(options, options.getRequiredElements("synonyms")));
     try (Analyzer ruleAnalyzer =
         precedingChain.withTokenFilters(
             precedingChain.getTokenFilters().stream()
@@ -30,6 +44,7 @@ final class SynonymRules {
           new SynonymRuleParser(
               options.getBoolean("expand", true),
               options.getBoolean("lenient", false),
+              ignoreCase,
               ruleAnalyzer);
       parser.parse(new StringReader(rules));
       return parser.build();
@@ -39,10 +54,42 @@ final class SynonymRules {
     }
   }
 
+  /** Returns {@code elements} as lines of Solr's format, whatever the option {@code format} is. */
+  private static List<String> readSolrLines(ComponentOptions options, List<String> elements) {
+    if (!options.readsListsAsLines()) {
+      return elements;
+    }
+    List<String> lines =
+        ListLines.readLines(elements).stream().map(ListLines::stripSpaces).toList();
+    String format = options.getString("format", "solr");
+    return switch (format.toLowerCase(Locale.ROOT)) {
+      case "solr" -> lines;
+      case "wordnet" -> convertWordNetLines(options, ListLines.readRules(lines));
+      default ->
+          throw options.createError(
+              "option [format] must be solr or wordnet, but was [" + format + "]");
+    };
+  }
+
+  /** Returns one rule of equivalent terms for each synset. */
+  private static List<String> convertWordNetLines(ComponentOptions options, List<String> lines) {
+    Map<String, StringJoiner> rulesBySynset = new LinkedHashMap<>();
+    for (String line : lines) {
+      Matcher entry = WORDNET_ENTRY.matcher(line);
+      if (!entry.matches()) {
+        throw options.createError("Invalid WordNet rule: [" + line + "]");
+      }
+      rulesBySynset
+          .computeIfAbsent(entry.group(1), _ -> new StringJoiner(","))
+          .add(entry.group(2).replace("''", "'").replaceAll("[\\\\,=#]", "\\\\$0"));
+    }
+    return rulesBySynset.values().stream().map(StringJoiner::toString).toList();
+  }
+
   /** Returns an upper bound on the pairs of input and output that the rules expand to. */
   static long countPairs(ComponentOptions options) {
     boolean expands = options.getBoolean("expand", true);
-    return options.getRules("synonyms").stream()
+    return readSolrLines(options, options.getElements("synonyms")).stream()
         .flatMap(String::lines)
         .filter(rule -> !rule.startsWith("#"))
         .mapToLong(rule -> countRulePairs(rule, expands))
@@ -70,10 +117,12 @@ final class SynonymRules {
   /** Parses Solr's rule format; if lenient, it skips the terms that analysis eliminates. */
   private static final class SynonymRuleParser extends SolrSynonymParser {
     private final boolean lenient;
+    private final boolean ignoreCase;
 
-    SynonymRuleParser(boolean expand, boolean lenient, Analyzer analyzer) {
+    SynonymRuleParser(boolean expand, boolean lenient, boolean ignoreCase, Analyzer analyzer) {
       super(true, expand, analyzer);
       this.lenient = lenient;
+      this.ignoreCase = ignoreCase;
     }
 
     @Override
@@ -91,7 +140,12 @@ final class SynonymRules {
     @Override
     public void add(CharsRef input, CharsRef output, boolean includeOriginal) {
       if (input.length > 0 && output.length > 0) {
-        super.add(input, output, includeOriginal);
+        CharsRef key = input;
+        if (ignoreCase) {
+          key = CharsRef.deepCopyOf(input);
+          CharacterUtils.toLowerCase(key.chars, 0, key.length);
+        }
+        super.add(key, output, includeOriginal);
       }
     }
   }

@@ -123,19 +123,21 @@ final class TokenFilters {
         }
         CharArraySet keywords =
             new CharArraySet(
-                options.getRequiredWords("keywords", settings),
-                options.getBoolean("ignore_case", false));
+                options.getRequiredWords("keywords"), options.getBoolean("ignore_case", false));
         yield input -> new SetKeywordMarkerFilter(input, keywords);
       }
       case "stemmer_override" -> Stemmers.createStemmerOverride(options);
       case "synonym", "synonym_graph" -> {
-        SynonymMap synonyms = SynonymRules.parseSynonyms(options, precedingChain);
+        boolean ignoreCase =
+            options.readsListsAsLines() && options.getBoolean("ignore_case", false);
+        SynonymMap synonyms = SynonymRules.parseSynonyms(options, precedingChain, ignoreCase);
         yield input ->
             synonyms.fst == null
                 ? input
                 : type.equals("synonym")
-                    ? new org.apache.lucene.analysis.synonym.SynonymFilter(input, synonyms, false)
-                    : new SynonymGraphFilter(input, synonyms, false);
+                    ? new org.apache.lucene.analysis.synonym.SynonymFilter(
+                        input, synonyms, ignoreCase)
+                    : new SynonymGraphFilter(input, synonyms, ignoreCase);
       }
       case "edge_ngram", "ngram" -> {
         int minimum = options.getInt("min_gram", 1);
@@ -157,7 +159,7 @@ final class TokenFilters {
       case "shingle" -> createShingleFilter(options, settings);
       case "word_delimiter", "word_delimiter_graph" -> {
         int flags = parseDelimiterFlags(options);
-        CharArraySet protectedWords = new CharArraySet(options.getList("protected_words"), false);
+        CharArraySet protectedWords = new CharArraySet(options.getWords("protected_words"), false);
         if (type.equals("word_delimiter")) {
           yield input -> new WordDelimiterFilter(input, flags, protectedWords);
         }
@@ -179,7 +181,7 @@ final class TokenFilters {
                   "maxOutputTokenSize",
                   Integer.toString(options.getInt("max_output_size", 255))));
       case "keep_types" -> {
-        Set<String> types = Set.copyOf(options.getRequiredWords("types", settings));
+        Set<String> types = Set.copyOf(options.getRequiredWords("types"));
         String mode = options.getString("mode", "include");
         if (!mode.matches("include|exclude")) {
           throw options.createError(
@@ -188,10 +190,10 @@ final class TokenFilters {
         yield input -> new TypeTokenFilter(input, types, mode.equals("include"));
       }
       case "pattern_capture" -> {
+        List<String> elements = options.getRequiredElements("patterns");
         List<BoundedPattern> patterns =
-            options.getRequiredRules("patterns").stream()
-                .map(pattern -> BoundedPattern.compilePattern(pattern, 0))
-                .toList();
+            (options.readsListsAsLines() ? ListLines.readPatterns(elements) : elements)
+                .stream().map(pattern -> BoundedPattern.compilePattern(pattern, 0)).toList();
         if (patterns.isEmpty()) {
           throw options.createError("option [patterns] must not be empty");
         }
@@ -218,7 +220,7 @@ final class TokenFilters {
       case "keep" -> {
         CharArraySet words =
             new CharArraySet(
-                options.getRequiredWords("keep_words", settings),
+                options.getRequiredWords("keep_words"),
                 options.getBoolean("keep_words_case", false));
         yield input -> new KeepWordFilter(input, words);
       }

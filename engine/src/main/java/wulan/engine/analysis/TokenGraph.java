@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionLengthAttribute;
@@ -27,8 +29,10 @@ import wulan.runtime.memory.TaskMemory;
 public final class TokenGraph {
   /**
    * @param term null if a filter removed the token, which leaves a gap
+   * @param isSynonym whether a synonym filter added the token
    */
-  private record Token(@Nullable BytesRef term, int endPosition) {}
+  private record Token(
+      @Nullable BytesRef term, int endPosition, boolean isSynonym, int startOffset) {}
 
   /**
    * One alternative of a section.
@@ -63,8 +67,9 @@ public final class TokenGraph {
   private TokenGraph() {}
 
   /** Analyzes {@code text} for a query in which only the terms of a synonym have to be adjacent. */
-  public static TokenGraph analyzeText(Analyzer analyzer, String field, String text) {
-    return readTokens(analyzer, field, text, false);
+  public static TokenGraph analyzeText(
+      Analyzer analyzer, Analyzer indexAnalyzer, String field, String text) {
+    return readTokens(analyzer, indexAnalyzer, field, text, false);
   }
 
   /**
@@ -75,7 +80,7 @@ public final class TokenGraph {
       Analyzer analyzer, Analyzer indexAnalyzer, String field, String text) {
     boolean indexDropsGaps =
         indexAnalyzer instanceof ChainAnalyzer chain && chain.hasSynonymsAfterRemoval();
-    return readTokens(analyzer, field, text, !indexDropsGaps);
+    return readTokens(analyzer, indexAnalyzer, field, text, !indexDropsGaps);
   }
 
   /** Returns the terms at each position that has any. */
@@ -89,6 +94,14 @@ public final class TokenGraph {
    */
   public boolean hasUnequalAlternatives() {
     return hasUnequalAlternatives;
+  }
+
+  /**
+   * Returns whether a position has only synonyms, which can stand for several words of the text.
+   */
+  public boolean hasReplacedWords() {
+    return tokensByPosition.values().stream()
+        .anyMatch(tokens -> tokens.stream().allMatch(Token::isSynonym));
   }
 
   /** Returns whether the last token ends the text; if not, the user has finished typing it. */
@@ -137,7 +150,7 @@ public final class TokenGraph {
       return;
     }
     List<Token> tokens =
-        tokensByPosition.getOrDefault(position, List.of(new Token(null, position + 1)));
+        tokensByPosition.getOrDefault(position, List.of(new Token(null, position + 1, false, 0)));
     for (Token token : tokens) {
       prefix.add(token.term());
       collectPaths(token.endPosition(), end, prefix, paths);
@@ -146,7 +159,11 @@ public final class TokenGraph {
   }
 
   private static TokenGraph readTokens(
-      Analyzer analyzer, String field, String text, boolean keepsGapsBeforeSynonyms) {
+      Analyzer analyzer,
+      Analyzer indexAnalyzer,
+      String field,
+      String text,
+      boolean keepsGapsBeforeSynonyms) {
     Analyzer markingAnalyzer = analyzer;
     boolean hasShingles = false;
     if (analyzer instanceof ChainAnalyzer chain) {
@@ -159,9 +176,36 @@ public final class TokenGraph {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+    if (analyzer != indexAnalyzer) {
+      graph.extendLastWord();
+    }
     // A shingle spans the positions of its words, but it is no alternative to them.
     graph.hasUnequalAlternatives &= !hasShingles;
     return graph;
+  }
+
+  /**
+   * The {@code synonym} filter puts the further words of a longer synonym after the text's last
+   * word, which makes them required. This lets that word span their positions instead.
+   */
+  private void extendLastWord() {
+    for (Map.Entry<Integer, List<Token>> entry : tokensByPosition.descendingMap().entrySet()) {
+      List<Token> tokens = entry.getValue();
+      if (!tokens.stream().allMatch(Token::isSynonym)) {
+        Token last = tokensByPosition.lastEntry().getValue().getLast();
+        for (int i = 0; i < tokens.size() && entry.getKey() < tokensByPosition.lastKey(); i++) {
+          Token word = tokens.get(i);
+          if (word.term() != null
+              && !word.isSynonym()
+              && word.endPosition() == entry.getKey() + 1
+              && word.startOffset() == last.startOffset()) {
+            tokens.set(i, new Token(word.term(), last.endPosition(), false, word.startOffset()));
+            hasUnequalAlternatives = true;
+          }
+        }
+        return;
+      }
+    }
   }
 
   private void addTokens(TokenStream stream) throws IOException {
@@ -185,7 +229,12 @@ public final class TokenGraph {
         lastEndOffset = offset.endOffset();
       }
       List<Token> tokens = tokensByPosition.computeIfAbsent(position, _ -> new ArrayList<>(1));
-      tokens.add(new Token(term, position + length.getPositionLength()));
+      tokens.add(
+          new Token(
+              term,
+              position + length.getPositionLength(),
+              type.type().equals(SynonymGraphFilter.TYPE_SYNONYM),
+              offset.startOffset()));
       hasUnequalAlternatives |= (term == null) != (tokens.getFirst().term() == null);
     }
     stream.end();

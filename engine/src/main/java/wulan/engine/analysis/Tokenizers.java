@@ -61,13 +61,8 @@ final class Tokenizers {
                 Boolean.toString(options.getBoolean("reverse", false))));
       }
       case "char_group" -> {
-        List<String> names = options.getRequiredRules("tokenize_on_chars");
-        // A single character, such as a comma or a space, is not a list.
-        boolean single =
-            names.size() == 1 && CharFilters.unescapeText(names.getFirst()).length() == 1;
         IntPredicate separators =
-            parseCharacterClasses(
-                single ? names : options.getRequiredWords("tokenize_on_chars", settings), options);
+            parseCharacterClasses(options.getRequiredCharacters("tokenize_on_chars"), options);
         yield () -> CharTokenizer.fromSeparatorCharPredicate(separators);
       }
       case "ngram", "edge_ngram" ->
@@ -97,7 +92,10 @@ final class Tokenizers {
       throw options.createError(
           "option [max_gram] must be at most 1024, but was [" + maximum + "]");
     }
-    List<String> classNames = options.getList("token_chars");
+    List<String> classNames =
+        options.readsListsAsLines() && options.hasOption("token_chars")
+            ? options.getRequiredCharacters("token_chars")
+            : options.getList("token_chars");
     IntPredicate tokenCharacters =
         classNames.isEmpty() ? _ -> true : parseCharacterClasses(classNames, options);
     if (edgesOnly) {

@@ -40,11 +40,8 @@ public final class ColumnQuery extends Query {
   /** The encoded points within a distance. */
   public record Circle(double latitude, double longitude, double meters) implements Condition {}
 
-  /**
-   * The encoded points in a box with {@code left <= right} that does not start at 90 or 180
-   * degrees.
-   */
-  public record Box(double top, double left, double bottom, double right) implements Condition {}
+  /** The encoded points in a box. */
+  public record Box(EncodedBox bounds) implements Condition {}
 
   /** A searcher that evaluates these queries on columns inside a clause that Lucene runs. */
   public interface Evaluator {

@@ -1,6 +1,7 @@
 package wulan.engine.document;
 
 import java.math.BigDecimal;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.lucene.util.NumericUtils;
 import wulan.runtime.WulanException;
@@ -31,19 +32,35 @@ final class Numbers {
 
   /** {@code truncate} allows a fraction in a value of an integral type, and drops it. */
   static long parseSortableLong(FieldType type, String text, boolean truncate) {
+    if (!type.isFloatingPoint()) {
+      return checkRange(type, parseText(text, _ -> parseIntegral(type, text, truncate)));
+    }
+    double rounded = parseFloatingPoint(type, text);
+    if (!Double.isFinite(rounded)) {
+      throw WulanException.createIllegalArgument(
+          "[" + type.getTypeName() + "] supports only finite values, but got [" + text + "]");
+    }
+    return toSortableBits(type, rounded);
+  }
+
+  /** Returns the nearest number that {@code type} holds, which can be infinite or NaN. */
+  static double parseFloatingPoint(FieldType type, String text) {
+    return type.roundValue(
+        parseText(
+            text,
+            _ -> type == FieldType.DOUBLE ? Double.parseDouble(text) : Float.parseFloat(text)));
+  }
+
+  private static <T> T parseText(String text, Function<String, T> parser) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      throw WulanException.createIllegalArgument(
+          "a number must have at most "
+              + MAX_TEXT_LENGTH
+              + " characters, but had "
+              + text.length());
+    }
     try {
-      if (text.length() > MAX_TEXT_LENGTH) {
-        throw WulanException.createIllegalArgument(
-            "a number must have at most "
-                + MAX_TEXT_LENGTH
-                + " characters, but had "
-                + text.length());
-      }
-      if (!type.isFloatingPoint()) {
-        return checkRange(type, parseIntegral(type, text, truncate));
-      }
-      return encodeFloatingPoint(
-          type, type == FieldType.DOUBLE ? Double.parseDouble(text) : Float.parseFloat(text));
+      return parser.apply(text);
     } catch (NumberFormatException _) {
       throw hasDigitGroups(text)
           ? createAmbiguityError(text)
@@ -59,12 +76,7 @@ final class Numbers {
     return value;
   }
 
-  static long encodeFloatingPoint(FieldType type, double value) {
-    double rounded = type.roundValue(value);
-    if (!Double.isFinite(rounded)) {
-      throw WulanException.createIllegalArgument(
-          "[" + type.getTypeName() + "] supports only finite values, but got [" + value + "]");
-    }
+  static long toSortableBits(FieldType type, double rounded) {
     return type == FieldType.DOUBLE
         ? NumericUtils.doubleToSortableLong(rounded)
         : NumericUtils.floatToSortableInt((float) rounded);

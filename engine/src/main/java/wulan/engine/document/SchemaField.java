@@ -284,6 +284,14 @@ public final class SchemaField {
     };
   }
 
+  /** As {@link #toSortableLong} for a floating-point field, but an overflow gives an infinity. */
+  public long toSortableBound(String text) {
+    double rounded = Numbers.parseFloatingPoint(getType(), text);
+    return Double.isInfinite(rounded)
+        ? Numbers.toSortableBits(getType(), rounded)
+        : toSortableLong(text);
+  }
+
   long applyScaling(long sortableLong) {
     return scalingFactor == 0
         ? sortableLong

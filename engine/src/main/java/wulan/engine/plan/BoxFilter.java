@@ -1,6 +1,5 @@
 package wulan.engine.plan;
 
-import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.index.PointValues.Relation;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.EncodedBox;
@@ -9,15 +8,9 @@ import wulan.engine.column.EncodedBox;
 final class BoxFilter extends PointFilter {
   private final EncodedBox encodedBox;
 
-  /** The box is rounded inwards to encoded coordinates, as Lucene does. */
   BoxFilter(String field, ColumnQuery.Box box) {
     super(field);
-    encodedBox =
-        new EncodedBox(
-            GeoEncodingUtils.encodeLatitudeCeil(box.bottom()),
-            GeoEncodingUtils.encodeLatitude(box.top()),
-            GeoEncodingUtils.encodeLongitudeCeil(box.left()),
-            GeoEncodingUtils.encodeLongitude(box.right()));
+    encodedBox = box.bounds();
   }
 
   @Override

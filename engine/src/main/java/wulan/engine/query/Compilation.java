@@ -72,6 +72,7 @@ final class Compilation {
   final IndexSchema schema;
   final ValueQueries values;
   final PatternQueries patterns;
+  final MinimumShouldMatch minimumShouldMatch = new MinimumShouldMatch();
 
   /** The steps of all stored documents that {@code more_like_this} names. */
   final StepBudget storedTextBudget;
@@ -269,7 +270,7 @@ final class Compilation {
     if (query == null) {
       return options.matchesAllWithoutTerms() ? MATCH_ALL : MATCH_NONE;
     }
-    return MinimumShouldMatch.applyMinimum(query, options.minimumShouldMatch());
+    return minimumShouldMatch.applyToText(query, options.minimumShouldMatch());
   }
 
   private Query compileBool(Bool bool) {

@@ -77,7 +77,9 @@ class FieldMatch {
    */
   final @Nullable Query findAnalyzedPrefixQuery(String text, @Nullable String rewrite) {
     Analyzer analyzer = selectAnalyzer(compilation, field, options.analyzer(), false);
-    TokenGraph graph = TokenGraph.analyzeText(analyzer, field.getPath(), text);
+    TokenGraph graph =
+        TokenGraph.analyzeText(
+            analyzer, field.getIndexAnalyzer().analyzer(), field.getPath(), text);
     if (graph.getTermsByPosition().isEmpty()) {
       return null;
     }
@@ -86,10 +88,11 @@ class FieldMatch {
             combineQueries(
                 terms.stream().map(term -> createPrefixQuery(term, rewrite)).toList(),
                 Occur.SHOULD);
-    if (graph.hasUnequalAlternatives() && options.requiresAllTerms()) {
+    if (graph.hasUnequalAlternatives()
+        && (options.requiresAllTerms() || options.minimumShouldMatch() != null)) {
       return createGraphQuery(graph, false, createPrefixes);
     }
-    List<Query> clauses = createPositionQueries(graph.getTermsByPosition(), createPrefixes);
+    List<Query> clauses = createTextClauses(graph, createPrefixes);
     if (graph.hasUnequalAlternatives()) {
       // The shorter alternatives end before the last position. They add hits, but no score.
       List<BytesRef> lastTerms =
@@ -160,7 +163,9 @@ class FieldMatch {
   }
 
   private @Nullable Query findBooleanQuery(Analyzer analyzer, String text, boolean endsWithPrefix) {
-    TokenGraph graph = TokenGraph.analyzeText(analyzer, field.getPath(), text);
+    TokenGraph graph =
+        TokenGraph.analyzeText(
+            analyzer, field.getIndexAnalyzer().analyzer(), field.getPath(), text);
     NavigableMap<Integer, List<BytesRef>> termsByPosition = graph.getTermsByPosition();
     if (termsByPosition.isEmpty()) {
       return null;
@@ -176,7 +181,7 @@ class FieldMatch {
       return createGraphQuery(
           graph, options.synonymPhrases() && field.getMapping().hasPositions(), createPrefix);
     }
-    List<Query> clauses = createPositionQueries(termsByPosition, createPrefix);
+    List<Query> clauses = createTextClauses(graph, createPrefix);
     return isSingleClause(termsByPosition)
         ? clauses.getFirst()
         : createBooleanQuery(clauses, getOperator());
@@ -197,10 +202,15 @@ class FieldMatch {
     for (int i = 0; i < sections.size(); i++) {
       List<TokenGraph.Path> paths = sections.get(i).stream().filter(path -> !path.isGap()).toList();
       if (!paths.isEmpty()) {
+        Query clause =
+            createSectionQuery(paths, usesPhrases, i == sections.size() - 1 ? createPrefix : null);
         // A document has no term for an alternative that consists of stop words.
-        builder.add(
-            createSectionQuery(paths, usesPhrases, i == sections.size() - 1 ? createPrefix : null),
-            paths.size() < sections.get(i).size() ? Occur.SHOULD : getOperator());
+        boolean hasGap = paths.size() < sections.get(i).size();
+        builder.add(clause, hasGap ? Occur.SHOULD : getOperator());
+        compilation.minimumShouldMatch.addSynonymClause(clause);
+        if (hasGap) {
+          compilation.minimumShouldMatch.addStopWordClause(clause);
+        }
       }
     }
     return builder.build();
@@ -225,6 +235,18 @@ class FieldMatch {
               : combineQueries(createPositionQueries(termsByPosition, createPrefix), Occur.MUST));
     }
     return combineQueries(alternatives, Occur.SHOULD);
+  }
+
+  /** Returns one clause for each position of {@code graph}. */
+  private List<Query> createTextClauses(
+      TokenGraph graph, @Nullable Function<List<BytesRef>, Query> createPrefix) {
+    List<Query> clauses = createPositionQueries(graph.getTermsByPosition(), createPrefix);
+    // Without its alternatives, a text of one position is one term, to which no minimum applies.
+    if (graph.hasReplacedWords()
+        || (clauses.size() == 1 && graph.getTermsByPosition().firstEntry().getValue().size() > 1)) {
+      clauses.forEach(compilation.minimumShouldMatch::addSynonymClause);
+    }
+    return clauses;
   }
 
   private List<Query> createPositionQueries(

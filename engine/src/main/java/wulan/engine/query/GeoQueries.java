@@ -2,13 +2,18 @@ package wulan.engine.query;
 
 import java.util.function.Function;
 import org.apache.lucene.document.LatLonDocValuesField;
+import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.geo.Polygon;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Query;
 import wulan.api.query.Query.GeoBoundingBox;
 import wulan.api.query.Query.GeoDistance;
 import wulan.api.query.Query.GeoPolygon;
 import wulan.api.search.SortKey;
 import wulan.engine.column.ColumnQuery;
+import wulan.engine.column.EncodedBox;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
@@ -48,22 +53,49 @@ record GeoQueries(Compilation compilation) {
             () -> query);
   }
 
+  /** Matches the points in {@code box}, including those on its four edges. */
   Query compileBox(GeoBoundingBox box) {
-    Query query =
-        compileGeo(
-            box.field(),
-            box.ignoreUnmapped(),
-            name ->
-                LatLonDocValuesField.newSlowBoxQuery(
-                    name, box.bottom(), box.top(), box.left(), box.right()));
-    SchemaField field = compilation.findLeafField(box.field());
-    boolean isOrdinary = box.left() <= box.right() && box.left() < 180 && box.bottom() < 90;
-    return field == null || !isOrdinary
-        ? query
-        : new ColumnQuery(
-            field.getPath(),
-            new ColumnQuery.Box(box.top(), box.left(), box.bottom(), box.right()),
-            () -> query);
+    return compileGeo(
+        box.field(),
+        box.ignoreUnmapped(),
+        path -> {
+          // The longitudes 180 and -180 are one meridian with two encodings.
+          boolean touchesAntimeridian = (box.left() == -180) != (box.right() == 180);
+          if (box.left() <= box.right() && !touchesAntimeridian) {
+            return createBoxQuery(path, box, box.left(), box.right());
+          }
+          return new ConstantScoreQuery(
+              new BooleanQuery.Builder()
+                  .add(
+                      createBoxQuery(path, box, box.left() == -180 ? 180 : box.left(), 180),
+                      Occur.SHOULD)
+                  .add(
+                      createBoxQuery(path, box, -180, box.right() == 180 ? -180 : box.right()),
+                      Occur.SHOULD)
+                  .build());
+        });
+  }
+
+  /**
+   * Rounds every edge down, as a stored point is rounded. {@code left} is at most {@code right}.
+   */
+  private static Query createBoxQuery(String path, GeoBoundingBox box, double left, double right) {
+    EncodedBox encoded =
+        new EncodedBox(
+            GeoEncodingUtils.encodeLatitude(box.bottom()),
+            GeoEncodingUtils.encodeLatitude(box.top()),
+            GeoEncodingUtils.encodeLongitude(left),
+            GeoEncodingUtils.encodeLongitude(right));
+    return new ColumnQuery(
+        path,
+        new ColumnQuery.Box(encoded),
+        () ->
+            LatLonDocValuesField.newSlowBoxQuery(
+                path,
+                GeoEncodingUtils.decodeLatitude(encoded.minLatitude()),
+                GeoEncodingUtils.decodeLatitude(encoded.maxLatitude()),
+                GeoEncodingUtils.decodeLongitude(encoded.minLongitude()),
+                GeoEncodingUtils.decodeLongitude(encoded.maxLongitude())));
   }
 
   private Query compileGeo(

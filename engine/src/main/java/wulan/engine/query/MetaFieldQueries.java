@@ -51,7 +51,7 @@ final class MetaFieldQueries {
 
   static Query createSeqNoRangeQuery(Range range) {
     NumericQueries.SortableRange seqNos =
-        NumericQueries.resolveRange(
+        NumericQueries.resolveNumberRange(
             range, text -> NumericQueries.resolveInteger(FieldType.LONG, text));
     return seqNos.min() > seqNos.max()
         ? Compilation.MATCH_NONE

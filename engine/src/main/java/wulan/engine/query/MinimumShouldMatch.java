@@ -1,35 +1,102 @@
 package wulan.engine.query;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
 
-/** Applies {@code minimum_should_match}: {@code 2}, {@code -25%} or {@code 2<-25% 9<-3}. */
+/**
+ * Applies {@code minimum_should_match}: {@code 2}, {@code -25%} or {@code 2<-25% 9<-3}. An instance
+ * belongs to one {@link Compilation}.
+ */
 final class MinimumShouldMatch {
-  private MinimumShouldMatch() {}
+  /** The clauses of texts in which synonyms can have changed the number of clauses. */
+  private final Set<Query> synonymClauses = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /** The clauses for the synonyms of a stop word, which the text itself does not match. */
+  private final Set<Query> stopWordClauses = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** Returns {@code query} with the requirement if it is a boolean query, and unchanged if not. */
   static Query applyMinimum(Query query, @Nullable String specification) {
-    if (specification == null || !(query instanceof BooleanQuery bool)) {
+    return specification != null && query instanceof BooleanQuery bool
+        ? requireClauses(
+            bool.clauses(), parseRequiredCount(specification, countOptional(bool.clauses())))
+        : query;
+  }
+
+  void addSynonymClause(Query clause) {
+    synonymClauses.add(clause);
+  }
+
+  void addStopWordClause(Query clause) {
+    stopWordClauses.add(clause);
+  }
+
+  /**
+   * As {@link #applyMinimum} for the query of an analyzed text. If the text has synonyms, the
+   * requirement is at most what a document with exactly that text matches.
+   */
+  Query applyToText(Query query, @Nullable String specification) {
+    if (specification == null
+        || !(query instanceof BooleanQuery bool)
+        || !dependsOnSynonyms(bool.clauses())) {
+      return applyMinimum(query, specification);
+    }
+    Map<Boolean, List<BooleanClause>> clausesByIsCounted =
+        bool.clauses().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    clause ->
+                        clause.occur() != Occur.SHOULD
+                            || !stopWordClauses.contains(clause.query())));
+    List<BooleanClause> counted = clausesByIsCounted.getOrDefault(true, List.of());
+    List<BooleanClause> uncounted = clausesByIsCounted.getOrDefault(false, List.of());
+    int optionalCount = countOptional(counted);
+    int requiredCount = Math.min(optionalCount, parseRequiredCount(specification, optionalCount));
+    if (requiredCount <= 0) {
       return query;
     }
-    int optionalCount =
-        (int) bool.clauses().stream().filter(clause -> clause.occur() == Occur.SHOULD).count();
-    int requiredCount;
+    Query required = requireClauses(counted, requiredCount);
+    return uncounted.isEmpty()
+        ? required
+        : new BooleanQuery.Builder().add(required, Occur.MUST).add(uncounted).build();
+  }
+
+  /** A single required clause can be one word, to which no minimum applies without its synonyms. */
+  private boolean dependsOnSynonyms(List<BooleanClause> clauses) {
+    return clauses.stream()
+        .anyMatch(
+            clause ->
+                synonymClauses.contains(clause.query())
+                    && (clause.occur() == Occur.SHOULD || clauses.size() == 1));
+  }
+
+  private static int countOptional(List<BooleanClause> clauses) {
+    return (int) clauses.stream().filter(clause -> clause.occur() == Occur.SHOULD).count();
+  }
+
+  private static Query requireClauses(List<BooleanClause> clauses, int requiredCount) {
+    return new BooleanQuery.Builder()
+        .add(clauses)
+        .setMinimumNumberShouldMatch(Math.max(0, requiredCount))
+        .build();
+  }
+
+  private static int parseRequiredCount(String specification, int optionalCount) {
     try {
-      requiredCount = computeRequiredCount(specification.strip(), optionalCount);
+      return computeRequiredCount(specification.strip(), optionalCount);
     } catch (NumberFormatException _) {
       throw WulanException.createIllegalArgument(
           "failed to parse [minimum_should_match] with value [" + specification + "]");
     }
-    return requiredCount <= 0
-        ? query
-        : new BooleanQuery.Builder()
-            .add(bool.clauses())
-            .setMinimumNumberShouldMatch(requiredCount)
-            .build();
   }
 
   private static int computeRequiredCount(String specification, int optionalCount) {

@@ -108,7 +108,7 @@ final class MultiFieldMatch {
               : new CrossFieldMatch(compilation, group, options, lenient, tieBreaker);
       Query query = fieldMatch.findQuery(type.matchType, text, options.slop());
       if (query != null) {
-        query = MinimumShouldMatch.applyMinimum(query, minimumShouldMatch);
+        query = compilation.minimumShouldMatch.applyToText(query, minimumShouldMatch);
         disjuncts.add(
             group.size() == 1 ? Compilation.applyBoost(query, group.getFirst().boost()) : query);
       } else if (options.matchesAllWithoutTerms()) {

@@ -5,13 +5,14 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Function;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query.Range;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.document.SchemaField;
@@ -54,25 +55,62 @@ public final class NumericQueries {
     return new SortableRange(min, max);
   }
 
-  /** Returns the number that a floating-point field holds for {@code number}, if it is in range. */
+  /** As {@link #resolveRange} for a numeric field, on which a bound can be infinite. */
+  static SortableRange resolveNumberRange(Range range, Function<String, SortableRange> resolver) {
+    int lowerSign = getInfinitySign(range.lower());
+    int upperSign = getInfinitySign(range.upper());
+    SortableRange finiteRange =
+        resolveRange(
+            new Range(
+                range.field(),
+                lowerSign == 0 ? range.lower() : null,
+                upperSign == 0 ? range.upper() : null,
+                range.includeLower(),
+                range.includeUpper(),
+                null,
+                null),
+            resolver);
+    return lowerSign > 0 || upperSign < 0 ? SortableRange.EMPTY : finiteRange;
+  }
+
+  /** Returns the sign of {@code bound} if it is infinite, and 0 otherwise. */
+  private static int getInfinitySign(@Nullable Object bound) {
+    return switch (String.valueOf(bound).strip().toLowerCase(Locale.ROOT)) {
+      case "infinity", "+infinity" -> 1;
+      case "-infinity" -> -1;
+      default -> 0;
+    };
+  }
+
+  /**
+   * Returns the number that a floating-point field holds for {@code number}, or an infinity if that
+   * is beyond the range of its type. Queries and aggregations round their bounds with it.
+   */
   public static double roundValue(SchemaField field, double number) {
+    if (!field.getType().isFloatingPoint()) {
+      return number;
+    }
     // Only a double can have a scaling factor.
     return field.getType() == FieldType.DOUBLE && Double.isFinite(number)
         ? field.toDouble(field.toSortableLong(Double.toString(number)))
         : field.getType().roundValue(number);
   }
 
-  /** Returns the number that a range query with {@code bound} compares the field's values with. */
-  public static double roundBound(SchemaField field, double bound) {
-    if (!field.getType().isFloatingPoint()) {
-      return bound;
-    }
-    return field.getType() == FieldType.HALF_FLOAT ? (float) bound : roundValue(field, bound);
+  static Query createRangeQuery(SchemaField field, Range range) {
+    SortableRange sortableRange =
+        field.getType().isNumeric()
+            ? resolveNumberRange(range, text -> resolveBound(field, text))
+            : resolveRange(range, text -> resolveValue(field, text));
+    return createRangeQuery(field, sortableRange.min(), sortableRange.max());
   }
 
-  static Query createRangeQuery(SchemaField field, Range range) {
-    SortableRange sortableRange = resolveRange(range, text -> resolveValue(field, text));
-    return createRangeQuery(field, sortableRange.min(), sortableRange.max());
+  /** As {@link #resolveValue}, and accepts a number beyond the range of a floating-point type. */
+  private static SortableRange resolveBound(SchemaField field, String text) {
+    if (field.getType().isIntegral()) {
+      return resolveInteger(field.getType(), text);
+    }
+    long value = field.toSortableBound(text);
+    return new SortableRange(value, value);
   }
 
   static Query createRangeQuery(SchemaField field, long min, long max) {
@@ -108,14 +146,7 @@ public final class NumericQueries {
   }
 
   static Query createSetQuery(SchemaField field, List<String> texts) {
-    long[] values =
-        listExactValues(
-            texts,
-            text ->
-                field.getType() == FieldType.HALF_FLOAT
-                    ? new SortableRange(field.toSortableLong(text), field.toSortableLong(text))
-                    : resolveValue(field, text));
-
+    long[] values = listExactValues(texts, text -> resolveValue(field, text));
     String path = field.getPath();
     if (values.length <= 1) {
       return values.length == 0
@@ -134,10 +165,7 @@ public final class NumericQueries {
   private static SortableRange resolveValue(SchemaField field, String text) {
     FieldType type = field.getType();
     if (!type.isIntegral()) {
-      long value =
-          type == FieldType.HALF_FLOAT
-              ? NumericUtils.floatToSortableInt(parseDecimal(text).floatValue())
-              : field.toSortableLong(text);
+      long value = field.toSortableLong(text);
       return new SortableRange(value, value);
     }
     return resolveInteger(type, text);

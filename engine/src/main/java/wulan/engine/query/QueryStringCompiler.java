@@ -78,7 +78,7 @@ final class QueryStringCompiler extends QueryParser {
   private Query applyMinimum(Query parsed) {
     return parsed instanceof BoostQuery boosted
         ? new BoostQuery(applyMinimum(boosted.getQuery()), boosted.getBoost())
-        : MinimumShouldMatch.applyMinimum(parsed, options.minimumShouldMatch());
+        : compilation.minimumShouldMatch.applyToText(parsed, options.minimumShouldMatch());
   }
 
   /** Makes each word of a run a clause of the group, so that minimum_should_match counts it. */

@@ -25,6 +25,7 @@ import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.similarities.ClassicSimilarity;
 import wulan.api.document.SourcePaths;
+import wulan.engine.analysis.ListLines;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.runtime.Wildcards;
@@ -58,7 +59,7 @@ final class SimilarTextQuery extends Query {
   SimilarTextQuery(Compilation compilation, wulan.api.query.Query.MoreLikeThis request) {
     IndexSchema schema = compilation.schema;
     this.request = request;
-    stopWords = Set.copyOf(request.selection().stopWords());
+    stopWords = Set.copyOf(ListLines.readWords(request.selection().stopWords()));
     compilation.countLeaf();
     for (String pattern :
         request.fields().isEmpty()

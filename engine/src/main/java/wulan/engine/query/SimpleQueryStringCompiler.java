@@ -35,7 +35,7 @@ final class SimpleQueryStringCompiler extends SimpleQueryParser {
 
   Query compileQuery() {
     QuerySyntax.checkSize(query.match().text());
-    return MinimumShouldMatch.applyMinimum(
+    return compilation.minimumShouldMatch.applyToText(
         parse(query.match().text()), options.minimumShouldMatch());
   }
 

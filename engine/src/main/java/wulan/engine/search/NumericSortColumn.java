@@ -144,7 +144,7 @@ record NumericSortColumn(
             / key.metersPerUnit();
       }
       double x =
-          Math.toRadians(longitude - origin.longitude())
+          Math.toRadians(Math.IEEEremainder(longitude - origin.longitude(), 360))
               * Math.cos(Math.toRadians((latitude + origin.latitude()) / 2));
       double y = Math.toRadians(latitude - origin.latitude());
       return Math.sqrt(x * x + y * y) * DistanceBounds.EARTH_RADIUS_METERS / key.metersPerUnit();

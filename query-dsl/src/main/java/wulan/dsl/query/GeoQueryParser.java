@@ -47,9 +47,9 @@ final class GeoQueryParser {
     return options.parseField(
         (field, json) -> {
           double[] edges = parseEdges(new JsonOptions("geo_bounding_box", json, "parse_exception"));
-          if (edges[0] <= edges[2] || edges[1] == edges[3]) {
+          if (edges[0] < edges[2]) {
             throw WulanException.createIllegalArgument(
-                "[geo_bounding_box] requires top above bottom and left different from right, but"
+                "[geo_bounding_box] requires that top is not below bottom, but"
                     + " [top, left, bottom, right] was "
                     + Arrays.toString(edges));
           }

@@ -118,7 +118,7 @@ final class RandomAnalysisRequests extends RandomJson {
               "operator",
               operator,
               "minimum_should_match",
-              pickOrNull("2"),
+              pickMinimum(field, "2"),
               "auto_generate_synonyms_phrase_query",
               pickOrNull(false));
       case 2, 3 -> createLeaf("match_phrase", field, "query", text, "slop", slop);
@@ -172,7 +172,13 @@ final class RandomAnalysisRequests extends RandomJson {
         "analyze_wildcard",
         analyzesWildcard,
         "minimum_should_match",
-        pickOrNull("100%"));
+        pickMinimum(field, "100%"));
+  }
+
+  /** With alternatives, OpenSearch can require more clauses than the text itself matches. */
+  private String pickMinimum(String field, String minimum) {
+    String choice = pickOrNull(minimum);
+    return field.matches("(synonym|flatten|catenated).*") ? null : choice;
   }
 
   private String pickExcerpt() {

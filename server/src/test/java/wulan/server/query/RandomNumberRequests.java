@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import wulan.runtime.Json;
+import wulan.state.mapping.FieldType;
 
 /**
  * Generates documents and searches with numbers at the limits of each numeric type and of a
@@ -139,14 +140,15 @@ final class RandomNumberRequests extends RandomJson {
     return switch (random.nextInt(4)) {
       case 0 -> createLeaf("term", type, "value", pickOperand(type));
       case 1 -> createCompound("terms", type, generateList(3, () -> pickOperand(type)));
+
       default ->
           createLeaf(
               "range",
               type,
               pickChoice("gt", "gte"),
-              pickOrNull(pickOperand(type)),
+              pickOrNull(pickBound(type)),
               pickChoice("lt", "lte"),
-              pickOperand(type));
+              pickBound(type));
     };
   }
 
@@ -193,6 +195,14 @@ final class RandomNumberRequests extends RandomJson {
     Number value = pickValue(type);
     return pickChoice(
         value, value, value.toString(), type.equals("date") ? value : pickChoice(-0.5, 0.5));
+  }
+
+  /** OpenSearch does not round a bound to 16 bits, so that of a half_float is already rounded. */
+  private Object pickBound(String type) {
+    Object operand = pickOperand(type);
+    return type.equals("half_float")
+        ? FieldType.HALF_FLOAT.roundValue(Double.parseDouble(operand.toString()))
+        : operand;
   }
 
   /** OpenSearch parses the missing value of an aggregation as a double. */

@@ -233,110 +233,119 @@ final class RandomRequests extends RandomJson {
     List<String> fields =
         Stream.of("title^2", "body", "note", "city").filter(_ -> random.nextInt(3) > 0).toList();
     String operator = pickOrNull("and");
-    return switch (random.nextInt(11)) {
-      case 0, 1 ->
-          createLeaf(
-              "match",
-              random.nextInt(6) > 0 ? field : pickChoice(KEYWORD_FIELDS),
-              "query",
-              createText(4),
-              "operator",
-              operator,
-              "minimum_should_match",
-              pickOrNull(pickChoice("2", "75%", "2<-1")),
-              "fuzziness",
-              pickOrNull(pickOrNull(pickChoice("AUTO", "1"))),
-              "zero_terms_query",
-              pickOrNull("all"));
-      case 2 -> createLeaf("match_phrase", field, "query", createPhrase(3), "slop", pickOrNull(2));
-      case 3 ->
-          createLeaf(
-              "match_phrase_prefix",
-              field,
-              "query",
-              pickChoice("", createPhrase(2) + " ") + word.substring(0, 2),
-              "slop",
-              pickOrNull(1));
-      case 4 ->
-          createLeaf(
-              "match_bool_prefix",
-              field,
-              "query",
-              createText(2) + " " + word.substring(0, 2) + pickChoice("", "", " "),
-              "operator",
-              operator);
-      case 5, 6 ->
-          createCompound(
-              "multi_match",
-              "query",
-              createPhrase(3),
-              "fields",
-              fields,
-              "operator",
-              operator,
-              "type",
-              pickChoice(
-                  "best_fields",
-                  "most_fields",
-                  "cross_fields",
-                  "phrase",
-                  "phrase_prefix",
-                  "bool_prefix"),
-              "tie_breaker",
-              pickOrNull(0.3),
-              "minimum_should_match",
-              pickOrNull("2"));
-      case 7 ->
-          createCompound(
-              "query_string",
-              "query",
-              createSyntax(true),
-              "fields",
-              fields,
-              "default_operator",
-              operator,
-              "analyze_wildcard",
-              pickOrNull(true),
-              "minimum_should_match",
-              pickOrNull(pickOrNull("2")),
-              "type",
-              pickOrNull(pickChoice("most_fields", "cross_fields")));
-      case 8 ->
-          createCompound(
-              "simple_query_string",
-              "query",
-              createSyntax(false),
-              "fields",
-              fields,
-              "default_operator",
-              operator,
-              "analyze_wildcard",
-              pickOrNull(true),
-              "minimum_should_match",
-              pickOrNull(pickOrNull("2")));
-      case 9 ->
-          createLeaf(
-              "fuzzy",
-              pickChoice(field, "tags"),
-              "value",
-              word.replace('e', 'a'),
-              "fuzziness",
-              pickOrNull(1),
-              "prefix_length",
-              pickOrNull(1));
-      default -> {
-        String type = pickChoice("prefix", "wildcard", "regexp", "term");
-        String text = pickChoice(word, pickChoice(CITIES));
-        String suffix = type.equals("wildcard") ? "?*" : type.equals("regexp") ? "[a-m].*" : "";
-        yield createLeaf(
-            type,
-            pickChoice(field, pickChoice("city", "city.folded", "tags")),
-            "value",
-            type.equals("term") ? text : text.substring(0, 2) + suffix,
-            "case_insensitive",
-            pickOrNull(true));
-      }
-    };
+    ObjectNode query =
+        switch (random.nextInt(11)) {
+          case 0, 1 ->
+              createLeaf(
+                  "match",
+                  random.nextInt(6) > 0 ? field : pickChoice(KEYWORD_FIELDS),
+                  "query",
+                  createText(4),
+                  "operator",
+                  operator,
+                  "minimum_should_match",
+                  pickOrNull(pickChoice("2", "75%", "2<-1")),
+                  "fuzziness",
+                  pickOrNull(pickOrNull(pickChoice("AUTO", "1"))),
+                  "zero_terms_query",
+                  pickOrNull("all"));
+          case 2 ->
+              createLeaf("match_phrase", field, "query", createPhrase(3), "slop", pickOrNull(2));
+          case 3 ->
+              createLeaf(
+                  "match_phrase_prefix",
+                  field,
+                  "query",
+                  pickChoice("", createPhrase(2) + " ") + word.substring(0, 2),
+                  "slop",
+                  pickOrNull(1));
+          case 4 ->
+              createLeaf(
+                  "match_bool_prefix",
+                  field,
+                  "query",
+                  createText(2) + " " + word.substring(0, 2) + pickChoice("", "", " "),
+                  "operator",
+                  operator);
+          case 5, 6 ->
+              createCompound(
+                  "multi_match",
+                  "query",
+                  createPhrase(3),
+                  "fields",
+                  fields,
+                  "operator",
+                  operator,
+                  "type",
+                  pickChoice(
+                      "best_fields",
+                      "most_fields",
+                      "cross_fields",
+                      "phrase",
+                      "phrase_prefix",
+                      "bool_prefix"),
+                  "tie_breaker",
+                  pickOrNull(0.3),
+                  "minimum_should_match",
+                  pickOrNull("2"));
+          case 7 ->
+              createCompound(
+                  "query_string",
+                  "query",
+                  createSyntax(true),
+                  "fields",
+                  fields,
+                  "default_operator",
+                  operator,
+                  "analyze_wildcard",
+                  pickOrNull(true),
+                  "minimum_should_match",
+                  pickOrNull(pickOrNull("2")),
+                  "type",
+                  pickOrNull(pickChoice("most_fields", "cross_fields")));
+          case 8 ->
+              createCompound(
+                  "simple_query_string",
+                  "query",
+                  createSyntax(false),
+                  "fields",
+                  fields,
+                  "default_operator",
+                  operator,
+                  "analyze_wildcard",
+                  pickOrNull(true),
+                  "minimum_should_match",
+                  pickOrNull(pickOrNull("2")));
+          case 9 ->
+              createLeaf(
+                  "fuzzy",
+                  pickChoice(field, "tags"),
+                  "value",
+                  word.replace('e', 'a'),
+                  "fuzziness",
+                  pickOrNull(1),
+                  "prefix_length",
+                  pickOrNull(1));
+          default -> {
+            String type = pickChoice("prefix", "wildcard", "regexp", "term");
+            String text = pickChoice(word, pickChoice(CITIES));
+            String suffix = type.equals("wildcard") ? "?*" : type.equals("regexp") ? "[a-m].*" : "";
+            yield createLeaf(
+                type,
+                pickChoice(field, pickChoice("city", "city.folded", "tags")),
+                "value",
+                type.equals("term") ? text : text.substring(0, 2) + suffix,
+                "case_insensitive",
+                pickOrNull(true));
+          }
+        };
+    // With these synonyms, OpenSearch can require more clauses than the text itself matches.
+    if (query.toString().matches(".*(rice cooker|penanak nasi|(dan|di) (hp|ponsel)).*")) {
+      query.findParents("minimum_should_match").stream()
+          .filter(options -> options.get("minimum_should_match").asText().equals("2"))
+          .forEach(options -> ((ObjectNode) options).remove("minimum_should_match"));
+    }
+    return query;
   }
 
   private String createSyntax(boolean isLuceneSyntax) {

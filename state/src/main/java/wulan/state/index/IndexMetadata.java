@@ -30,7 +30,7 @@ public record IndexMetadata(
    * Version n needs format version n. In version 1, the {@code unique} filter leaves position gaps.
    * docs/documents.md lists what version 3 changes.
    */
-  public static final int LATEST_ANALYSIS_VERSION = 3;
+  public static final int LATEST_ANALYSIS_VERSION = 4;
 
   /** Defines a new index. */
   public IndexMetadata(

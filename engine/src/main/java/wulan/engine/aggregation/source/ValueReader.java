@@ -443,7 +443,7 @@ public final class ValueReader implements TermsSelection.KeyOrder {
     if (field == null || geoFunction != null) {
       return NumericUtils.doubleToSortableLong(bound);
     }
-    double rounded = NumericQueries.roundBound(field, bound);
+    double rounded = NumericQueries.roundValue(field, bound);
     return convertsToDouble || field.getType() == FieldType.DOUBLE
         ? NumericUtils.doubleToSortableLong(rounded)
         : NumericUtils.floatToSortableInt((float) rounded);
