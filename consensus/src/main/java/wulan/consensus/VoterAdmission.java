@@ -1,5 +1,6 @@
 package wulan.consensus;
 
+import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -40,7 +41,8 @@ import wulan.runtime.network.Request;
  *       their newest log, adopts their highest term, and abstains in that term.
  * </ul>
  *
- * <p>A sole voter has no other voter to ask, and waits for all of its witnesses.
+ * <p>A sole voter has no other voter to ask, and waits for all of its witnesses. At a new address it
+ * also needs a {@link MoveConsent}, because a copy of its disk would take over those witnesses.
  *
  * <p>A process on a copy of another voter's data directory is not admitted, and its replies do not
  * count as that voter's.
@@ -100,6 +102,9 @@ final class VoterAdmission {
   /** The voter with this node's ID that has answered this process from another address. */
   private @Nullable Member runningOriginal;
 
+  /** This sole voter at its previous address, unless an operator has confirmed the move. */
+  private final @Nullable Member unconfirmedOriginal;
+
   private boolean marksRestored;
   private boolean admitted;
   private long startNanos;
@@ -110,7 +115,8 @@ final class VoterAdmission {
       NodeRuntime runtime,
       RaftStorage storage,
       SortedSet<NodeAddress> masters,
-      VoterIdentities identities) {
+      VoterIdentities identities)
+      throws IOException {
     this.identities = identities;
     this.runtime = runtime;
     this.storage = storage;
@@ -119,6 +125,7 @@ final class VoterAdmission {
     localMember = new Member(runtime.getIdentity().id(), runtime.getIdentity().address());
     startSequence = storage.getSequence();
     startTargets = storage.listMarkTargets();
+    unconfirmedOriginal = findUnconfirmedOriginal();
     admitted = runtime.getBootCount() == 1 && startSequence == 0;
     lane.rpc()
         .registerHandler(StatusRequest.class, (_, _, reply) -> reply.onSuccess(createStatus()));
@@ -133,6 +140,23 @@ final class VoterAdmission {
               startNanos = lane.scheduler().getNanos();
               pollNodes();
             });
+  }
+
+  /** A voter whose log names no other node is a cluster of its own, so a copy replaces nothing. */
+  private @Nullable Member findUnconfirmedOriginal() throws IOException {
+    Configuration configuration = storage.getLog().getConfiguration();
+    Member voter = configuration == null ? null : configuration.findVoter(localMember.id());
+    boolean hasOtherWitness =
+        startTargets.stream()
+            .flatMap(targets -> targets.witnesses().stream())
+            .anyMatch(witness -> !witness.id().equals(localMember.id()));
+    return configuration != null
+            && configuration.voters().size() == 1
+            && !localMember.equals(voter)
+            && hasOtherWitness
+            && !MoveConsent.isConfirmed(runtime.getDisk(), startSequence)
+        ? voter
+        : null;
   }
 
   boolean isAdmitted() {
@@ -360,6 +384,12 @@ final class VoterAdmission {
           "this data directory has the node ID of the voter at "
               + original.address()
               + "; if it is a copy, restart with an empty --data-dir, and if that voter has moved here, stop it there and restart this node without that address in --masters";
+      return false;
+    } else if (unconfirmedOriginal != null) {
+      waitReason =
+          "this data directory is that of the only master at "
+              + unconfirmedOriginal.address()
+              + "; if that master has moved here and will not start there again, stop this process and run `wulan admin confirm-stopped --data-dir DIR`";
       return false;
     }
     if (isDiskCurrent()) {

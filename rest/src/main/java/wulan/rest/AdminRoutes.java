@@ -1,5 +1,6 @@
 package wulan.rest;
 
+import wulan.rest.cluster.ConfirmStoppedHandler;
 import java.util.List;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.NodeStats;
@@ -216,6 +217,8 @@ public final class AdminRoutes {
     router.registerRoute("POST", Access.ADMIN, new RerouteHandler(context), "/_cluster/reroute");
 
     router.registerRoute("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");
+    router.registerRoute(
+        "POST", Access.ADMIN, new ConfirmStoppedHandler(context), "/_nodes/{node}/_confirm_stopped");
     router.registerRoute(
         "PUT,DELETE", Access.ADMIN, new DrainNodeHandler(context), "/_cluster/drain/{node}");
     router.registerRoute(

@@ -2,6 +2,8 @@ package wulan.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import wulan.state.MasterClient;
+import wulan.state.node.ConfirmStoppedRequest;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,39 @@ class CopiedDirectoryScenarioTest {
         .doesNotContain("empty --data-dir");
 
     clone.getMachine().killProcess();
+    runSeconds(30);
+    assertThat(findPrimaryNode()).isSameAs(original);
+  }
+
+  /** No heartbeat has reported the last write, so only the witnesses know of it. */
+  @Test
+  void outdatedCloneIsNotPromotedAfterAConfirmedStop() {
+    assertThat(writeDocument()).isTrue();
+    original.getMachine().killProcess();
+    runSeconds(1);
+    simulation.<ClusterState>awaitResult(
+        callback ->
+            cluster
+                .listMasters()
+                .getFirst()
+                .getProcess()
+                .services()
+                .getAdminClient()
+                .submitRequest(
+                    new ConfirmStoppedRequest(
+                        List.of(original.getName()), checked.checker.getLatestState().version()),
+                    MasterClient.Completion.COMMITTED,
+                    Nanos.ofSeconds(5),
+                    callback),
+        Nanos.ofSeconds(10));
+
+    clone.startNode();
+    runSeconds(30);
+
+    assertThat(findPrimaryNode()).isNull();
+    checked.checker.allowDiskRollback(clone.getProcess().getIdentity().id());
+    clone.getMachine().killProcess();
+    original.startNode();
     runSeconds(30);
     assertThat(findPrimaryNode()).isSameAs(original);
   }

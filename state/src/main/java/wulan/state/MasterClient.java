@@ -12,6 +12,8 @@ public interface MasterClient {
 
   /** When a request counts as complete. */
   enum Completion {
+    /** Committed. This node can lack the version, or any state if it has not joined. */
+    COMMITTED,
     /** Committed, and applied on this node. */
     APPLIED_LOCALLY,
     /** Also applied on every node that still holds a state lease. */

@@ -44,13 +44,13 @@ final class RetryingMasterClient implements MasterClient {
         callback.onResult(
             outcome ->
                 view.awaitState(
-                    state -> state.version() >= outcome.version(),
+                    state -> completion == Completion.COMMITTED || state.version() >= outcome.version(),
                     remainingNanos.getAsLong(),
                     callback.onResult(
                         state -> {
                           if (outcome.refusal() != null) {
                             callback.onFailure(outcome.refusal().toException());
-                          } else if (completion != Completion.APPLIED_LOCALLY) {
+                          } else if (completion.compareTo(Completion.VISIBLE) >= 0) {
                             requestAcknowledgement(
                                 new MasterCalls.AwaitAcknowledgement(
                                     outcome.version(), null, completion == Completion.ACKNOWLEDGED),

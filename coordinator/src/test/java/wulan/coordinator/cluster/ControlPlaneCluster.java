@@ -2,6 +2,7 @@ package wulan.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import wulan.state.node.ConfirmStoppedRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -186,6 +187,12 @@ final class ControlPlaneCluster {
           2 * TIMEOUT_NANOS);
     }
 
+    void confirmStopped(String nodePattern) {
+      submitRequest(
+          new ConfirmStoppedRequest(List.of(nodePattern), service.getStats().appliedVersion()),
+          MasterClient.Completion.COMMITTED);
+    }
+
     /** Starts to add an index; the list gets one element once that is complete. */
     List<ClusterState> addIndexAsync(String name, MasterClient.Completion completion) {
       List<ClusterState> results = new ArrayList<>();
@@ -344,6 +351,21 @@ final class ControlPlaneCluster {
     Node node = new Node(host, true, false);
     nodes.add(node);
     return node;
+  }
+
+  /** Adds a stopped node at a new address, with the name, roles and disk of {@code original}. */
+  Node createCopy(Node original) {
+    Node copy = new Node("copy-of-" + original.name, original.masterEligible, original.dataNode);
+    copy.name = original.name;
+    copy.machine.replaceDisk(original.machine.getDisk().copyDisk());
+    nodes.add(copy);
+    return copy;
+  }
+
+  Node startCopy(Node original) {
+    Node copy = createCopy(original);
+    copy.startNode();
+    return copy;
   }
 
   /** Exempts the changes so far from the checks, because the masters are about to lose them. */

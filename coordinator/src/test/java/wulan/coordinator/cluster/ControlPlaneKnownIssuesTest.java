@@ -46,24 +46,4 @@ class ControlPlaneKnownIssuesTest {
 
     assertThat(survivor.hasIndex("listings")).as("the change is committed").isTrue();
   }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "A copy that lacks only writes which no master has heard of joins; its shards are compared afterwards.",
-      withExceptions = AssertionError.class)
-  void outdatedCopyAtANewAddressIsRefused() {
-    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(3, 3, 3);
-    Node original = cluster.dataNodes.getLast();
-    Node copy = cluster.addDataNode("copy");
-    copy.name = original.name;
-    copy.machine.replaceDisk(original.machine.getDisk().copyDisk());
-    original.walPosition = 1000;
-    original.machine.killProcess();
-
-    copy.startNode();
-    cluster.runSeconds(20);
-
-    assertThat(cluster.dataNodes.getFirst().seesOnline(copy)).as("the copy has joined").isFalse();
-  }
 }

@@ -1,7 +1,9 @@
 package wulan.coordinator.cluster;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import wulan.state.node.ConfirmStoppedRequest;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -99,7 +101,7 @@ class JoinRefusalTest {
     cluster.isolateNode(target, cluster.dataNodes.get(1));
     clone.startNode();
 
-    assertRefused(clone, "wulan admin forget");
+    assertRefused(clone, "wulan admin confirm-stopped");
     assertThat(target.hasLease()).isTrue();
 
     cluster.network.healPartitions();
@@ -109,14 +111,106 @@ class JoinRefusalTest {
     assertThat(target.hasLease()).isFalse();
   }
 
+  /** Until the confirmation, the masters have the same inputs as in the next test. */
   @Test
-  void allDataNodesMoveAfterACrash() {
-    for (Node node : List.copyOf(cluster.dataNodes)) {
-      node.machine.losePower();
-      cluster.addDataNode("moved-" + node.name).restartWithDisk(node.machine.getDisk().copyDisk());
-    }
+  void allDataNodesMoveAfterACrashOnceAnOperatorConfirmsIt() {
+    cluster.dataNodes.forEach(node -> node.machine.losePower());
+    List<Node> moved = cluster.dataNodes.stream().map(cluster::startCopy).toList();
+    cluster.runSeconds(15);
+    moved.forEach(node -> assertRefused(node, "wulan admin confirm-stopped " + node.name));
+
+    moved.getFirst().confirmStopped("data-*");
 
     cluster.awaitConvergence();
+    moved.getFirst().addIndex("listings");
+  }
+
+  @Test
+  void copiesOfMostDataNodesDoNotJoinBesideOriginalsThatAreCutOff() {
+    cluster.isolateNode(cluster.dataNodes.toArray(Node[]::new));
+    List<Node> copies = cluster.dataNodes.stream().map(cluster::startCopy).toList();
+    cluster.runSeconds(15);
+
+    cluster.masters.getFirst().addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
+
+    copies.forEach(copy -> assertRefused(copy, "wulan admin confirm-stopped"));
+    assertThat(cluster.dataNodes).allMatch(Node::hasLease);
+    cluster.network.healPartitions();
+    cluster.runUntil(() -> cluster.dataNodes.stream().allMatch(cluster.awaitLeader()::seesOnline));
+  }
+
+  @Test
+  void copyOfTheOnlyDataNodeDoesNotJoinBesideAnOriginalThatIsCutOff() {
+    ControlPlaneCluster small = ControlPlaneCluster.startCluster(1, 3, 1);
+    Node original = small.dataNodes.getFirst();
+    small.isolateNode(original);
+    Node copy = small.startCopy(original);
+
+    small.masters.getFirst().addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
+    small.runSeconds(60);
+
+    assertThat(original.hasLease()).isTrue();
+    assertThat(small.awaitLeader().seesOnline(copy)).isFalse();
+  }
+
+  @Test
+  void wholeClusterMovesAfterACrashWithAForcedMasterAndOneConfirmation() throws IOException {
+    List<Node> originals = List.copyOf(cluster.nodes);
+    observer.addIndex("listings");
+    cluster.runSeconds(1);
+    originals.forEach(node -> node.machine.losePower());
+    List<Node> moved = originals.stream().map(cluster::createCopy).toList();
+    cluster.masters.clear();
+    cluster.masters.addAll(moved.subList(0, 3));
+    UnsafeRecovery.forceSoleVoter(
+        moved.getFirst().machine.getDisk().getRoot(), originals.getFirst().getId());
+    moved.subList(1, 3).forEach(node -> node.machine.replaceDisk(new SimulatedDisk()));
+    for (Node node : moved) {
+      node.listedMasters = cluster.masters.stream().map(Node::getAddress).toList();
+      node.startNode();
+    }
+    cluster.runSeconds(15);
+    assertRefused(moved.getLast(), "wulan admin confirm-stopped");
+
+    moved.getLast().confirmStopped("*");
+
+    cluster.awaitConvergence();
+    moved.getLast().addIndex("cars");
+  }
+
+  /** Neither a confirmation nor a move proves that the disk has every acknowledged write. */
+  @Test
+  void confirmationIsNoCleanShutdownAndAnOutdatedCopyStaysRefused() {
+    Node clone = createClone();
+    target.walPosition = 4096;
+    cluster.runSeconds(2);
+    target.machine.killProcess();
+    cluster.runUntil(() -> !observer.seesOnline(target));
+
+    observer.confirmStopped(target.name);
+    clone.startNode();
+
+    assertRefused(clone, "an outdated copy");
+    assertThat(observer.getState().getNode(target.getId()).hasStoppedCleanly()).isFalse();
+    target.startNode();
+    cluster.runUntil(() -> observer.seesOnline(target));
+  }
+
+  @Test
+  void confirmationAppliesOnlyToProcessesThatWereOfflineWhenItWasSent() {
+    long sentVersion = observer.getState().version();
+    assertThatThrownBy(() -> observer.confirmStopped(target.name)).hasMessageContaining("is online");
+    assertThatThrownBy(() -> observer.confirmStopped("absent-*"))
+        .hasMessageContaining("matches no registered node");
+    cluster.isolateNode(target);
+    cluster.runUntil(() -> !observer.seesOnline(target));
+
+    assertThatThrownBy(
+            () ->
+                observer.submitRequest(
+                    new ConfirmStoppedRequest(List.of(target.name), sentVersion),
+                    MasterClient.Completion.COMMITTED))
+        .hasMessageContaining("has only just gone offline");
   }
 
   @Test
@@ -220,10 +314,7 @@ class JoinRefusalTest {
   }
 
   private Node createClone() {
-    Node clone = cluster.addDataNode("clone");
-    clone.name = target.name;
-    clone.machine.replaceDisk(target.machine.getDisk().copyDisk());
-    return clone;
+    return cluster.createCopy(target);
   }
 
   private void assertOriginalSurvivesAPause(Node clone) {

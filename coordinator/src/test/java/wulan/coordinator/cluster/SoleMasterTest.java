@@ -2,9 +2,10 @@ package wulan.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import wulan.consensus.MoveConsent;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedDisk;
@@ -143,10 +144,11 @@ class SoleMasterTest {
     cluster.runUntil(() -> !results.isEmpty());
   }
 
+  /** The confirmation is false here, and the data nodes' lists still protect the original. */
   @Test
-  void copyAtAnUnlistedAddressDoesNotReplaceThePausedOriginal() {
+  void copyAtAnUnlistedAddressDoesNotReplaceThePausedOriginal() throws IOException {
     master.machine.setPaused(true);
-    Node copy = startAtNewAddress();
+    Node copy = startAtNewAddress(true);
     cluster.runSeconds(5);
     second.restartNode();
     cluster.runSeconds(5);
@@ -160,9 +162,9 @@ class SoleMasterTest {
   }
 
   @Test
-  void refusedCopyStaysRefusedAfterACleanShutdownOfTheOriginal() {
+  void refusedCopyStaysRefusedAfterACleanShutdownOfTheOriginal() throws IOException {
     master.machine.setPaused(true);
-    Node copy = startAtNewAddress();
+    Node copy = startAtNewAddress(true);
     cluster.runSeconds(5);
     master.machine.setPaused(false);
     cluster.runSeconds(5);
@@ -176,17 +178,60 @@ class SoleMasterTest {
   }
 
   @Test
-  void runningNodesFollowAMasterThatMovesAfterACleanShutdown() {
+  void unconfirmedCopyDoesNotReplaceAnOriginalThatHasStoppedCleanly() throws IOException {
     stopCleanly(master);
-    Node moved = startAtNewAddress();
+    Node copy = startAtNewAddress(false);
+    cluster.runSeconds(30);
+
+    assertThat(copy.master.findVoterWaitReason()).contains("confirm-stopped --data-dir");
+    copy.machine.killProcess();
+    master.startNode();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void unconfirmedCopyIsNotElectedByNodesThatListItsAddress() throws IOException {
+    master.machine.setPaused(true);
+    Node copy = startAtNewAddress(false);
+    second.listedMasters = copy.listedMasters;
+    second.restartNode();
+    cluster.runSeconds(30);
+
+    assertThat(copy.isLeader()).isFalse();
+    copy.machine.killProcess();
+    second.listedMasters = master.listedMasters;
+    second.restartNode();
+    master.machine.setPaused(false);
+    master.restartNode();
+    cluster.awaitConvergence();
+  }
+
+  @Test
+  void confirmationDoesNotCoverACopyThatIsMadeAfterTheNextStart() throws IOException {
+    master.machine.killProcess();
+    MoveConsent.confirmMove(master.machine.getDisk().getRoot(), master.getId());
+    master.startNode();
+    cluster.awaitConvergence();
+    stopCleanly(master);
+
+    Node copy = startAtNewAddress(false);
+    cluster.runSeconds(30);
+
+    assertThat(copy.isLeader()).isFalse();
+  }
+
+  @Test
+  void runningNodesFollowAMasterThatMovesAfterACleanShutdown() throws IOException {
+    stopCleanly(master);
+    Node moved = startAtNewAddress(true);
 
     cluster.runUntil(() -> first.seesOnline(moved) && second.seesOnline(moved));
   }
 
   @Test
-  void nodesThatListItsNewAddressFollowAMasterThatMovesAfterACrash() {
+  void nodesThatListItsNewAddressFollowAMasterThatMovesAfterACrash() throws IOException {
     master.machine.killProcess();
-    Node moved = startAtNewAddress();
+    Node moved = startAtNewAddress(true);
     for (Node node : List.of(first, second)) {
       node.listedMasters = moved.listedMasters;
       node.restartNode();
@@ -196,30 +241,72 @@ class SoleMasterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The witnesses that the old disk names have no mark of the later change.",
-      withExceptions = AssertionError.class)
-  void oldDiskIsDetectedAlthoughItsWitnessesHaveNotRunSince() {
-    cluster.dataNodes.forEach(this::stopCleanly);
-    cluster.runSeconds(15);
-    SimulatedDisk backup = master.machine.getDisk().copyDisk();
-    master.submitRequest(
-        new ForgetNodeRequest(
-            cluster.dataNodes.stream().map(node -> node.runtime.getIdentity().id()).toList(), true),
-        Completion.APPLIED_LOCALLY);
-    master.addIndex("listings");
+  void onlyNodeOfAClusterMovesAfterACrashWithoutAConfirmation() {
+    ControlPlaneCluster single = new ControlPlaneCluster(1, 1, 0, true);
+    Node node = single.masters.getFirst();
+    node.startNode();
+    node.addIndex("listings");
+    node.machine.losePower();
+
+    Node moved = single.createCopy(node);
+    moved.listedMasters = List.of(moved.getAddress());
+    moved.startNode();
+
+    single.awaitConvergence();
+    moved.addIndex("cars");
+  }
+
+  /** This rollback breaks an assumption, and no machine has evidence of it. */
+  @Test
+  void rollbackThatNoOtherMachineHasSeenEqualsACrashAtTheTimeOfTheBackup() {
+    first.addIndex("earlier");
+    SimulatedDisk backup = forgetWitnessesAfterABackup();
+    master.addIndex("later");
+    cluster.allowRollback();
 
     master.restartWithDisk(backup);
     cluster.dataNodes.forEach(Node::startNode);
 
-    assertOldDiskIsDetected();
+    cluster.awaitConvergence();
+    assertThat(cluster.nodes).allMatch(node -> node.hasIndex("earlier") && !node.hasIndex("later"));
   }
 
-  private Node startAtNewAddress() {
-    Node node = cluster.addMaster("other-host");
-    node.name = master.name;
+  @Test
+  void nodeThatHasSeenALostVersionRefusesTheRolledBackMaster() {
+    SimulatedDisk backup = forgetWitnessesAfterABackup();
+    Node added = cluster.addDataNode("added");
+    added.startNode();
+    cluster.awaitConvergence();
+    added.addIndex("later");
+    cluster.runSeconds(1);
+    cluster.allowRollback();
+
+    master.restartWithDisk(backup);
+    cluster.dataNodes.forEach(Node::startNode);
+    cluster.runSeconds(30);
+
+    assertThat(added.service.getStats().refusal()).contains("which the masters have lost");
+    assertThat(added.hasIndex("later")).isTrue();
+  }
+
+  /** Returns a disk of the master whose witnesses have not run since it was copied. */
+  private SimulatedDisk forgetWitnessesAfterABackup() {
+    cluster.dataNodes.forEach(this::stopCleanly);
+    cluster.runSeconds(15);
+    SimulatedDisk backup = master.machine.getDisk().copyDisk();
+    master.submitRequest(
+        new ForgetNodeRequest(cluster.dataNodes.stream().map(Node::getId).toList(), true),
+        Completion.APPLIED_LOCALLY);
+    return backup;
+  }
+
+  private Node startAtNewAddress(boolean confirmed) throws IOException {
+    Node node = cluster.createCopy(master);
     node.listedMasters = List.of(node.getAddress());
-    node.restartWithDisk(master.machine.getDisk().copyDisk());
+    if (confirmed) {
+      MoveConsent.confirmMove(node.machine.getDisk().getRoot(), master.getId());
+    }
+    node.startNode();
     return node;
   }
 

@@ -1,5 +1,6 @@
 package wulan.master.protocol;
 
+import wulan.state.node.ConfirmStoppedRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -44,6 +45,7 @@ public final class MasterCalls {
       List.of(
           BackupRequest.class,
           ConfirmStateRequest.class,
+          ConfirmStoppedRequest.class,
           CreateIndexRequest.class,
           ExcludeNodeRequest.class,
           FinalizeUpgradeRequest.class,

@@ -1,5 +1,7 @@
 package wulan.master.protocol;
 
+import wulan.runtime.codec.FormatVersions;
+import wulan.state.node.ConfirmStoppedRequest;
 import wulan.master.MetadataLimits;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
@@ -37,7 +39,11 @@ public final class RequestCodec {
   public static EncodedMessage encodeRequest(
       MasterRequest request, ClusterState state, int formatVersion) {
     MessageTypes.registerTypes(request.getClass());
-    if (request.isConditional()) {
+    if (request instanceof ConfirmStoppedRequest) {
+      // A finalization needs every node to have joined, so it cannot precede this request. The
+      // resulting change exists in every version, and a master of release 0.3.0 answers with a 400.
+      return EncodedMessage.encodeNow(request, FormatVersions.getLatest(), 256);
+    } else if (request.isConditional()) {
       return EncodedMessage.encodeNow(request, formatVersion, 256);
     }
     byte[] data = MetadataLimits.encodeBoundedRequest(request, state, formatVersion);

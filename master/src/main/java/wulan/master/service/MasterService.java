@@ -103,7 +103,8 @@ public final class MasterService {
             otherMasters,
             clusterName,
             rollbackConsent,
-            requestTableSize);
+            requestTableSize,
+            raft.isSoleVoter());
     raftStatus = raft.getStatus();
     voterWaitReason = raft.findVoterWaitReason();
     stats = computeStats();

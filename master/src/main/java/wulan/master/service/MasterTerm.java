@@ -62,7 +62,8 @@ final class MasterTerm implements MasterContext {
       List<NodeAddress> otherMasters,
       String clusterName,
       RollbackConsent rollbackConsent,
-      int requestTableSize) {}
+      int requestTableSize,
+      boolean startedAsSoleVoter) {}
 
   private final Dependencies dependencies;
   private final long term;
@@ -113,9 +114,7 @@ final class MasterTerm implements MasterContext {
         new AcknowledgementTracker(scheduler, publisher, dependencies.nodeProgress());
     membership =
         new NodeMembership(
-            scheduler,
-            dependencies.nodeProgress(),
-            new MovedNodes(scheduler, acknowledgements, dependencies.nodeProgress()));
+            scheduler, dependencies.nodeProgress(), dependencies.startedAsSoleVoter());
   }
 
   void startTerm() {

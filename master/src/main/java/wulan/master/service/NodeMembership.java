@@ -2,6 +2,7 @@ package wulan.master.service;
 
 import static java.util.Objects.requireNonNull;
 
+import wulan.state.node.ConfirmStoppedRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,13 +64,17 @@ final class NodeMembership implements MasterComponent {
   /** When a process first tried to join with the ID of a node that is online at another address. */
   private final Map<NodeIdentity, Long> claimNanos = new HashMap<>();
 
-  private final MovedNodes movedNodes;
+  private final boolean startedAsSoleVoter;
   private long nextCleanupNanos;
 
-  NodeMembership(Scheduler scheduler, NodeProgressTable nodeProgress, MovedNodes movedNodes) {
+  /**
+   * {@code startedAsSoleVoter} implies that this master is elected at a new address only with an
+   * operator's confirmation, or without another node that depends on it.
+   */
+  NodeMembership(Scheduler scheduler, NodeProgressTable nodeProgress, boolean startedAsSoleVoter) {
     this.scheduler = scheduler;
     this.nodeProgress = nodeProgress;
-    this.movedNodes = movedNodes;
+    this.startedAsSoleVoter = startedAsSoleVoter;
   }
 
   /** Returns the offline nodes at whose address another node has since joined, so they are dead. */
@@ -135,6 +140,8 @@ final class NodeMembership implements MasterComponent {
               .stream()
                   .filter(builder.getState().nodes()::containsKey)
                   .forEach(nodeId -> forgetNode(builder, nodeId));
+      case ConfirmStoppedRequest confirmation ->
+          confirmation.resolveNodes(builder.getState()).forEach(node -> recordStop(builder, node));
       case RecordShutdownRequest(BootSummary summary) -> {
         NodeInfo node = builder.getState().findProcess(sender);
         if (node != null && node.cleanShutdown() == null) {
@@ -237,7 +244,14 @@ final class NodeMembership implements MasterComponent {
           DiskAssessment.assessDisk(
               state, registered, nodeProgress.getWalPosition(registered), join);
       if (!registered.getAddress().equals(node.getAddress())) {
-        checkNotCloned(state, registered, node.identity(), disk);
+        checkNotCloned(registered, node.identity(), disk);
+        if (mayHoldLease(builder.getBaseState(), registered)) {
+          if (!startedAsSoleVoter || !node.getId().equals(state.masterId())) {
+            throw createMoveRefusal(registered);
+          }
+          recordStop(builder, registered);
+          return; // The process repeats its join once that record is committed.
+        }
       }
       node =
           node.withRegistration(
@@ -282,15 +296,8 @@ final class NodeMembership implements MasterComponent {
   }
 
   /** Lets a node ID move to another address only with a disk that can be its current one. */
-  private void checkNotCloned(
-      ClusterState state, NodeInfo registered, NodeIdentity process, DiskAssessment disk) {
-    String owner =
-        "node ["
-            + registered.name()
-            + "] ("
-            + registered.getId()
-            + ") at "
-            + registered.getAddress();
+  private void checkNotCloned(NodeInfo registered, NodeIdentity process, DiskAssessment disk) {
+    String owner = describeNode(registered);
     Long firstClaimNanos = claimNanos.get(process);
     LatestHeartbeat heartbeat = heartbeats.get(process.id());
     boolean holdsMissingWrites =
@@ -323,13 +330,40 @@ final class NodeMembership implements MasterComponent {
               + "; if that node's disk is lost, run `wulan admin forget "
               + registered.getId()
               + "`");
-    } else if (!process.id().equals(state.masterId())
-        && !movedNodes.tryAdmitNode(state, registered)) {
-      throw WulanException.createIllegalArgument(
-          "waiting for the end of the state lease of "
-              + owner
-              + ", which can still be running. If most data nodes are offline, start them, or run `wulan admin forget` for those that are lost");
     }
+  }
+
+  /**
+   * Returns whether the process of the offline node {@code registered} can still serve clients. A
+   * copy of its directory sends the same messages as a move, so no timeout ends this.
+   */
+  private boolean mayHoldLease(ClusterState committed, NodeInfo registered) {
+    NodeInfo node = committed.findProcess(registered.identity());
+    return (node == null || node.cleanShutdown() == null)
+        && registered.statusVersion() > nodeProgress.getAcknowledgedVersion();
+  }
+
+  private static WulanException createMoveRefusal(NodeInfo registered) {
+    return WulanException.createIllegalArgument(
+        "waiting for the end of the state lease of "
+            + describeNode(registered)
+            + ", which can still be running. If that process has stopped, run `wulan admin confirm-stopped "
+            + registered.name()
+            + "`");
+  }
+
+  /** The record has no token, so the next process's disk is still compared with other copies. */
+  private void recordStop(StateBuilder builder, NodeInfo node) {
+    if (node.cleanShutdown() == null) {
+      LOGGER.warn("recording that the process of {} has stopped", describeNode(node));
+      BootSummary summary =
+          new BootSummary(node.identity().bootId(), nodeProgress.getWalPosition(node), 0);
+      builder.applyChange(new StateChange.PutNode(node.withShuttingDown(summary)));
+    }
+  }
+
+  private static String describeNode(NodeInfo node) {
+    return "node [" + node.name() + "] (" + node.getId() + ") at " + node.getAddress();
   }
 
   private void markOffline(StateBuilder builder, NodeInfo node, String reason) {

@@ -135,14 +135,14 @@ final class WitnessTracker {
     boolean stoppedCleanly =
         dataNodes.stream()
             .max(Comparator.comparingLong(NodeInfo::statusVersion))
-            .filter(last -> last.cleanShutdown() != null)
+            .filter(NodeInfo::hasStoppedCleanly)
             .isPresent();
     Set<NodeId> replacedIds = NodeMembership.findReplacedNodes(state);
     return dataNodes.stream()
         .filter(
             node ->
                 stoppedCleanly
-                    && node.cleanShutdown() != null
+                    && node.hasStoppedCleanly()
                     && !replacedIds.contains(node.getId()))
         .toList();
   }

@@ -154,9 +154,13 @@ public record AdminContext(
 
   /** Says why this node lacks a master or a state lease. */
   public String describeIsolation() {
-    String refusal = clusterStats.get().refusal();
+    ClusterStats stats = clusterStats.get();
+    String refusal = stats.refusal();
     if (refusal != null) {
       return refusal;
+    } else if (stats.masterAddress() == null && stats.voterWaitReason() != null) {
+      return "no master is elected or reachable, and this master cannot vote yet: "
+          + stats.voterWaitReason();
     } else if (hasStateLease()) {
       return "no master is elected or reachable; this node still serves its healthy shards";
     }

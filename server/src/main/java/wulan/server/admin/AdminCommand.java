@@ -6,7 +6,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "admin",
     description =
-        "Certificates, API keys, draining and forgetting a node, upgrades, and unsafe recovery.",
+        "Certificates, API keys, draining, moving and forgetting a node, upgrades, and unsafe recovery.",
     subcommands = {
       CreateCertificatesCommand.class,
       CreateKeyCommand.class,
@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       SnapshotsCommand.class,
       JobsCommand.class,
       ForgetCommand.class,
+      ConfirmStoppedCommand.class,
       FinalizeUpgradeCommand.class,
       ForceMasterCommand.class,
       AcceptDataLossCommand.class

@@ -21,7 +21,9 @@ import wulan.state.witness.WalWitnesses;
  * @param registeredVersion the state version in which this node ID first joined
  * @param statusVersion the state version in which the node last joined or was marked offline
  * @param earlierBoots the earlier processes that in-sync entries named when this one joined
- * @param cleanShutdown what this process reported after its last acknowledgement, or null
+ * @param cleanShutdown what this process reported after its last acknowledgement, or null. If its
+ *     token is 0, an operator has confirmed instead that the process has stopped. In both cases, the
+ *     process holds no state lease and never joins again
  * @param maxFormatVersion the highest format version that the release of this process supports
  * @param slow whether the master has found this process lastingly slower than the other data nodes
  * @param replaying whether this process has yet to apply the logs that it found to its stores
@@ -88,6 +90,11 @@ public record NodeInfo(
   /** Returns whether requests should depend on this node only if a shard has no other copy. */
   public boolean isAvoided() {
     return slow || shuttingDown;
+  }
+
+  /** Returns whether this process has itself reported the end of its acknowledged writes. */
+  public boolean hasStoppedCleanly() {
+    return cleanShutdown != null && cleanShutdown.shutdownToken() != 0;
   }
 
   public @Nullable EarlierBoot findEarlierBoot(long bootId) {

@@ -92,7 +92,7 @@ public record ShardCopy(
     }
     boolean stoppedCleanly =
         isInSyncSince(node.identity().bootId())
-            ? node.cleanShutdown() != null
+            ? node.hasStoppedCleanly()
             : node.getDiskStatus(getInSyncBootId()) == EarlierBoot.DiskStatus.COMPLETE;
     return stoppedCleanly ? null : node.findWalWitnesses(getInSyncBootId());
   }

@@ -1,0 +1,44 @@
+package wulan.consensus;
+
+import wulan.runtime.codec.FormatVersions;
+import java.io.IOException;
+import java.util.List;
+import wulan.runtime.NodeId;
+import wulan.runtime.codec.Since;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.RecordFile;
+
+/**
+ * An operator's confirmation, on the disk of a stopped sole voter, that no process runs on another
+ * copy of that disk. Without it, the voter is not admitted at a new address.
+ *
+ * @param sequence that of the log's last record. An admitted voter writes the next one, so the
+ *     consent covers one move, and no later copy of the directory
+ */
+@Since(4)
+public record MoveConsent(long sequence) {
+  /** Stores the consent of the sole voter {@code nodeId}, and returns its last address. Blocks. */
+  public static Member confirmMove(Disk dataDirectory, NodeId nodeId) throws IOException {
+    List<LogRecord> records = RaftStorage.openFile(dataDirectory).readRecords().records();
+    RaftLog log = new RaftLog();
+    records.forEach(log::replayRecord);
+    Configuration configuration = log.getConfiguration();
+    Member voter = configuration == null ? null : configuration.findVoter(nodeId);
+    if (configuration == null || voter == null || configuration.voters().size() > 1) {
+      throw new IOException(
+          "the data directory must be that of a cluster's only master; for any other node, pass its name and --url instead of --data-dir");
+    }
+    openFile(dataDirectory)
+        .writeRecord(new MoveConsent(records.getLast().sequence()), FormatVersions.getLatest());
+    return voter;
+  }
+
+  /** Returns whether the disk has a consent for the log that ends in {@code sequence}. Blocks. */
+  static boolean isConfirmed(Disk dataDirectory, long sequence) throws IOException {
+    return new MoveConsent(sequence).equals(openFile(dataDirectory).readRecord());
+  }
+
+  private static RecordFile<MoveConsent> openFile(Disk dataDirectory) throws IOException {
+    return new RecordFile<>(dataDirectory.openDirectory("master"), "move", MoveConsent.class);
+  }
+}
