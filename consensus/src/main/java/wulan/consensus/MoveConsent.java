@@ -1,9 +1,9 @@
 package wulan.consensus;
 
-import wulan.runtime.codec.FormatVersions;
 import java.io.IOException;
 import java.util.List;
 import wulan.runtime.NodeId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.Since;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.RecordFile;

@@ -41,8 +41,8 @@ import wulan.runtime.network.Request;
  *       their newest log, adopts their highest term, and abstains in that term.
  * </ul>
  *
- * <p>A sole voter has no other voter to ask, and waits for all of its witnesses. At a new address it
- * also needs a {@link MoveConsent}, because a copy of its disk would take over those witnesses.
+ * <p>A sole voter has no other voter to ask, and waits for all of its witnesses. At a new address
+ * it also needs a {@link MoveConsent}, because a copy of its disk would take over those witnesses.
  *
  * <p>A process on a copy of another voter's data directory is not admitted, and its replies do not
  * count as that voter's.

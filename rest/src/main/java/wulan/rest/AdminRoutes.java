@@ -1,11 +1,11 @@
 package wulan.rest;
 
-import wulan.rest.cluster.ConfirmStoppedHandler;
 import java.util.List;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.NodeStats;
 import wulan.rest.cluster.AllocationExplainHandler;
 import wulan.rest.cluster.ClusterStateHandler;
+import wulan.rest.cluster.ConfirmStoppedHandler;
 import wulan.rest.cluster.DanglingIndexRoutes;
 import wulan.rest.cluster.DrainNodeHandler;
 import wulan.rest.cluster.DrainStatusHandler;
@@ -218,7 +218,10 @@ public final class AdminRoutes {
 
     router.registerRoute("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");
     router.registerRoute(
-        "POST", Access.ADMIN, new ConfirmStoppedHandler(context), "/_nodes/{node}/_confirm_stopped");
+        "POST",
+        Access.ADMIN,
+        new ConfirmStoppedHandler(context),
+        "/_nodes/{node}/_confirm_stopped");
     router.registerRoute(
         "PUT,DELETE", Access.ADMIN, new DrainNodeHandler(context), "/_cluster/drain/{node}");
     router.registerRoute(

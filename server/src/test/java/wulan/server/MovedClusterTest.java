@@ -71,7 +71,8 @@ class MovedClusterTest {
 
   @Test
   void refusesOnlineAndUnknownNodesAndOtherDirectories() throws IOException {
-    assertThat(cluster.sendExpecting(400, "POST", "/_nodes/node-1/_confirm_stopped", null).toString())
+    assertThat(
+            cluster.sendExpecting(400, "POST", "/_nodes/node-1/_confirm_stopped", null).toString())
         .contains("[node-1] is online");
     cluster.sendExpecting(400, "POST", "/_nodes/,/_confirm_stopped", null);
     assertThat(AdminCommandTest.runAdmin(cluster, "confirm-stopped", "node-9")).isOne();

@@ -2,8 +2,6 @@ package wulan.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import wulan.state.MasterClient;
-import wulan.state.node.ConfirmStoppedRequest;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,7 +16,9 @@ import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.simulator.history.WriteCall;
 import wulan.state.ClusterState;
+import wulan.state.MasterClient;
 import wulan.state.index.IndexMetadata;
+import wulan.state.node.ConfirmStoppedRequest;
 import wulan.state.settings.Settings;
 import wulan.state.shard.ShardCopy;
 

@@ -44,7 +44,8 @@ final class RetryingMasterClient implements MasterClient {
         callback.onResult(
             outcome ->
                 view.awaitState(
-                    state -> completion == Completion.COMMITTED || state.version() >= outcome.version(),
+                    state ->
+                        completion == Completion.COMMITTED || state.version() >= outcome.version(),
                     remainingNanos.getAsLong(),
                     callback.onResult(
                         state -> {

@@ -2,7 +2,6 @@ package wulan.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import wulan.state.node.ConfirmStoppedRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,6 +48,7 @@ import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
 import wulan.state.index.IndexValidator;
 import wulan.state.mapping.Mapping;
+import wulan.state.node.ConfirmStoppedRequest;
 import wulan.state.node.NodeInfo;
 import wulan.state.node.NodeReport;
 import wulan.state.settings.Settings;

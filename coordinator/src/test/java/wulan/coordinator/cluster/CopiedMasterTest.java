@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.consensus.LogEntry;
+import wulan.consensus.MoveConsent;
 import wulan.consensus.RaftListener;
 import wulan.consensus.RaftNode;
 import wulan.consensus.Snapshot;
@@ -56,17 +57,18 @@ class CopiedMasterTest {
   }
 
   @Test
-  void originalRestartsAfterTheFinalization() {
+  void originalRestartsAfterTheFinalization() throws IOException {
     assertOriginalOutlivesItsCopy();
   }
 
-  private void assertOriginalOutlivesItsCopy() {
+  private void assertOriginalOutlivesItsCopy() throws IOException {
     master.addIndex("listings");
     master.machine.setPaused(true);
-    Node copy = cluster.addMaster("other-host");
-    copy.name = master.name;
+    Node copy = cluster.createCopy(master);
     copy.listedMasters = List.of(copy.getAddress());
-    copy.restartWithDisk(master.machine.getDisk().copyDisk());
+    // Without this false confirmation, the copy would send no mark.
+    MoveConsent.confirmMove(copy.machine.getDisk().getRoot(), master.getId());
+    copy.startNode();
     cluster.runSeconds(5);
     cluster.dataNodes.getLast().restartNode();
     cluster.runSeconds(5);

@@ -1,9 +1,8 @@
 package wulan.coordinator.cluster;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import wulan.state.node.ConfirmStoppedRequest;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,6 +14,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.disk.Disk;
 import wulan.simulation.SimulatedDisk;
 import wulan.state.MasterClient;
+import wulan.state.node.ConfirmStoppedRequest;
 
 class JoinRefusalTest {
   private final ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 3);
@@ -199,7 +199,8 @@ class JoinRefusalTest {
   @Test
   void confirmationAppliesOnlyToProcessesThatWereOfflineWhenItWasSent() {
     long sentVersion = observer.getState().version();
-    assertThatThrownBy(() -> observer.confirmStopped(target.name)).hasMessageContaining("is online");
+    assertThatThrownBy(() -> observer.confirmStopped(target.name))
+        .hasMessageContaining("is online");
     assertThatThrownBy(() -> observer.confirmStopped("absent-*"))
         .hasMessageContaining("matches no registered node");
     cluster.isolateNode(target);

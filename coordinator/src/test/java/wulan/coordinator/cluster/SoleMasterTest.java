@@ -2,10 +2,10 @@ package wulan.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import wulan.consensus.MoveConsent;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import wulan.consensus.MoveConsent;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedDisk;

@@ -1,7 +1,9 @@
 package wulan.engine.store;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static wulan.engine.store.ListingHistory.INDEX;
 import static wulan.engine.store.TestIndices.SHARD_ID;
@@ -10,12 +12,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.engineapi.store.ShardStore;
+import wulan.runtime.disk.CorruptDataException;
 
 /** Damage to a shard's last copy that costs more than the damaged bytes. */
 class StoreKnownIssuesTest {
@@ -42,16 +47,26 @@ class StoreKnownIssuesTest {
     provider.close();
   }
 
+  /** This damage breaks an assumption of docs/guarantees.md, so only safety is promised. */
   @Test
-  @ExpectedToFail(
-      value = "A segment whose index and one live record are corrupt cannot be opened.",
-      withExceptions = AssertionError.class)
-  void opensASegmentWithACorruptIndexAndACorruptRecord() throws IOException {
+  void refusesASegmentWithACorruptIndexAndACorruptRecordAndKeepsItsFiles() throws IOException {
     TestIndices.corruptSegments(directory.getPath(), "WulanSegment", 60);
     TestIndices.corruptSegments(directory.getPath(), "{\"price\":2}", 1);
+    Map<String, String> damagedFiles = readFiles();
 
-    assertThatCode(() -> provider.openStore(SHARD_ID, INDEX).getDocument("intact", true))
-        .doesNotThrowAnyException();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> provider.openStore(SHARD_ID, INDEX))
+          .isInstanceOf(CorruptDataException.class);
+      assertThat(readFiles()).containsAllEntriesOf(damagedFiles);
+    }
+  }
+
+  private Map<String, String> readFiles() throws IOException {
+    Map<String, String> contents = new TreeMap<>();
+    for (String name : directory.listFiles()) {
+      contents.put(name, Files.readString(directory.getPath().resolve(name), ISO_8859_1));
+    }
+    return contents;
   }
 
   @Test

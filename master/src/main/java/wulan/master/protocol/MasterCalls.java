@@ -1,6 +1,5 @@
 package wulan.master.protocol;
 
-import wulan.state.node.ConfirmStoppedRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -24,6 +23,7 @@ import wulan.state.backup.BackupRequest;
 import wulan.state.index.CreateIndexRequest;
 import wulan.state.index.PutMappingRequest;
 import wulan.state.job.JobRequest;
+import wulan.state.node.ConfirmStoppedRequest;
 import wulan.state.node.ExcludeNodeRequest;
 import wulan.state.node.ForgetNodeRequest;
 import wulan.state.node.MarkReplayedRequest;

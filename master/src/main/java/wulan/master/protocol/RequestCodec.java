@@ -1,11 +1,10 @@
 package wulan.master.protocol;
 
-import wulan.runtime.codec.FormatVersions;
-import wulan.state.node.ConfirmStoppedRequest;
 import wulan.master.MetadataLimits;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.BinaryReader;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
@@ -14,6 +13,7 @@ import wulan.runtime.network.Message;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.encoding.StateEncoding;
+import wulan.state.node.ConfirmStoppedRequest;
 
 /**
  * The form of a {@link MasterRequest} in a {@link MasterCalls.Submit}. The master always decodes it

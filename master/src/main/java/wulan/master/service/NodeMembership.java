@@ -2,7 +2,6 @@ package wulan.master.service;
 
 import static java.util.Objects.requireNonNull;
 
-import wulan.state.node.ConfirmStoppedRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +26,7 @@ import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.admin.FinalizeUpgradeRequest;
 import wulan.state.node.BootSummary;
+import wulan.state.node.ConfirmStoppedRequest;
 import wulan.state.node.EarlierBoot.DiskStatus;
 import wulan.state.node.ExcludeNodeRequest;
 import wulan.state.node.ForgetNodeRequest;

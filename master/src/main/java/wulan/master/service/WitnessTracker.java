@@ -141,9 +141,7 @@ final class WitnessTracker {
     return dataNodes.stream()
         .filter(
             node ->
-                stoppedCleanly
-                    && node.hasStoppedCleanly()
-                    && !replacedIds.contains(node.getId()))
+                stoppedCleanly && node.hasStoppedCleanly() && !replacedIds.contains(node.getId()))
         .toList();
   }
 }

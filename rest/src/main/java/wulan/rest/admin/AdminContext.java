@@ -161,12 +161,19 @@ public record AdminContext(
     } else if (stats.masterAddress() == null && stats.voterWaitReason() != null) {
       return "no master is elected or reachable, and this master cannot vote yet: "
           + stats.voterWaitReason();
+    } else if (isConfirmedAsStopped()) {
+      return "an operator has confirmed that this process has stopped; restart it unless its node has moved";
     } else if (hasStateLease()) {
       return "no master is elected or reachable; this node still serves its healthy shards";
     }
     return clusterView.getState().version() == 0
         ? "this node has not joined a cluster"
         : "neither a master nor most data nodes confirm this node's cluster state";
+  }
+
+  private boolean isConfirmedAsStopped() {
+    NodeInfo node = clusterView.getState().findProcess(runtime.getIdentity());
+    return node != null && node.cleanShutdown() != null && !node.hasStoppedCleanly();
   }
 
   /**

@@ -10,8 +10,8 @@ import wulan.state.MasterClient;
 import wulan.state.node.ConfirmStoppedRequest;
 
 /**
- * {@code POST /_nodes/{nodes}/_confirm_stopped}. It needs a master but no state lease, because after
- * a move of the whole cluster no node can join before it.
+ * {@code POST /_nodes/{nodes}/_confirm_stopped}. It needs a master but no state lease, because
+ * after a move of the whole cluster no node can join before it.
  */
 public record ConfirmStoppedHandler(AdminContext context) implements RestHandler {
   @Override

@@ -14,7 +14,9 @@ import wulan.consensus.Member;
 import wulan.consensus.MoveConsent;
 import wulan.server.runtime.DataDirectory;
 
-/** Lets nodes join at new addresses, on an operator's word that their earlier processes are gone. */
+/**
+ * Lets nodes join at new addresses, on an operator's word that their earlier processes are gone.
+ */
 @Command(
     name = "confirm-stopped",
     description =

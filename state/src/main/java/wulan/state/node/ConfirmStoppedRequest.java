@@ -1,11 +1,11 @@
 package wulan.state.node;
 
-import wulan.runtime.WulanException;
-import wulan.runtime.Wildcards;
-import wulan.state.ClusterState;
 import java.util.List;
+import wulan.runtime.Wildcards;
+import wulan.runtime.WulanException;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
+import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 
 /**
@@ -19,7 +19,8 @@ import wulan.state.MasterRequest;
  */
 @TypeId(223)
 @Since(4)
-public record ConfirmStoppedRequest(List<String> nodes, long stateVersion) implements MasterRequest {
+public record ConfirmStoppedRequest(List<String> nodes, long stateVersion)
+    implements MasterRequest {
   @Override
   public boolean isConditional() {
     return true;

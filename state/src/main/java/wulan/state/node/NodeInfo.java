@@ -22,8 +22,8 @@ import wulan.state.witness.WalWitnesses;
  * @param statusVersion the state version in which the node last joined or was marked offline
  * @param earlierBoots the earlier processes that in-sync entries named when this one joined
  * @param cleanShutdown what this process reported after its last acknowledgement, or null. If its
- *     token is 0, an operator has confirmed instead that the process has stopped. In both cases, the
- *     process holds no state lease and never joins again
+ *     token is 0, an operator has confirmed instead that the process has stopped. In both cases,
+ *     the process holds no state lease and never joins again
  * @param maxFormatVersion the highest format version that the release of this process supports
  * @param slow whether the master has found this process lastingly slower than the other data nodes
  * @param replaying whether this process has yet to apply the logs that it found to its stores
