@@ -11,3 +11,5 @@ An alias that already had a filter is followed, because a live reindex moves suc
 **Cost.** A client with every role gets that 503 too.
 
 **Test.** `DocumentCoordinatorTest.refusesAWaitingWriteWhoseAliasGetsAFilter`.
+
+Release 0.4.0 changed this design; see [write-executed-in-a-former-index](../replication/write-executed-in-a-former-index.md).

@@ -16,3 +16,5 @@ An independent test showed that an unwritten item got a 409, which clients with 
 so its retry can undo a later item that did name the destination. By reading, so can the retry of an unknown outcome. The node cannot tell the destination from an unrelated index, so no test expects another status.
 
 **Tests.** `DocumentCoordinatorTest.resendsAnItemAfterASwapUnlessALaterItemHasOvertakenIt`, `resendsAnItemWhoseRoutingSelectsAnotherShardThanTheLaterItem` and `keepsAnItemRetryableIfTheSwapIsNotAppliedWithinTheTimeout`.
+
+Release 0.4.0 changed this design; see [dependent-bulk-items-ran-concurrently](../replication/dependent-bulk-items-ran-concurrently.md).

@@ -42,3 +42,5 @@ The simulator draws request tables of 8 to 64 entries, and delivers attempts aft
 2,000 seeds failed. The counterexamples are `WriteScenarioTest.firstAttemptThatArrivesAfterItsConflictAndManyNoOpsIsRefused`,
 `FailoverTest.attemptThatWaitsForItsMappingIsRefusedAfterItsRetryAndManyNoOps`, `FailoverTest.uncommittedHorizonIsNotReportedAsCommitPoint`,
 `DocumentCoordinatorTest.retryNamesTheCommitPointFromBeforeTheFirstAttemptAndTrustsNoClock` and `AttemptTableTest`.
+
+Release 0.4.0 changed this design; see [request-times](../../decisions/request-times.md).

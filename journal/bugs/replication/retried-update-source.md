@@ -18,3 +18,5 @@ A retry also has no source if the document has changed and the WAL has released 
 Logging the no-op's source only in the WAL would fix the first case, but one entry could then hold the sources of a whole bulk response. It was not built.
 
 **Tests.** `RetriedBulkTest.retriedUpdatesReturnTheirOwnSourcesAfterLaterWrites` and `retriedUpdateReturnsASourceWhoseLargeValueWasReplaced`.
+
+Release 0.4.0 changed this design; see [retried-update-omitted-get](../api/retried-update-omitted-get.md).

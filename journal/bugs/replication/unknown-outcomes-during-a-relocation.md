@@ -31,3 +31,5 @@ and a coordinator kept only its first call. It now keeps each, and uses a respon
 `DocumentCoordinatorTest.takesTheResultOfARetryAfterASecondHandOver` and the three tests after it show that.
 
 **Test.** The three tests of relocations in `WriteScenarioTest`, and `DocumentCoordinatorTest.sendsAnUnverifiedRetryAgainIfTheFormerPrimaryRefusedTheWrite` with the two after it.
+
+Release 0.4.0 changed this design; see [request-times](../../decisions/request-times.md).

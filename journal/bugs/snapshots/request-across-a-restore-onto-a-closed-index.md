@@ -11,3 +11,5 @@ Both got a 404 `index_not_found_exception`, although the name existed throughout
 A 503 was rejected too: a later item of the same document can succeed through an alias, and the client's retry would undo it.
 
 **Tests.** `DocumentCoordinatorTest.sendsAGetToTheRestoredIndexOfItsName`. `reportsNo404ForAnUnexecutedWriteIfARestoreHasReplacedTheIndex` is expected to fail.
+
+Release 0.4.0 changed this design; see [write-executed-in-a-former-index](../replication/write-executed-in-a-former-index.md).

@@ -315,7 +315,6 @@ final class FailoverTest {
   void retryBeyondTheRequestTableIsNotExecuted() {
     startShard(2);
     long requestId = fixture.createRequestId();
-    long startNanos = fixture.simulation.getNanos();
     WriteItem item = createIndexItem("b", "1");
     fixture.awaitReply(
         fixture.startWrite(
@@ -331,10 +330,7 @@ final class FailoverTest {
             fixture.startWrite(
                 first, requestId, RefreshPolicy.NONE, fixture.createAttempt(first, 2, -1, item)));
 
-    assertThat(
-            ((WriteResponse.RetryUnverified) retry)
-                .precedesFirstAttempt(fixture.simulation.getNanos() - startNanos))
-        .isFalse();
+    assertThat(retry).isInstanceOf(WriteResponse.RetryUnverified.class);
   }
 
   @Test

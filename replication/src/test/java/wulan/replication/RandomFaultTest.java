@@ -16,6 +16,7 @@ import wulan.api.write.WriteResult;
 import wulan.engineapi.store.StoredDocument;
 import wulan.replication.protocol.GetResponse;
 import wulan.replication.protocol.MaintenanceRequest;
+import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Nanos;
 import wulan.simulation.SimulatedNetwork;
@@ -54,6 +55,7 @@ final class RandomFaultTest {
   private void runFaults(long seed, boolean importsOddRequests) {
     int copyCount = 1 + (int) (seed % 3);
     fixture = new ShardFixture(seed, copyCount);
+    fixture.finalizeUpgrade();
     fixture.importsOddRequests = importsOddRequests;
     random = fixture.simulation.getRandom().split();
     fixture
@@ -61,7 +63,7 @@ final class RandomFaultTest {
         .getNetwork()
         .setConditions(new SimulatedNetwork.Conditions(Nanos.ofMillis(2), 0.01, 0.02, 0.02));
     for (int writer = 0; writer < WRITER_COUNT; writer++) {
-      startWrite(writer, fixture.createRequestId(), 1, -1, fixture.simulation.getNanos());
+      startRequest(writer);
     }
     startGet();
     startRefresh();
@@ -139,12 +141,28 @@ final class RandomFaultTest {
     }
   }
 
+  /** The clocks of the writers differ by 10 s. */
+  private void startRequest(int writer) {
+    long requestTime = (fixture.simulation.getNanos() + Nanos.ofSeconds(10L * writer)) / 1000;
+    long lowestTerm =
+        fixture.nodes.stream()
+            .map(node -> node.link.getState().getShard(ShardFixture.SHARD))
+            .mapToLong(routing -> routing == null ? 0 : routing.primaryTerm())
+            .min()
+            .orElseThrow();
+    startWrite(
+        writer,
+        fixture.createRequestId(),
+        1,
+        new WriteRequest.FirstAttempt(lowestTerm, requestTime));
+  }
+
   /** Each writer counts in its own document, so its version shows a lost or repeated write. */
   private void startWrite(
-      int writer, long requestId, int attempt, long knownCommitPoint, long startNanos) {
+      int writer, long requestId, int attempt, WriteRequest.FirstAttempt first) {
     DataNode node = chooseNode();
     if (node == null) {
-      scheduleAction(() -> startWrite(writer, requestId, attempt, knownCommitPoint, startNanos));
+      scheduleAction(() -> startWrite(writer, requestId, attempt, first));
       return;
     }
     long count = acknowledgedCounts[writer] + 1;
@@ -152,10 +170,7 @@ final class RandomFaultTest {
         ShardFixture.createIndexItem("writer-" + writer, count + " " + "x".repeat(2000));
     addCompletionHandler(
         fixture.startWrite(
-            node,
-            requestId,
-            RefreshPolicy.NONE,
-            fixture.createAttempt(node, attempt, knownCommitPoint, item)),
+            node, requestId, RefreshPolicy.NONE, fixture.createAttempt(node, attempt, first, item)),
         outcome -> {
           if (outcome instanceof WriteResponse.Completed(List<WriteResult> refused)
               && refused.getFirst() instanceof WriteResult.Failed failed) {
@@ -165,29 +180,15 @@ final class RandomFaultTest {
             assertThat(failed.failure().type()).isEqualTo("cluster_block_exception");
             assertThat(filledNodeNames)
                 .anyMatch(name -> failed.failure().reason().contains("[" + name + "]"));
-            startWrite(
-                writer,
-                fixture.createRequestId(),
-                1,
-                knownCommitPoint,
-                fixture.simulation.getNanos());
+            startRequest(writer);
           } else if (outcome instanceof WriteResponse.Completed(List<WriteResult> results)) {
             assertThat(((WriteResult.Success) results.getFirst()).version()).isEqualTo(count);
             acknowledgedCounts[writer] = count;
-            startWrite(
-                writer,
-                fixture.createRequestId(),
-                1,
-                ((WriteResult.Success) results.getFirst()).seqNo(),
-                fixture.simulation.getNanos());
-          } else if (outcome instanceof WriteResponse.RetryUnverified unverified) {
-            if (unverified.precedesFirstAttempt(fixture.simulation.getNanos() - startNanos)) {
-              startWrite(writer, requestId, attempt + 1, unverified.seqNo(), startNanos);
-            } else {
-              resolveUnknownOutcome(writer, count);
-            }
+            startRequest(writer);
+          } else if (outcome instanceof WriteResponse.RetryUnverified) {
+            resolveUnknownOutcome(writer, count);
           } else {
-            startWrite(writer, requestId, attempt + 1, knownCommitPoint, startNanos);
+            startWrite(writer, requestId, attempt + 1, first);
           }
         });
   }
@@ -213,7 +214,7 @@ final class RandomFaultTest {
           assertThat(version).isBetween(count - 1, count);
           if (version == count) {
             acknowledgedCounts[writer] = count;
-            startWrite(writer, fixture.createRequestId(), 1, -1, fixture.simulation.getNanos());
+            startRequest(writer);
             return;
           }
           byte[] source = ShardFixture.toSource(count + " ");

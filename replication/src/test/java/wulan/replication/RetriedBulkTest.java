@@ -17,6 +17,28 @@ import wulan.api.write.WriteResult;
 
 /** A retry returns the first results of the items that a later write of their document follows. */
 final class RetriedBulkTest extends WriteTestBase {
+  /** The coordinator then returns the current document, with that version's sequence number. */
+  @Test
+  void retriedNoopWhoseLargeValueWasReplacedKeepsItsResultAndReturnsNoOtherSource() {
+    fixture.nodes.forEach(node -> node.stores.separateValues());
+    writeItems(
+        createItem("a", new WriteItem.Index(toBytes("{'text':'" + "x".repeat(10_000) + "'}"))));
+    fixture.refreshShard();
+    writeItems(createUpdate("a", "1"));
+    long requestId = fixture.createRequestId();
+    WriteItem[] items = {
+      createItem("a", new WriteItem.Update(toSource("1"), null, true, true)),
+      createIndexItem("a", "2")
+    };
+    awaitResults(startAttempt(primary, requestId, 1, items));
+
+    WriteResult retried =
+        getResults(fixture.awaitReply(startAttempt(primary, requestId, 2, items))).getFirst();
+
+    assertThat(describeResults(List.of(retried))).containsExactly("NOOP 2");
+    assertThat(((WriteResult.Success) retried).source()).isNull();
+  }
+
   private final long requestId = fixture.createRequestId();
 
   @ParameterizedTest

@@ -29,6 +29,7 @@ import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
 import wulan.runtime.network.Request;
@@ -61,7 +62,7 @@ public final class ShardFixture {
   public final Simulation simulation;
   public final ScriptedMaster master;
   public final List<DataNode> nodes = new ArrayList<>();
-  private final Rpc client;
+  private final NodeRuntime client;
   private long nextId = 1;
 
   /** Whether requests with an odd ID are imports too, whatever their size. */
@@ -73,7 +74,7 @@ public final class ShardFixture {
   public ShardFixture(long seed, int copyCount) {
     simulation = new Simulation(seed);
     master = new ScriptedMaster(simulation);
-    client = simulation.addMachine("client").startProcess().getLane(Lane.Kind.DATA).rpc();
+    client = simulation.addMachine("client").startProcess();
     for (int i = 0; i < 3; i++) {
       nodes.add(new DataNode(simulation.addMachine("data-" + i), master));
     }
@@ -216,6 +217,23 @@ public final class ShardFixture {
         attempt > 1,
         knownCommitPoint,
         List.of(items));
+  }
+
+  /** Describes an attempt of format version 4. */
+  WriteRequest.Shard createAttempt(
+      DataNode node, int attempt, WriteRequest.FirstAttempt first, WriteItem... items) {
+    long term = getKnownState(node).getShard(SHARD).primaryTerm();
+    return new WriteRequest.Shard(
+        SHARD, term, attempt, attempt > 1, -1, List.of(items), null, null, first);
+  }
+
+  /** Moves the cluster to the latest format version. */
+  void finalizeUpgrade() {
+    int version = FormatVersions.getLatest();
+    client.raiseFormatVersion(0, version);
+    nodes.forEach(node -> node.runtime.raiseFormatVersion(0, version));
+    master.commitBatch(builder -> builder.applyChange(new StateChange.SetFormatVersion(version)));
+    runForMillis(50);
   }
 
   Reply<WriteResponse.Outcome> startWrite(
@@ -395,23 +413,26 @@ public final class ShardFixture {
   private <R extends Message, T> void sendRequest(
       DataNode node, Request<R> request, Function<R, T> extractor, Reply<T> reply) {
     NodeRuntime process = node.runtime;
-    client.callNode(
-        node.getAddress(),
-        request,
-        TIMEOUT_NANOS + Nanos.ofSeconds(10),
-        Callback.createCallback(
-            response -> {
-              reply.value = extractor.apply(response);
-              reply.done = true;
-            },
-            failure -> {
-              if (failure.hasType(Rpc.DISCONNECTED)
-                  && node.machine.isRunning()
-                  && node.runtime == process) {
-                sendRequest(node, request, extractor, reply);
-              } else {
-                reply.done = true;
-              }
-            }));
+    client
+        .getLane(Lane.Kind.DATA)
+        .rpc()
+        .callNode(
+            node.getAddress(),
+            request,
+            TIMEOUT_NANOS + Nanos.ofSeconds(10),
+            Callback.createCallback(
+                response -> {
+                  reply.value = extractor.apply(response);
+                  reply.done = true;
+                },
+                failure -> {
+                  if (failure.hasType(Rpc.DISCONNECTED)
+                      && node.machine.isRunning()
+                      && node.runtime == process) {
+                    sendRequest(node, request, extractor, reply);
+                  } else {
+                    reply.done = true;
+                  }
+                }));
   }
 }

@@ -3,16 +3,28 @@ package wulan.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.replication.ShardFixture.createIndexItem;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.replication.ShardFixture.Reply;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.MaintenanceResponse;
+import wulan.replication.protocol.ResolvedAliases;
+import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Failure;
+import wulan.runtime.Json;
 import wulan.runtime.NodeRuntime;
+import wulan.state.StateChange;
+import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.Rerouting;
 
 /** A primary enforces blocks, and a shard that has drained does not change. */
 final class WriteBlockTest extends WriteTestBase {
@@ -39,6 +51,39 @@ final class WriteBlockTest extends WriteTestBase {
 
     assertRefused(write, 403);
     assertThat(fixture.getDocument("a")).isNull();
+  }
+
+  @Test
+  void writeThatIsBeingResolvedGetsNoSequenceNumberAfterItsAliasHasChanged() {
+    fixture.finalizeUpgrade();
+    putAlias(new Alias("listings", null, null, null, null, null));
+    ResolvedAliases aliases =
+        new ResolvedAliases(fixture.master.getState().version(), List.of("listings"));
+    List<WriteItem> items = List.of(createIndexItem("a", "x".repeat(20_000)));
+    long term = fixture.getRouting().primaryTerm();
+    primary.machine.setPoolStalled(NodeRuntime.Pool.WRITE, true);
+    Reply<WriteResponse.Outcome> write =
+        fixture.startWrite(
+            primary,
+            fixture.createRequestId(),
+            RefreshPolicy.NONE,
+            new WriteRequest.Shard(
+                ShardFixture.SHARD, term, 1, false, -1, items, null, aliases, null));
+    fixture.runForMillis(100);
+    putAlias(new Alias("listings", Json.createObject(), null, null, null, null));
+    assertThat(fixture.awaitReply(startDrain(primary)).failure()).isNull();
+
+    primary.machine.setPoolStalled(NodeRuntime.Pool.WRITE, false);
+
+    Failure refusal = ((WriteResponse.NotExecuted) fixture.awaitReply(write)).failure();
+    assertThat(Rerouting.findStateVersion(refusal)).isEqualTo(fixture.master.getState().version());
+    assertThat(fixture.getDocument("a")).isNull();
+  }
+
+  private void putAlias(Alias alias) {
+    IndexMetadata index = fixture.master.getState().getIndex(ShardFixture.SHARD.index()).metadata();
+    IndexMetadata aliased = index.withAliases(new TreeMap<>(Map.of(alias.name(), alias)));
+    fixture.master.commitBatch(builder -> builder.applyChange(new StateChange.PutIndex(aliased)));
   }
 
   @Test

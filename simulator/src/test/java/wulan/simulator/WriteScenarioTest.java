@@ -15,12 +15,15 @@ import wulan.api.document.WriteOptions;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Cancellable;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.network.Lane;
+import wulan.runtime.network.Rpc;
 import wulan.simulation.SimulatedNetwork;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
@@ -189,7 +192,7 @@ class WriteScenarioTest {
     assertThat(write.getResult()).isInstanceOf(WriteResult.Success.class);
   }
 
-  /** The write names a commit point from before the recovery, and reaches the paused primary. */
+  /** The write reaches the paused primary. */
   @Test
   void writeThatIsQueuedDuringAHandOverSucceeds() {
     releaseStartOfLog();
@@ -239,7 +242,52 @@ class WriteScenarioTest {
     assertThat(writes).allMatch(write -> write.getResult() instanceof WriteResult.Success);
   }
 
-  /** A new copy then recovers from files, which hold no request IDs. */
+  /** The only other copy has recovered since the write was executed. */
+  @Test
+  void writeSucceedsIfItsPrimaryFailsJustAfterARecovery() {
+    releaseStartOfLog();
+    setReplicaCount(0);
+    Cancellable loss =
+        simulation
+            .getNetwork()
+            .addDelayRule(
+                (_, _, message) ->
+                    message instanceof Rpc.Reply reply
+                            && reply.result() instanceof WriteResponse response
+                            && response.shards().getFirst() instanceof WriteResponse.Completed
+                        ? Nanos.ofSeconds(50)
+                        : 0);
+    WriteCall write = sendItems(RefreshPolicy.WAIT_FOR, new WriteItem.Delete()).getFirst();
+    simulation.runFor(Nanos.ofMillis(100));
+    setReplicaCount(1);
+    assertThat(write.getResult()).isNull();
+    loss.cancelTask();
+
+    SimulatedNode primary = getPrimary();
+    Runnable restart = checked.supervisor.holdNode(primary);
+    primary.getMachine().losePower();
+    checked.waitUntilAnswered();
+    restart.run();
+
+    assertThat(write.getResult())
+        .isInstanceOfSatisfying(
+            WriteResult.Success.class,
+            success -> assertThat(success.kind()).isEqualTo(WriteResult.Kind.DELETED));
+  }
+
+  private void setReplicaCount(int replicaCount) {
+    IndexUuid uuid = indices.getFirst().uuid();
+    checked.admin.updateIndexSetting(
+        getClient(), uuid, IndexSettings.REPLICA_COUNT.key(), replicaCount);
+    simulation.runUntil(
+        () ->
+            getState().getShard(new ShardId(uuid, 0)).listActiveCopies(getState()).size()
+                == replicaCount + 1,
+        Nanos.ofSeconds(10));
+    simulation.runFor(Nanos.ofMillis(100));
+  }
+
+  /** A new copy then recovers from files, and needs the request table from the primary. */
   private void releaseStartOfLog() {
     for (int i = 0; i < 5; i++) {
       sendImport(getClient(), 20);

@@ -27,7 +27,7 @@ public sealed interface WriteResult {
    * @param totalCopyCount the configured number of copies
    * @param successfulCopyCount the copies that hold the write durably
    * @param source the parts of the updated source that an update asked for; null otherwise, and for
-   *     a recognized retry whose document has been overwritten since
+   *     a recognized retry whose version the primary no longer has
    */
   @TypeId(1)
   record Success(

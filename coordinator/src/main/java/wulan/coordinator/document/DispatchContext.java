@@ -10,6 +10,6 @@ record DispatchContext(
     Scheduler scheduler,
     Rpc rpc,
     ClusterView clusterView,
-    CommitPointCache commitPoints,
+    RequestClock requestClock,
     NewIndexGate newIndexGate,
     Set<PrimaryDispatch<?, ?>> activeDispatches) {}

@@ -22,7 +22,6 @@ import wulan.runtime.WulanException;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
 import wulan.runtime.network.Request;
-import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.index.IndexMetadata;
@@ -73,7 +72,7 @@ public final class DocumentCoordinator {
             lane.scheduler(),
             lane.rpc(),
             clusterView,
-            new CommitPointCache(lane.scheduler()),
+            new RequestClock(lane.scheduler()),
             newIndexGate,
             new LinkedHashSet<>());
     autoCreator = new IndexAutoCreator(lane.scheduler(), masterClient);
@@ -105,8 +104,8 @@ public final class DocumentCoordinator {
   }
 
   /**
-   * Executes {@code writes}; those of one document in the given order. Each applies at most once.
-   * {@code authorization} is checked before an index is created, and before each attempt.
+   * Executes {@code writes}; those of one ID in the given order. Each applies at most once. {@code
+   * authorization} is checked before an index is created, and before each attempt.
    */
   public void writeDocuments(
       List<DocumentWrite> writes,
@@ -127,8 +126,6 @@ public final class DocumentCoordinator {
       return;
     }
     long deadlineNanos = context.scheduler().getNanos() + options.timeoutNanos();
-    // A credential is checked only while the node holds the lease.
-    ClusterState authorizedState = clusterView.hasLease() ? clusterView.getState() : null;
     admission.admitRequest(
         sourceBytes,
         writes.size(),
@@ -142,15 +139,17 @@ public final class DocumentCoordinator {
                 Math.max(0, deadlineNanos - context.scheduler().getNanos()),
                 admitted.onResult(
                     creationFailures ->
-                        new WriteDispatch(
+                        new WriteExecution(
                                 context,
-                                deadlineNanos,
-                                options,
-                                imported,
-                                authorizedState,
-                                authorization,
+                                new ClientWrite(
+                                    options,
+                                    deadlineNanos,
+                                    imported,
+                                    authorization,
+                                    creationFailures),
+                                writes,
                                 admitted)
-                            .startWrites(writes, creationFailures))));
+                            .startExecution())));
   }
 
   /** Calls back with the failure of each index that is missing and could not be created. */
@@ -320,6 +319,17 @@ public final class DocumentCoordinator {
     long deadlineNanos = context.scheduler().getNanos() + timeoutNanos;
     new MaintenanceDispatch(context, deadlineNanos, new MaintenanceRequest.Drain(), callback)
         .startForIndices(indices);
+  }
+
+  /**
+   * As {@link #drainIndices}, without the shards that have no active primary. Their next primary
+   * begins in a later state, and commits its inherited log before it serves.
+   */
+  public void drainActivePrimaries(
+      List<IndexUuid> indices, long timeoutNanos, Callback<Unit> callback) {
+    long deadlineNanos = context.scheduler().getNanos() + timeoutNanos;
+    new MaintenanceDispatch(context, deadlineNanos, new MaintenanceRequest.Drain(), callback)
+        .startForActivePrimaries(indices);
   }
 
   /** Refreshes the shards of the unanswered writes with {@code refresh=wait_for}. */

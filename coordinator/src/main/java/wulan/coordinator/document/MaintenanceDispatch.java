@@ -19,6 +19,7 @@ final class MaintenanceDispatch extends PrimaryDispatch<DocumentRead, Maintenanc
   private final MaintenanceRequest.Action action;
   private final Callback<Unit> callback;
   private @Nullable Failure lastFailure;
+  private boolean skipsInactiveShards;
 
   /** {@code callback} fails if any shard does. */
   MaintenanceDispatch(
@@ -40,6 +41,12 @@ final class MaintenanceDispatch extends PrimaryDispatch<DocumentRead, Maintenanc
       }
     }
     startDelivery();
+  }
+
+  /** As {@link #startForIndices}, but succeeds without the shards that have no active primary. */
+  void startForActivePrimaries(List<IndexUuid> indices) {
+    skipsInactiveShards = true;
+    startForIndices(indices);
   }
 
   /** Addresses those of {@code shardIds} that exist. */
@@ -68,6 +75,11 @@ final class MaintenanceDispatch extends PrimaryDispatch<DocumentRead, Maintenanc
       }
     }
     startDelivery();
+  }
+
+  @Override
+  protected boolean skipsInactiveShards() {
+    return skipsInactiveShards;
   }
 
   @Override

@@ -97,9 +97,14 @@ abstract class PrimaryDispatch<I, R extends Message> {
   /** Reports the outcomes to the client. Called once. */
   protected abstract void completeRequest();
 
-  /** Returns the failure that ends every waiting shard without a further attempt, or null. */
-  protected @Nullable Failure findRefusal() {
+  /** Returns the failure that ends {@code batch} without a further attempt, or null. */
+  protected @Nullable Failure findRefusal(ShardBatch<I> batch, ClusterState state) {
     return null;
+  }
+
+  /** Returns whether a shard that is deleted or has no active primary counts as finished. */
+  protected boolean skipsInactiveShards() {
+    return false;
   }
 
   /** Returns why a shard with an active primary cannot be sent to yet, or null. */
@@ -147,17 +152,13 @@ abstract class PrimaryDispatch<I, R extends Message> {
   }
 
   /** Adds an item to its shard's batch, or throws as {@link #getRoutingValue} does. */
-  protected final ShardId addItem(
+  protected final void addItem(
       IndexResolver.DocumentTarget target, String id, int itemIndex, I item) {
-    ShardBatch<I> batch = addShard(target.index().metadata(), computeShardNumber(target, id));
+    IndexMetadata index = target.index().metadata();
+    ShardBatch<I> batch =
+        addShard(index, DocumentRouting.computeShardNumber(index, getRoutingValue(target, id)));
     batch.items.add(item);
     batch.itemIndices.add(itemIndex);
-    return batch.shardId;
-  }
-
-  protected static int computeShardNumber(IndexResolver.DocumentTarget target, String id) {
-    return DocumentRouting.computeShardNumber(
-        target.index().metadata(), getRoutingValue(target, id));
   }
 
   /** Returns the batch of a shard, which is delivered even if it gets no item. */
@@ -189,12 +190,9 @@ abstract class PrimaryDispatch<I, R extends Message> {
     finishBatch(batch);
   }
 
-  /**
-   * Returns whether {@code failure} is that of a deleted index, and {@code name} is still an alias.
-   */
-  protected final boolean hasSuccessor(String name, Failure failure) {
-    return failure.type().equals(IndexResolver.INDEX_NOT_FOUND)
-        && !context.clusterView().getState().getAliasedIndices(name).isEmpty();
+  /** Returns whether the index of {@code batch} was deleted, or replaced by a restore. */
+  protected final boolean isIndexRemoved(ShardBatch<I> batch) {
+    return context.clusterView().getState().getIndex(batch.index.uuid()) == null;
   }
 
   /** Leaves the batch for a retry if the node was not its primary, and fails it otherwise. */
@@ -216,7 +214,9 @@ abstract class PrimaryDispatch<I, R extends Message> {
         ShardRouting shard = state.getShard(batch.shardId);
         if (findAbandonedAttempt(batch, call) != null
             ? !isOnline(call)
-            : shard == null || shard.primaryTerm() != batch.primaryTerm) {
+            : shard == null
+                || shard.primaryTerm() != batch.primaryTerm
+                || isSkipped(shard, state)) {
           abandonAttempt(batch, call);
         }
       }
@@ -298,14 +298,17 @@ abstract class PrimaryDispatch<I, R extends Message> {
   /** Returns the node to send {@code batch} to, or null if it has to wait or has now failed. */
   private @Nullable NodeId selectPrimary(ShardBatch<I> batch, ClusterState state, boolean expired) {
     ShardRouting shard = state.getShard(batch.shardId);
-    if (shard == null) {
+    if (isSkipped(shard, state)) {
+      finishBatch(batch);
+      return null;
+    } else if (shard == null) {
       failBatch(batch, IndexResolver.createIndexNotFound(batch.index.name()).getFailure());
       return null;
     }
     ShardCopy primary = shard.findActivePrimary(state);
     String delayReason =
         primary == null ? "primary shard is not active" : findDelayReason(batch, shard, state);
-    Failure refusal = findRefusal();
+    Failure refusal = findRefusal(batch, state);
     if (refusal != null) {
       failBatch(batch, refusal);
       return null;
@@ -330,6 +333,10 @@ abstract class PrimaryDispatch<I, R extends Message> {
               .withDetail("index", batch.index.name()));
     }
     return null;
+  }
+
+  private boolean isSkipped(@Nullable ShardRouting shard, ClusterState state) {
+    return skipsInactiveShards() && (shard == null || shard.findActivePrimary(state) == null);
   }
 
   private void sendCall(

@@ -36,7 +36,7 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
   private final ResponseBudget budget = new ResponseBudget();
   private ReadOutcome[] outcomes = {};
 
-  /** The reads, by item index, whose index was deleted and whose name has another one. */
+  /** The reads, by item index, whose index was removed. Their names are resolved again. */
   private final Map<Integer, DocumentRead> reroutedReads = new LinkedHashMap<>();
 
   /** For each shard with a corrupt document, how many of its first items an attempt carries. */
@@ -174,15 +174,9 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
         failure.type().equals(ShardFailures.NOT_PRIMARY)
             ? failure.withType("no_shard_available_action_exception")
             : failure;
-    // A restore onto a closed index changes the UUID, and the name exists throughout.
-    IndexState current = context.clusterView().getState().getIndex(batch.index.name());
-    boolean restored =
-        failure.type().equals(IndexResolver.INDEX_NOT_FOUND)
-            && current != null
-            && !current.metadata().uuid().equals(batch.index.uuid());
     for (int i = 0; i < batch.items.size(); i++) {
       outcomes[batch.itemIndices.get(i)] = new ReadOutcome(batch.index, null, reported);
-      if (restored || hasSuccessor(batch.items.get(i).index(), failure)) {
+      if (isIndexRemoved(batch)) {
         reroutedReads.put(batch.itemIndices.get(i), batch.items.get(i));
       }
     }

@@ -3,6 +3,7 @@ package wulan.coordinator.document;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.ShardId;
 import wulan.state.index.IndexMetadata;
 
@@ -36,11 +37,14 @@ final class ShardBatch<I> {
   /** Whether such an attempt has been answered, so that the next one follows at once. */
   boolean prepared;
 
-  /** When the latest attempt of a write was sent. */
-  long sentNanos;
+  /** What every attempt of a write repeats; null before the first, and in format version 3. */
+  WriteRequest.@Nullable FirstAttempt firstAttempt;
 
-  /** What was committed before the first attempt of a write that can have been executed. */
-  CommitPointCache.@Nullable Entry commitPoint;
+  /** In format version 3, what was committed before any attempt that can have been executed. */
+  long commitPoint = -1;
+
+  /** The primary term in which {@link #commitPoint} was reported. */
+  long commitPointTerm;
 
   /** Why the latest attempt failed. */
   String lastProblem = "primary shard is not active";

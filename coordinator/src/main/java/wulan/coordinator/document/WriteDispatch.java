@@ -6,122 +6,105 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
-import wulan.api.document.WriteOptions;
+import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.replication.protocol.RequiredCopies;
+import wulan.replication.protocol.ResolvedAliases;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
-import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
-import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.MemoryPool;
-import wulan.runtime.memory.ResponseBudget;
+import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
-import wulan.state.index.Alias;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexResolver;
-import wulan.state.index.IndexState;
+import wulan.state.index.Rerouting;
 import wulan.state.job.IndexSwap;
-import wulan.state.job.JobRequest;
 import wulan.state.shard.ShardRouting;
 
 /**
- * Delivers the writes of one request. Every attempt carries the same request ID and the same items,
- * by which a primary recognizes a retry, and a commit point from before the first, by which it
- * knows whether it remembers enough. After an attempt that may have been executed, a failure is
- * reported as an unknown outcome.
+ * Delivers one round of a {@link WriteExecution}. Every attempt carries the same request ID and
+ * items, by which a primary recognizes a retry, and the same {@link WriteRequest.FirstAttempt}, by
+ * which it knows whether it can have forgotten one. After an attempt that may have been executed, a
+ * failure is reported as an unknown outcome.
  */
 final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private static final int GENERATED_ID_BYTES = 15;
   private static final long MAX_REFRESH_WAIT_NANOS = Nanos.ofSeconds(30);
 
-  private final WriteOptions options;
-  private final Callback<List<WriteOutcome>> callback;
-  private final boolean imported;
+  private final ClientWrite request;
+  private final ReturnedSources sources;
+  private final List<DocumentWrite> writes;
+  private final Consumer<List<WriteOutcome>> onOutcomes;
+  private final WriteOutcome[] outcomes;
 
-  /** The state on which the request's credential can have been checked, or null. */
-  private final @Nullable ClusterState authorizedState;
+  /** The version of the state in which the names of {@link #writes} are resolved. */
+  private final long routingVersion;
 
-  private final RequestAuthorization authorization;
-
-  /**
-   * False in format version 2, where the nodes' monotonic clocks bound the first attempt instead.
-   */
-  private final boolean usesCommitPoints;
+  /** The size of the sources that earlier rounds have returned. */
+  private final long earlierSourceBytes;
 
   private final long requestId;
   private int attemptCount;
-  private final long startNanos;
-  private List<DocumentWrite> writes = List.of();
-  private WriteOutcome[] outcomes = {};
 
-  /** The shard of each item, or null if it was refused without one. */
-  private @Nullable ShardId[] shardIds = {};
-
-  /** Counts the sources that updates have returned. */
-  private final MemoryPool.Reservation sourceMemory = MemoryPool.RESPONSES.createReservation();
+  /** False in format version 3, in which a request for a commit point precedes the items. */
+  private final boolean usesRequestTime;
 
   /** The indices of the routed items that return a source. */
   private final BitSet sourceItems = new BitSet(0);
 
-  /**
-   * The indices of the unexecuted items whose index was deleted and whose alias has another one.
-   */
-  private final BitSet reroutedItems = new BitSet(0);
+  /** By item index, the gets for the executed updates whose primary no longer has their source. */
+  private final Map<Integer, DocumentRead> substituteReads = new TreeMap<>();
 
+  /** An item that must be routed again gets the failure of {@link Rerouting}. */
   WriteDispatch(
       DispatchContext context,
-      long deadlineNanos,
-      WriteOptions options,
-      boolean imported,
-      @Nullable ClusterState authorizedState,
-      RequestAuthorization authorization,
-      Callback<List<WriteOutcome>> callback) {
-    super(context, deadlineNanos);
-    this.options = options;
-    this.imported = imported;
-    this.authorizedState = authorizedState;
-    this.authorization = authorization;
-    this.callback = callback.runBefore(sourceMemory::close);
+      ClientWrite request,
+      ReturnedSources sources,
+      List<DocumentWrite> writes,
+      Consumer<List<WriteOutcome>> onOutcomes) {
+    super(context, request.deadlineNanos());
+    this.request = request;
+    this.sources = sources;
+    this.writes = writes;
+    this.onOutcomes = onOutcomes;
+    outcomes = new WriteOutcome[writes.size()];
+    ClusterState state = context.clusterView().getState();
+    routingVersion = state.version();
+    usesRequestTime = Feature.REQUEST_TIMES.isEnabled(state.formatVersion());
+    earlierSourceBytes = sources.getHeldBytes();
     requestId = context.scheduler().getRandom().nextLong() | 1;
-    startNanos = context.scheduler().getNanos();
-    usesCommitPoints = context.clusterView().getState().formatVersion() >= 3;
   }
 
-  /** {@code creationFailures} tells why each index that is still missing was not created. */
-  void startWrites(List<DocumentWrite> newWrites, Map<String, Failure> creationFailures) {
-    writes = newWrites;
+  void startWrites() {
     ClusterState state = context.clusterView().getState();
-    outcomes = new WriteOutcome[writes.size()];
-    shardIds = new ShardId[writes.size()];
     for (int i = 0; i < outcomes.length; i++) {
       DocumentWrite write = writes.get(i);
       try {
-        IndexResolver.DocumentTarget target = resolveTarget(state, write, creationFailures);
-        checkAliasFilter(write.index(), target.index());
+        IndexResolver.DocumentTarget target =
+            resolveTarget(state, write, request.creationFailures());
         String id = write.id() != null ? write.id() : generateId();
-        shardIds[i] =
-            addItem(
-                target,
-                id,
-                i,
-                new WriteItem(id, target.routing(), write.action(), write.condition()));
+        addItem(
+            target, id, i, new WriteItem(id, target.routing(), write.action(), write.condition()));
         if (write.action() instanceof WriteItem.Update update
             && update.returnedSource().enabled()) {
           sourceItems.set(i);
@@ -133,24 +116,6 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       }
     }
     startDelivery();
-  }
-
-  /** A credential that may write through an alias need not be allowed to once that has a filter. */
-  private void checkAliasFilter(String name, IndexState index) {
-    if (authorizedState != null
-        && hasAliasFilter(index, name)
-        && authorizedState.getAliasedIndices(name).stream()
-            .noneMatch(aliased -> hasAliasFilter(aliased, name))) {
-      throw new WulanException(
-          503,
-          "cluster_block_exception",
-          "alias [" + name + "] got a filter while the write waited; send the write again");
-    }
-  }
-
-  private static boolean hasAliasFilter(IndexState index, String name) {
-    Alias alias = index.metadata().aliases().get(name);
-    return alias != null && alias.filter() != null;
   }
 
   static IndexResolver.DocumentTarget resolveTarget(
@@ -190,7 +155,9 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
 
   /** Returns the shards whose results can be waiting for a periodic refresh. */
   List<ShardId> listShardsAwaitingRefresh() {
-    return options.refresh() == RefreshPolicy.WAIT_FOR ? listUnfinishedShards() : List.of();
+    return request.options().refresh() == RefreshPolicy.WAIT_FOR
+        ? listUnfinishedShards()
+        : List.of();
   }
 
   private String generateId() {
@@ -219,19 +186,36 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     }
   }
 
+  /** A retry still goes to its first index, because only that knows which items were executed. */
   @Override
-  protected @Nullable Failure findRefusal() {
-    return findAuthorizationFailure(authorization);
+  protected @Nullable Failure findRefusal(ShardBatch<WriteItem> batch, ClusterState state) {
+    Failure refusal = findAuthorizationFailure(request.authorization());
+    if (refusal != null || batch.possiblyExecuted || state.version() == routingVersion) {
+      return refusal;
+    }
+    ResolvedAliases aliases = collectAliases(batch);
+    return aliases == null ? null : aliases.findChange(state, batch.index.uuid());
+  }
+
+  private @Nullable ResolvedAliases collectAliases(ShardBatch<WriteItem> batch) {
+    Set<String> names = new TreeSet<>();
+    for (int itemIndex : batch.itemIndices) {
+      String name = writes.get(itemIndex).index();
+      if (!name.equals(batch.index.name())) {
+        names.add(name);
+      }
+    }
+    return names.isEmpty() ? null : new ResolvedAliases(routingVersion, List.copyOf(names));
   }
 
   @Override
   protected @Nullable String findDelayReason(
       ShardBatch<WriteItem> batch, ShardRouting shard, ClusterState state) {
-    if (!authorization.isCurrent()) {
+    if (!request.authorization().isCurrent()) {
       return "the credential cannot be checked without the state lease";
     }
     IndexMetadata index = requireNonNull(state.getIndex(batch.shardId.index())).metadata();
-    int requiredCount = RequiredCopies.resolveCount(options.requiredCopyCount(), index);
+    int requiredCount = RequiredCopies.resolveCount(request.options().requiredCopyCount(), index);
     // A blocked index refuses the write without its copies.
     if (requiredCount <= 1 || IndexBlock.findWriteBlock(index) != null) {
       return null;
@@ -244,25 +228,20 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
 
   @Override
   protected long getExtraWaitNanos() {
-    return options.refresh() == RefreshPolicy.NONE ? 0 : MAX_REFRESH_WAIT_NANOS;
+    return request.options().refresh() == RefreshPolicy.NONE ? 0 : MAX_REFRESH_WAIT_NANOS;
   }
 
   @Override
   protected WriteRequest createRequest(
       long stateVersion, long timeoutNanos, List<ShardBatch<WriteItem>> nodeBatches) {
     List<WriteRequest.Shard> shards = new ArrayList<>(nodeBatches.size());
-    boolean lacksCommitPoint = false;
     for (ShardBatch<WriteItem> batch : nodeBatches) {
-      if (needsCommitPoint(batch)) {
-        batch.commitPoint = context.commitPoints().findEntry(batch.shardId, batch.primaryTerm);
-        lacksCommitPoint |= batch.commitPoint == null;
+      if (usesRequestTime && batch.firstAttempt == null) {
+        batch.firstAttempt =
+            new WriteRequest.FirstAttempt(batch.primaryTerm, context.requestClock().readTime());
       }
-    }
-    for (ShardBatch<WriteItem> batch : nodeBatches) {
-      // A node answers for all of its shards together, so a write would delay the others' answers.
-      batch.preparing = lacksCommitPoint && needsCommitPoint(batch);
+      batch.preparing = !usesRequestTime && !batch.possiblyExecuted && !batch.prepared;
       batch.prepared = false;
-      batch.sentNanos = context.scheduler().getNanos();
       shards.add(
           new WriteRequest.Shard(
               batch.shardId,
@@ -270,20 +249,22 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
               ++attemptCount,
               batch.possiblyExecuted,
               getKnownCommitPoint(batch),
-              batch.preparing ? List.of() : batch.items));
+              batch.preparing ? List.of() : batch.items,
+              null,
+              collectAliases(batch),
+              batch.firstAttempt));
     }
     return new WriteRequest(
         requestId,
         stateVersion,
         timeoutNanos,
-        options.refresh(),
-        options.requiredCopyCount(),
-        imported,
+        request.options().refresh(),
+        request.options().requiredCopyCount(),
+        request.imported(),
         shards,
         sourceItems.isEmpty() ? null : computeSourceLimit(nodeBatches));
   }
 
-  /** An executed update can no longer be rejected, so each node gets its share in advance. */
   private WriteRequest.SourceLimit computeSourceLimit(List<ShardBatch<WriteItem>> nodeBatches) {
     IntSummaryStatistics itemIndices =
         nodeBatches.stream()
@@ -291,60 +272,39 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
             .mapToInt(Integer::intValue)
             .filter(sourceItems::get)
             .summaryStatistics();
-    long freeBytes = MemoryPool.RESPONSES.getFreeBytes();
-    long maxBytes =
-        Math.min(
-            ResponseBudget.getMaxResponseBytes(), Math.max(freeBytes, MemoryPool.UNPOOLED_BYTES));
-    return new WriteRequest.SourceLimit(
-        maxBytes * itemIndices.getCount() / sourceItems.cardinality(),
-        freeBytes > 0 && itemIndices.getMin() == sourceItems.nextSetBit(0));
-  }
-
-  private boolean needsCommitPoint(ShardBatch<WriteItem> batch) {
-    return usesCommitPoints && !batch.possiblyExecuted && !batch.prepared;
+    return ReturnedSources.computeLimit(
+        earlierSourceBytes,
+        itemIndices.getCount(),
+        sourceItems.cardinality(),
+        itemIndices.getMin() == sourceItems.nextSetBit(0));
   }
 
   /** The promotion of a stale copy assigns committed sequence numbers again. */
   private long getKnownCommitPoint(ShardBatch<WriteItem> batch) {
     ShardRouting shard = requireNonNull(context.clusterView().getState().getShard(batch.shardId));
-    CommitPointCache.Entry known = batch.commitPoint;
-    return known == null || known.primaryTerm() < shard.historyId() ? -1 : known.seqNo();
-  }
-
-  private static CommitPointCache.Entry createCommitPoint(ShardBatch<WriteItem> batch, long seqNo) {
-    return new CommitPointCache.Entry(batch.primaryTerm, seqNo, batch.sentNanos);
+    return batch.commitPointTerm < shard.historyId() ? -1 : batch.commitPoint;
   }
 
   @Override
   protected void handleOutcome(
       ShardBatch<WriteItem> batch, WriteResponse response, int outcomeIndex) {
+    context.requestClock().advanceTo(response.latestRequestTime());
     switch (response.shards().get(outcomeIndex)) {
       case WriteResponse.Completed(List<WriteResult> results) -> {
         for (int i = 0; i < results.size(); i++) {
           recordResult(batch, i, results.get(i));
         }
-        // The sequence number of a no-op or of a recognized retry can be old.
-        if (!batch.possiblyExecuted
-            && results.getLast() instanceof WriteResult.Success success
-            && success.kind() != WriteResult.Kind.NOOP) {
-          context.commitPoints().putEntry(batch.shardId, createCommitPoint(batch, success.seqNo()));
-        }
         finishBatch(batch);
       }
       case WriteResponse.CommitPoint(long seqNo) -> {
-        batch.commitPoint = createCommitPoint(batch, seqNo);
+        batch.commitPoint = seqNo;
+        batch.commitPointTerm = batch.primaryTerm;
         batch.prepared = true;
-        context.commitPoints().putEntry(batch.shardId, batch.commitPoint);
       }
       case WriteResponse.NotExecuted(Failure failure) -> handleRefusal(batch, failure);
       case WriteResponse.Unknown(Failure failure) -> markAttemptLost(batch, failure.reason());
-      case WriteResponse.RetryUnverified unverified -> {
-        if (!usesCommitPoints
-            && unverified.precedesFirstAttempt(context.scheduler().getNanos() - startNanos)) {
-          batch.commitPoint = createCommitPoint(batch, unverified.seqNo());
-          // The primary keeps evicting request IDs, so the answer is soon out of date.
-          resetBackoff();
-        } else if (!resumeAbandonedAttempt(batch)) {
+      case WriteResponse.RetryUnverified _ -> {
+        if (!resumeAbandonedAttempt(batch)) {
           failBatch(
               batch,
               new Failure(
@@ -356,10 +316,9 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     }
   }
 
-  /** A primary of release 0.2.0 can report an unverified retry of which it has executed a part. */
   @Override
   protected boolean keepsAbandonedCalls() {
-    return usesCommitPoints;
+    return true;
   }
 
   @Override
@@ -372,225 +331,62 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
 
   @Override
   protected void recordFailure(ShardBatch<WriteItem> batch, Failure failure) {
-    boolean deleted = failure.type().equals(IndexResolver.INDEX_NOT_FOUND);
-    // The source of a live reindex can be deleted as soon as its documents are in the destination.
-    boolean replaced = deleted && IndexSwap.retainsTombstones(batch.index);
-    // A snapshot that has the write can be restored later, or can be the index of the same name.
     ClusterState state = context.clusterView().getState();
-    boolean restorable =
-        !state.backups().repositories().isEmpty() || state.getIndex(batch.index.name()) != null;
-    Failure unknown =
-        ShardFailures.createUnknownOutcome(batch.shardId, batch.lastProblem)
-            .withDetail("index", batch.index.name())
-            .withCause(failure);
-    Failure refusal =
-        replaced ? requireNonNull(batch.index.swap()).createReplacedFailure(batch.index) : failure;
+    Failure reported = failure;
+    if (batch.possiblyExecuted) {
+      reported =
+          ShardFailures.createUnknownOutcome(batch.shardId, batch.lastProblem)
+              .withDetail("index", batch.index.name())
+              .withCause(failure);
+    } else if (isIndexRemoved(batch)) {
+      reported =
+          Rerouting.createFailure(
+              "index [" + batch.index.name() + "] was removed", state.version());
+    }
     for (int i = 0; i < batch.items.size(); i++) {
-      int itemIndex = batch.itemIndices.get(i);
-      // Any reindex can have copied an executed item to the alias's new index.
-      boolean moved = hasSuccessor(writes.get(itemIndex).index(), failure);
-      if (batch.possiblyExecuted && (!deleted || replaced || restorable || moved)) {
-        recordResult(batch, i, new WriteResult.Failed(unknown));
-      } else {
-        recordResult(batch, i, new WriteResult.Failed(refusal));
-        reroutedItems.set(itemIndex, moved);
-      }
+      boolean discarded =
+          batch.possiblyExecuted
+              && failure.type().equals(IndexResolver.INDEX_NOT_FOUND)
+              && !canOutliveIndex(writes.get(batch.itemIndices.get(i)), batch.index, state);
+      recordResult(batch, i, new WriteResult.Failed(discarded ? failure : reported));
     }
-  }
-
-  private void recordResult(ShardBatch<WriteItem> batch, int batchIndex, WriteResult result) {
-    if (result instanceof WriteResult.Success success && success.source() != null) {
-      sourceMemory.adjustBytes(success.source().length);
-    }
-    outcomes[batch.itemIndices.get(batchIndex)] =
-        new WriteOutcome(batch.index.name(), batch.items.get(batchIndex).id(), result);
   }
 
   /**
-   * Removes from {@code itemIndices} each item whose ID a later item has addressed in the alias's
-   * new index, and leaves it a status that is not retryable. An item whose external version is
-   * above that of every such later item stays, because it prevails in either order.
+   * Returns whether {@code write}, if the deleted {@code index} has executed it, can be in a copy:
+   * a snapshot, the destination of a live reindex, or the index to which its name now resolves.
    */
-  private void excludeOvertakenItems(List<Integer> itemIndices) {
-    record DocumentKey(@Nullable ShardId shardId, String id) {}
-    Map<DocumentKey, Long> laterVersions = new HashMap<>();
-    for (int i = outcomes.length - 1; i >= 0; i--) {
-      String id = writes.get(i).id();
-      if (id == null || shardIds[i] == null) {
-        continue;
+  private static boolean canOutliveIndex(
+      DocumentWrite write, IndexMetadata index, ClusterState state) {
+    return !state.backups().repositories().isEmpty()
+        || IndexSwap.retainsTombstones(index)
+        || state.getIndex(index.name()) != null
+        || !state.getAliasedIndices(write.index()).isEmpty();
+  }
+
+  private void recordResult(ShardBatch<WriteItem> batch, int batchIndex, WriteResult result) {
+    int itemIndex = batch.itemIndices.get(batchIndex);
+    WriteItem item = batch.items.get(batchIndex);
+    outcomes[itemIndex] = new WriteOutcome(batch.index.name(), item.id(), result);
+    if (result instanceof WriteResult.Success success && sourceItems.get(itemIndex)) {
+      if (success.source() != null) {
+        sources.addSource(success.source());
+      } else {
+        SourceFilter filter = ((WriteItem.Update) item.action()).returnedSource();
+        substituteReads.put(
+            itemIndex,
+            new DocumentRead(batch.index.name(), item.id(), item.routing(), filter, false));
       }
-      if (needsRerouting(i)) {
-        Long laterVersion =
-            laterVersions.get(new DocumentKey(findCurrentShard(writes.get(i), id), id));
-        if (laterVersion != null && laterVersion >= getExternalVersion(i, 0)) {
-          failOvertakenItem(i);
-        }
-      } else if (dependsOnItemOrder(outcomes[i].result())) {
-        laterVersions.merge(
-            new DocumentKey(shardIds[i], id), getExternalVersion(i, Long.MAX_VALUE), Math::max);
-      }
     }
-    itemIndices.removeIf(i -> !needsRerouting(i));
-  }
-
-  /** Returns the shard to which {@code write} would be sent now, or null if it would be refused. */
-  private @Nullable ShardId findCurrentShard(DocumentWrite write, String id) {
-    try {
-      IndexResolver.DocumentTarget target =
-          IndexResolver.findWriteTarget(
-              context.clusterView().getState(), write.index(), write.routing());
-      return target == null
-          ? null
-          : new ShardId(target.index().metadata().uuid(), computeShardNumber(target, id));
-    } catch (WulanException _) {
-      return null;
-    }
-  }
-
-  private long getExternalVersion(int itemIndex, long defaultVersion) {
-    return writes.get(itemIndex).condition() instanceof WriteItem.ExternalVersion external
-        ? external.version()
-        : defaultVersion;
-  }
-
-  /** Returns whether an item with {@code result} can have read or written its document. */
-  private static boolean dependsOnItemOrder(WriteResult result) {
-    return !(result instanceof WriteResult.Failed(Failure failure))
-        || failure.getKind() == FailureKind.NOT_FOUND
-        || failure.getKind() == FailureKind.CONFLICT
-        || failure.type().equals(ShardFailures.UNKNOWN_OUTCOME);
-  }
-
-  /** Keeps the 404 of a deleted index, and turns the 503 of a replaced one into a 409. */
-  private void failOvertakenItem(int itemIndex) {
-    reroutedItems.clear(itemIndex);
-    if (needsRerouting(itemIndex)) {
-      WriteOutcome outcome = outcomes[itemIndex];
-      Failure conflict =
-          new Failure(
-              409,
-              JobRequest.INDEX_REPLACED,
-              "a live reindex has replaced index ["
-                  + outcome.index()
-                  + "], and a later item with this ID ran first; nothing was written");
-      outcomes[itemIndex] =
-          new WriteOutcome(outcome.index(), outcome.id(), new WriteResult.Failed(conflict));
-    }
-  }
-
-  private boolean needsRerouting(int itemIndex) {
-    return outcomes[itemIndex].result() instanceof WriteResult.Failed(Failure failure)
-        && (reroutedItems.get(itemIndex) || IndexSwap.findReplacedVersion(failure) >= 0);
   }
 
   @Override
   protected void completeRequest() {
-    List<Integer> replacedItems = new ArrayList<>(0);
-    long swapVersion = -1;
-    for (int i = 0; i < outcomes.length; i++) {
-      if (outcomes[i].result() instanceof WriteResult.Failed(Failure failure)
-          && needsRerouting(i)) {
-        replacedItems.add(i);
-        swapVersion = Math.max(swapVersion, IndexSwap.findReplacedVersion(failure));
-      }
-    }
-    if (replacedItems.isEmpty()) {
-      reportOutcomes();
+    if (substituteReads.isEmpty()) {
+      onOutcomes.accept(Arrays.asList(outcomes));
     } else {
-      routeAgain(replacedItems, swapVersion);
+      sources.readSubstitutes(
+          substituteReads, outcomes, () -> onOutcomes.accept(Arrays.asList(outcomes)));
     }
-  }
-
-  /** A source is returned only after a check of the authorization under the state lease. */
-  private void reportOutcomes() {
-    if (authorization.isCurrent()
-        || sourceItems.stream()
-            .noneMatch(i -> outcomes[i].result() instanceof WriteResult.Success)) {
-      reportOutcomes(true);
-    } else {
-      context
-          .clusterView()
-          .awaitLease(
-              Math.max(MIN_EXECUTION_NANOS, deadlineNanos - context.scheduler().getNanos()),
-              Callback.createCallback(_ -> reportOutcomes(true), _ -> reportOutcomes(false)));
-    }
-  }
-
-  /** An executed item keeps its result if the authorization has ended, but returns no source. */
-  private void reportOutcomes(boolean canCheckAuthorization) {
-    if (!sourceItems.isEmpty() && (!canCheckAuthorization || findRefusal() != null)) {
-      sourceItems.stream().forEach(i -> outcomes[i] = removeSource(outcomes[i]));
-    }
-    callback.onSuccess(Arrays.asList(outcomes));
-  }
-
-  private static WriteOutcome removeSource(WriteOutcome outcome) {
-    return outcome.result() instanceof WriteResult.Success success
-        ? new WriteOutcome(
-            outcome.index(),
-            outcome.id(),
-            new WriteResult.Success(
-                success.kind(),
-                success.version(),
-                success.seqNo(),
-                success.primaryTerm(),
-                success.totalCopyCount(),
-                success.successfulCopyCount(),
-                null))
-        : outcome;
-  }
-
-  /**
-   * Sends the items that a primary has refused after the swap of a live reindex to the index that
-   * their name has now. That primary has checked that no earlier attempt executed them. The {@link
-   * #reroutedItems} are sent with them.
-   */
-  private void routeAgain(List<Integer> itemIndices, long swapVersion) {
-    Callback<List<WriteOutcome>> merge =
-        Callback.createCallback(
-            newOutcomes -> {
-              for (int i = 0; i < itemIndices.size(); i++) {
-                outcomes[itemIndices.get(i)] = newOutcomes.get(i);
-              }
-              reportOutcomes();
-            },
-            exception -> {
-              excludeOvertakenItems(itemIndices);
-              WriteResult refusal = new WriteResult.Failed(exception.getFailure());
-              reroutedItems.stream()
-                  .forEach(
-                      i ->
-                          outcomes[i] =
-                              new WriteOutcome(outcomes[i].index(), outcomes[i].id(), refusal));
-              reportOutcomes();
-            });
-    Callback<Unit> dispatch =
-        merge.onResult(
-            _ -> {
-              excludeOvertakenItems(itemIndices);
-              new WriteDispatch(
-                      context,
-                      deadlineNanos,
-                      options,
-                      imported,
-                      authorizedState,
-                      authorization,
-                      merge)
-                  .startWrites(itemIndices.stream().map(writes::get).toList(), Map.of());
-            });
-    context
-        .clusterView()
-        .awaitState(
-            state -> state.version() >= swapVersion,
-            Math.max(MIN_EXECUTION_NANOS, deadlineNanos - context.scheduler().getNanos()),
-            merge.onResult(
-                _ ->
-                    context
-                        .newIndexGate()
-                        .awaitKnownIndices(
-                            reroutedItems.stream().mapToObj(writes::get).toList(),
-                            DocumentWrite::index,
-                            deadlineNanos,
-                            dispatch)));
   }
 }

@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
@@ -60,9 +58,8 @@ import wulan.state.StateSnapshot;
 import wulan.state.backup.BackupChange;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.index.Alias;
-import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
-import wulan.state.job.IndexSwap;
+import wulan.state.index.Rerouting;
 import wulan.state.mapping.Mapping;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.Settings;
@@ -88,7 +85,7 @@ class DocumentCoordinatorTest {
     }
 
     void sendReply(WriteResponse.Outcome outcome) {
-      reply.onSuccess(new WriteResponse(List.of(outcome)));
+      reply.onSuccess(new WriteResponse(List.of(outcome), 0));
     }
   }
 
@@ -205,10 +202,13 @@ class DocumentCoordinatorTest {
   private final List<Failure> refusals = new ArrayList<>();
   private final List<ShardId> refreshedShards = new ArrayList<>();
   private DocumentCoordinator coordinator;
-  private int successorShardCount = 1;
+  private int coordinatorCount;
+  private GetResponse.Outcome getOutcome =
+      new GetResponse.Completed(List.of(DOCUMENT_OF_MAPPING_VERSION_1));
 
   @BeforeEach
   void startNodes() {
+    view.applyChange(new StateChange.SetFormatVersion(FormatVersions.getLatest()));
     for (int i = 0; i < 2; i++) {
       int nodeIndex = i;
       NodeRuntime runtime = simulation.addMachine("data-" + i).startProcess();
@@ -225,11 +225,7 @@ class DocumentCoordinatorTest {
           .rpc()
           .registerHandler(
               GetRequest.class,
-              (_, _, reply) ->
-                  reply.onSuccess(
-                      new GetResponse(
-                          List.of(
-                              new GetResponse.Completed(List.of(DOCUMENT_OF_MAPPING_VERSION_1))))));
+              (_, _, reply) -> reply.onSuccess(new GetResponse(List.of(getOutcome))));
       runtime
           .getLane(Lane.Kind.DATA)
           .rpc()
@@ -252,9 +248,13 @@ class DocumentCoordinatorTest {
                 Settings.EMPTY,
                 Mapping.EMPTY,
                 new TreeMap<>())));
-    coordinator =
-        new DocumentCoordinator(
-            simulation.addMachine("coordinator").startProcess(), view, master, 1000);
+    coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master, 1000);
+  }
+
+  private NodeRuntime startCoordinatorProcess() {
+    NodeRuntime runtime = simulation.addMachine("coordinator-" + coordinatorCount++).startProcess();
+    runtime.getFormat().raiseVersion(1, FormatVersions.getLatest());
+    return runtime;
   }
 
   private void promoteCopy(int nodeIndex, long term) {
@@ -367,19 +367,39 @@ class DocumentCoordinatorTest {
   }
 
   @Test
-  void resendsAnUnverifiedRetryOnlyIfThePrimaryRemembersFarEnoughBack() {
+  void retryRepeatsTheTermAndTheTimeOfTheFirstAttempt() {
     promoteCopy(0, 1);
     submitWrite();
+    simulation.runFor(Nanos.ofMillis(500));
     promoteCopy(1, 2);
-    awaitAttempt(1).sendReply(new WriteResponse.RetryUnverified(40, Nanos.ofSeconds(60)));
-    assertThat(awaitAttempt(2).getShard().knownCommitPoint()).isEqualTo(40);
-    awaitAttempt(2).sendReply(new WriteResponse.RetryUnverified(41, Nanos.ofMillis(1)));
-    assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
-    assertThat(attempts).hasSize(3);
+
+    assertThat(awaitAttempt(0).getShard().items()).hasSize(1);
+    assertThat(awaitAttempt(0).getShard().firstAttempt().primaryTerm()).isEqualTo(1);
+    assertThat(awaitAttempt(1).getShard().firstAttempt())
+        .isEqualTo(awaitAttempt(0).getShard().firstAttempt());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1_000_000_000, 1_000_000_000})
+  void requestTimeAdoptsOnlyALaterTimeOfAPrimary(long skewMicros) {
+    promoteCopy(0, 1);
+    submitWrite();
+    long firstTime = awaitAttempt(0).getShard().getRequestTime();
+    awaitAttempt(0)
+        .reply()
+        .onSuccess(
+            new WriteResponse(
+                List.of(new WriteResponse.Completed(List.of(CREATED))), firstTime + skewMicros));
+    awaitResult();
+
+    submitWrite();
+
+    assertThat(awaitAttempt(1).getShard().getRequestTime() - firstTime - Math.max(0, skewMicros))
+        .isBetween(0L, 100_000L);
   }
 
   @Test
-  void retryNamesTheCommitPointFromBeforeTheFirstAttemptAndTrustsNoClock() {
+  void retryInFormatVersion3NamesTheCommitPointFromBeforeTheFirstAttempt() {
     view.applyChange(new StateChange.SetFormatVersion(3));
     promoteCopy(0, 1);
     submitWrite();
@@ -403,51 +423,50 @@ class DocumentCoordinatorTest {
   void sendsAnUnverifiedRetryAgainIfTheFormerPrimaryRefusedTheWrite(boolean refusalArrivesFirst) {
     abandonFirstAttempt();
 
-    for (int attemptIndex : refusalArrivesFirst ? List.of(1, 2) : List.of(2, 1)) {
-      awaitAttempt(attemptIndex).sendReply(attemptIndex == 1 ? TERM_ENDED : UNVERIFIED);
+    for (int attemptIndex : refusalArrivesFirst ? List.of(0, 1) : List.of(1, 0)) {
+      awaitAttempt(attemptIndex).sendReply(attemptIndex == 0 ? TERM_ENDED : UNVERIFIED);
       simulation.runFor(Nanos.ofMillis(100));
     }
 
-    awaitAttempt(3).sendReply(new WriteResponse.CommitPoint(41));
-    assertThat(awaitAttempt(4).getShard().retry()).isFalse();
-    awaitAttempt(4).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitAttempt(2).getShard().retry()).isFalse();
+    awaitAttempt(2).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
   @Test
   void takesTheResultOfTheFormerPrimaryOnlyAfterItsRetryHasEnded() {
     abandonFirstAttempt();
-    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     simulation.runFor(Nanos.ofMillis(100));
     assertThat(outcomes).isEmpty();
 
-    awaitAttempt(2).sendReply(UNVERIFIED);
+    awaitAttempt(1).sendReply(UNVERIFIED);
 
     assertThat(awaitResult()).isEqualTo(CREATED);
-    assertThat(attempts).hasSize(3);
+    assertThat(attempts).hasSize(2);
   }
 
   @Test
   void ignoresTheRefusalOfTheFormerPrimaryIfARetryCanHaveBeenExecuted() {
     abandonFirstAttempt();
-    awaitAttempt(1).sendReply(TERM_ENDED);
-    awaitAttempt(2)
+    awaitAttempt(0).sendReply(TERM_ENDED);
+    awaitAttempt(1)
         .sendReply(new WriteResponse.Unknown(ShardFailures.createUnknownOutcome(SHARD_ID, "lost")));
 
-    awaitAttempt(3).sendReply(UNVERIFIED);
+    awaitAttempt(2).sendReply(UNVERIFIED);
 
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
-    assertThat(attempts).hasSize(4);
+    assertThat(attempts).hasSize(3);
   }
 
   @Test
   void takesTheResultOfARetryAfterASecondHandOver() {
     abandonFirstAttempt();
-    awaitAttempt(1).sendReply(TERM_ENDED);
+    awaitAttempt(0).sendReply(TERM_ENDED);
     promoteCopy(0, 3);
-    awaitAttempt(2).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
 
-    awaitAttempt(3).sendReply(UNVERIFIED);
+    awaitAttempt(2).sendReply(UNVERIFIED);
 
     assertThat(awaitResult()).isEqualTo(CREATED);
   }
@@ -457,11 +476,11 @@ class DocumentCoordinatorTest {
     abandonFirstAttempt();
     promoteCopy(0, 3);
 
-    for (int attemptIndex : List.of(3, 2)) {
+    for (int attemptIndex : List.of(2, 1)) {
       awaitAttempt(attemptIndex).sendReply(UNVERIFIED);
       simulation.runFor(Nanos.ofMillis(100));
     }
-    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
 
     assertThat(awaitResult()).isEqualTo(CREATED);
   }
@@ -470,29 +489,28 @@ class DocumentCoordinatorTest {
   void sendsAWriteAgainOnlyAfterBothFormerPrimariesHaveRefusedIt() {
     abandonFirstAttempt();
     promoteCopy(0, 3);
-    awaitAttempt(2).sendReply(TERM_ENDED);
-    awaitAttempt(3).sendReply(UNVERIFIED);
-    assertThat(awaitAttempt(4).getShard().retry()).isTrue();
-
-    awaitAttempt(4).sendReply(UNVERIFIED);
     awaitAttempt(1).sendReply(TERM_ENDED);
+    awaitAttempt(2).sendReply(UNVERIFIED);
+    assertThat(awaitAttempt(3).getShard().retry()).isTrue();
 
-    awaitAttempt(5).sendReply(new WriteResponse.CommitPoint(41));
-    assertThat(awaitAttempt(6).getShard().retry()).isFalse();
+    awaitAttempt(3).sendReply(UNVERIFIED);
+    awaitAttempt(0).sendReply(TERM_ENDED);
+
+    assertThat(awaitAttempt(4).getShard().retry()).isFalse();
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {0, 1})
   void reportsAnUnknownOutcomeIfTheCallToOneOfTwoFormerPrimariesFails(int lostAttemptIndex) {
     abandonFirstAttempt();
     promoteCopy(0, 3);
     awaitAttempt(lostAttemptIndex)
         .reply()
         .onFailure(new WulanException(503, "node_closed_exception", "closed"));
-    awaitAttempt(3 - lostAttemptIndex).sendReply(TERM_ENDED);
+    awaitAttempt(1 - lostAttemptIndex).sendReply(TERM_ENDED);
     simulation.runFor(Nanos.ofMillis(100));
 
-    for (int attemptIndex = 3; outcomes.isEmpty(); attemptIndex++) {
+    for (int attemptIndex = 2; outcomes.isEmpty(); attemptIndex++) {
       assertThat(awaitAttempt(attemptIndex).getShard().retry()).isTrue();
       awaitAttempt(attemptIndex).sendReply(UNVERIFIED);
       simulation.runFor(Nanos.ofMillis(100));
@@ -501,34 +519,21 @@ class DocumentCoordinatorTest {
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
   }
 
-  /** Leaves attempt 1 unanswered on the former primary, and attempt 2 on the new one. */
+  /** Leaves attempt 0 unanswered on the former primary, and attempt 1 on the new one. */
   private void abandonFirstAttempt() {
-    view.applyChange(new StateChange.SetFormatVersion(3));
     promoteCopy(0, 1);
     submitWrite();
-    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(40));
-    awaitAttempt(1);
+    awaitAttempt(0);
     promoteCopy(1, 2);
   }
 
   @Test
-  void asksForTheCommitPointOnlyWithoutARecentResponse() {
+  void unansweredRequestForACommitPointHasWrittenNothing() {
     view.applyChange(new StateChange.SetFormatVersion(3));
     promoteCopy(0, 1);
     submitWrite();
-    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(-1));
-    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
-    awaitResult();
 
-    submitWrite();
-    assertThat(awaitAttempt(2).getShard().knownCommitPoint()).isZero();
-    awaitAttempt(2).sendReply(new WriteResponse.Completed(List.of(CREATED)));
-    assertThat(awaitResult()).isEqualTo(CREATED);
-
-    simulation.runFor(Nanos.ofSeconds(11));
-    submitWrite();
-    assertThat(awaitAttempt(3).getShard().items()).isEmpty();
-    // An unanswered request for the commit point has written nothing.
+    assertThat(awaitAttempt(0).getShard().items()).isEmpty();
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.NOT_PRIMARY);
   }
 
@@ -562,24 +567,24 @@ class DocumentCoordinatorTest {
     assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
-  @Test
-  void refusesAWaitingWriteWhoseAliasGetsAFilter() {
-    view.applyChange(new StateChange.SetFormatVersion(3));
-    promoteCopy(0, 1);
-    master.holdsAcknowledgements = true;
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void authorizesAWaitingWriteAgainIfItsAliasGetsAFilter(boolean confinesCredential) {
     putAliases(new Alias("cars", null, null, null, null, null));
     submitWrites("cars", 1);
+    authorization.refusalStatus = confinesCredential ? 403 : null;
 
     putAliases(new Alias("cars", Json.createObject(), null, null, null, null));
-    for (int changeIndex = 0; changeIndex < 2; changeIndex++) {
-      master.callbacks.getLast().onSuccess(view.getState());
-      simulation.runFor(Nanos.ofMillis(500));
-    }
+    view.startNextVersion();
+    promoteCopy(0, 1);
 
-    assertThat(attempts).isEmpty();
-    assertThat(((WriteResult.Failed) awaitResult()).failure().reason()).contains("got a filter");
-    submitWrites("cars", 1);
-    assertThat(attempts).hasSize(1);
+    if (confinesCredential) {
+      assertThat(attempts).isEmpty();
+      assertThat(((WriteResult.Failed) awaitResult()).failure().status()).isEqualTo(503);
+    } else {
+      assertThat(awaitAttempt(0).getShard().aliases().stateVersion())
+          .isGreaterThanOrEqualTo(view.getState().getIndex("listings").getNameVersion("cars"));
+    }
   }
 
   @ParameterizedTest
@@ -634,7 +639,54 @@ class DocumentCoordinatorTest {
   void executedUpdateReturnsNoSourceAfterTheAuthorizationHasEnded() {
     executeUpdate(() -> authorization.refusalStatus = 401);
 
+    assertThat(outcomes.getFirst().substitute())
+        .isInstanceOf(WriteOutcome.UnreadableDocument.class);
     assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void updateWhoseSourceIsGoneReturnsTheCurrentDocument() {
+    byte[] source = "{\"price\":8,\"text\":\"x\"}".getBytes(UTF_8);
+    getOutcome =
+        new GetResponse.Completed(
+            List.of(new StoredDocument(2, 7, 3, false, null, source, 1, 0, 0)));
+
+    executeUpdate(new SourceFilter(true, List.of("price"), List.of()), null, () -> {});
+
+    WriteOutcome.CurrentDocument current =
+        (WriteOutcome.CurrentDocument) outcomes.getFirst().substitute();
+    assertThat(List.of(current.primaryTerm(), current.seqNo())).containsExactly(2L, 7L);
+    assertThat(current.source()).asString(UTF_8).isEqualTo("{\"price\":8}");
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void updateWhoseSourceIsGoneReportsADeletedDocument() {
+    getOutcome = new GetResponse.Completed(Collections.singletonList(null));
+
+    executeUpdate(SourceFilter.ALL, null, () -> {});
+
+    assertThat(outcomes.getFirst().substitute()).isEqualTo(new WriteOutcome.DeletedDocument());
+  }
+
+  @Test
+  void updateWhoseSourceIsGoneKeepsItsResultIfTheGetFails() {
+    Failure failure = new Failure(500, "io_exception", "unreadable");
+    getOutcome = new GetResponse.Failed(failure);
+
+    executeUpdate(SourceFilter.ALL, null, () -> {});
+
+    assertThat(outcomes.getFirst().substitute())
+        .isEqualTo(new WriteOutcome.UnreadableDocument(failure));
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void currentDocumentIsWithheldAfterTheAuthorizationHasEnded() {
+    executeUpdate(SourceFilter.ALL, null, () -> authorization.refusalStatus = 401);
+
+    assertThat(outcomes.getFirst().substitute())
+        .isInstanceOf(WriteOutcome.UnreadableDocument.class);
   }
 
   @ParameterizedTest
@@ -661,8 +713,12 @@ class DocumentCoordinatorTest {
   }
 
   private void executeUpdate(Runnable beforeReply) {
-    byte[] source = "{}".getBytes(UTF_8);
-    WriteItem.Update update = new WriteItem.Update(source, source, false, true);
+    executeUpdate(SourceFilter.ALL, "{}".getBytes(UTF_8), beforeReply);
+  }
+
+  /** The primary returns {@code source}. */
+  private void executeUpdate(SourceFilter filter, byte @Nullable [] source, Runnable beforeReply) {
+    WriteItem.Update update = new WriteItem.Update("{}".getBytes(UTF_8), null, false, filter);
     promoteCopy(0, 1);
     coordinator.writeDocuments(
         List.of(new DocumentWrite("listings", "a", null, update, WriteItem.Condition.NONE, false)),
@@ -674,7 +730,7 @@ class DocumentCoordinatorTest {
     attempt.sendReply(
         new WriteResponse.Completed(
             List.of(new WriteResult.Success(WriteResult.Kind.CREATED, 1, 0, 1, 2, 2, source))));
-    simulation.runFor(Nanos.ofMillis(5));
+    simulation.runFor(Nanos.ofMillis(10));
   }
 
   @ParameterizedTest
@@ -705,8 +761,7 @@ class DocumentCoordinatorTest {
 
   @Test
   void sendsOnlyAGetThroughAnAliasToTheSuccessorOfItsDeletedIndex() {
-    coordinator =
-        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master);
     putAliases(new Alias("cars", null, null, null, null, null));
     List<ReadOutcome> reads = new ArrayList<>();
     coordinator.readDocuments(
@@ -754,27 +809,17 @@ class DocumentCoordinatorTest {
   }
 
   @Test
-  void reroutesNoItemThatALaterItemOfItsDocumentHasOvertaken() {
-    coordinator =
-        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+  void reroutesAnItemOfADeletedIndexBeforeALaterItemOfItsId() {
     putSuccessor("successor");
     putAliases(new Alias("cars", null, null, null, null, null));
-    coordinator.writeDocuments(
-        Stream.of("cars", "successor")
-            .map(
-                name ->
-                    new DocumentWrite(
-                        name, "a", null, new WriteItem.Delete(), WriteItem.Condition.NONE, false))
-            .toList(),
-        OPTIONS,
-        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
-    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    submitAliasAndSuccessorDeletes("a");
+    assertThat(attempts).isEmpty();
 
     replaceIndex();
 
-    assertThat(attempts).hasSize(1);
-    assertThat(((WriteResult.Failed) outcomes.getFirst().result()).failure().status())
-        .isEqualTo(404);
+    assertThat(attempts).singleElement().matches(attempt -> attempt.getShard().aliases() != null);
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitAttempt(1).getShard().aliases()).isNull();
   }
 
   @Test
@@ -788,117 +833,108 @@ class DocumentCoordinatorTest {
     assertThat(awaitFailureType()).isEqualTo(ShardFailures.UNKNOWN_OUTCOME);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "a,false,false,0,0",
-    "a,true,true,0,0",
-    "b,false,true,0,0",
-    "a,false,true,6,5",
-    "a,false,false,5,5",
-    "a,false,false,6,0",
-    "a,false,false,0,5"
-  })
-  void resendsAnItemAfterASwapUnlessALaterItemHasOvertakenIt(
-      String laterId,
-      boolean refusesLaterItem,
-      boolean expectsResend,
-      long version,
-      long laterVersion) {
-    Attempt attempt = submitAliasAndSuccessorDeletes(laterId, version, laterVersion);
-    Alias alias = view.getState().getIndex("listings").metadata().aliases().get("cars");
-    putAliases();
-    putSuccessor("successor", alias);
-    Failure replaced =
-        new IndexSwap(1, IndexSwap.Phase.REPLACED, view.getState().version(), 1)
-            .createReplacedFailure(view.getState().getIndex("listings").metadata());
-    WriteResponse.Outcome laterOutcome =
-        refusesLaterItem
-            ? new WriteResponse.NotExecuted(new Failure(403, "cluster_block_exception", "blocked"))
-            : new WriteResponse.Completed(List.of(CREATED));
-
-    attempt
-        .reply()
-        .onSuccess(
-            new WriteResponse(List.of(new WriteResponse.NotExecuted(replaced), laterOutcome)));
-    simulation.runFor(Nanos.ofMillis(5));
-
-    assertThat(attempts).hasSize(expectsResend ? 2 : 1);
-    if (!expectsResend) {
-      assertThat(((WriteResult.Failed) outcomes.getFirst().result()).failure().status())
-          .isEqualTo(409);
-    }
-  }
-
   @Test
-  void resendsAnItemWhoseRoutingSelectsAnotherShardThanTheLaterItem() {
-    successorShardCount = 2;
-    Attempt attempt = submitAliasAndSuccessorDeletes("a", 0, 0);
-    IndexMetadata successor = view.getState().getIndex("successor").metadata();
-    String routing =
-        IntStream.range(0, 100)
-            .mapToObj(Integer::toString)
-            .filter(
-                value ->
-                    DocumentRouting.computeShardNumber(successor, value)
-                        != DocumentRouting.computeShardNumber(successor, "a"))
-            .findFirst()
-            .orElseThrow();
+  void reroutesARefusedItemBeforeALaterItemOfItsId() {
+    Attempt first = submitAcrossMove("a");
+    assertThat(first.request().shards()).hasSize(1);
     putAliases();
-    putSuccessor("successor", new Alias("cars", null, routing, routing, null, null));
+    putSuccessor("successor", new Alias("cars", null, null, null, null, null));
+    view.startNextVersion();
 
-    refuseFirstItemAsReplaced(attempt, view.getState().version());
+    first.sendReply(createReroutingRefusal(view.getState().version()));
 
+    assertThat(awaitAttempt(1).getShard().aliases().names()).containsExactly("cars");
+    assertThat(awaitAttempt(1).getShard().shardId()).isNotEqualTo(SHARD_ID);
+    simulation.runFor(Nanos.ofMillis(100));
     assertThat(attempts).hasSize(2);
+    awaitAttempt(1).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    awaitAttempt(2).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    simulation.runFor(Nanos.ofMillis(5));
+    assertThat(outcomes).extracting(WriteOutcome::result).containsExactly(CREATED, CREATED);
   }
 
   @Test
-  void keepsAnItemRetryableIfTheSwapIsNotAppliedWithinTheTimeout() {
-    Attempt attempt = submitAliasAndSuccessorDeletes("a", 0, 0);
+  void sendsItemsOfDifferentIdsInOneRound() {
+    assertThat(submitAcrossMove("b").request().shards()).hasSize(2);
+  }
+
+  @Test
+  void keepsBothItemsRetryableIfTheAliasChangeIsNotAppliedWithinTheTimeout() {
+    Attempt first = submitAcrossMove("a");
     view.isPartitioned = true;
 
-    refuseFirstItemAsReplaced(attempt, view.getState().version() + 1);
+    first.sendReply(createReroutingRefusal(view.getState().version() + 1));
+    simulation.runFor(Nanos.ofMillis(5));
 
-    assertThat(((WriteResult.Failed) outcomes.getFirst().result()).failure().status())
-        .isEqualTo(503);
+    assertThat(attempts).hasSize(1);
+    assertThat(listFailureStatuses()).containsExactly(503, 503);
   }
 
-  private void refuseFirstItemAsReplaced(Attempt attempt, long swapVersion) {
-    Failure replaced =
-        new IndexSwap(1, IndexSwap.Phase.REPLACED, swapVersion, 1)
-            .createReplacedFailure(view.getState().getIndex("listings").metadata());
+  @Test
+  void executesNoLaterItemOfAnIdWhoseOutcomeIsUnknown() {
+    submitAcrossMove("a");
 
-    attempt
-        .reply()
-        .onSuccess(
-            new WriteResponse(
-                List.of(
-                    new WriteResponse.NotExecuted(replaced),
-                    new WriteResponse.Completed(List.of(CREATED)))));
+    simulation.runFor(Nanos.ofSeconds(12));
+
+    assertThat(attempts).allMatch(attempt -> attempt.getShard().shardId().equals(SHARD_ID));
+    assertThat(listFailureStatuses()).containsExactly(503, 503);
+  }
+
+  @Test
+  void startsNoRoundLongAfterTheTimeout() {
+    putSuccessor("successor");
+    promoteCopy(0, 1);
+    submitDeletes(
+        new WriteOptions(0, RefreshPolicy.NONE, 1),
+        Stream.of("listings", "successor", "listings")
+            .map(name -> createDelete(name, "a"))
+            .toList());
+
+    for (int attemptIndex = 0; attemptIndex < 2; attemptIndex++) {
+      simulation.runFor(Nanos.ofMillis(600));
+      awaitAttempt(attemptIndex).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    }
+    simulation.runFor(Nanos.ofMillis(5));
+
+    assertThat(attempts).hasSize(2);
+    assertThat(listFailureStatuses()).containsExactly(429);
+  }
+
+  private List<Integer> listFailureStatuses() {
+    return outcomes.stream()
+        .filter(outcome -> outcome.result() instanceof WriteResult.Failed)
+        .map(outcome -> ((WriteResult.Failed) outcome.result()).failure().status())
+        .toList();
+  }
+
+  private static WriteResponse.Outcome createReroutingRefusal(long stateVersion) {
+    return new WriteResponse.NotExecuted(Rerouting.createFailure("moved", stateVersion));
+  }
+
+  private Attempt submitAcrossMove(String laterId) {
+    putSuccessor("successor");
+    putAliases(new Alias("cars", null, null, null, null, null));
+    promoteCopy(0, 1);
+    submitAliasAndSuccessorDeletes(laterId);
+    return awaitAttempt(0);
+  }
+
+  private void submitAliasAndSuccessorDeletes(String laterId) {
+    submitDeletes(OPTIONS, List.of(createDelete("cars", "a"), createDelete("successor", laterId)));
+  }
+
+  private void submitDeletes(WriteOptions options, List<DocumentWrite> deletes) {
+    coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master);
+    coordinator.writeDocuments(
+        deletes,
+        options,
+        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
     simulation.runFor(Nanos.ofMillis(5));
   }
 
-  private static WriteItem.Condition createCondition(long externalVersion) {
-    return externalVersion == 0
-        ? WriteItem.Condition.NONE
-        : new WriteItem.ExternalVersion(externalVersion, true);
-  }
-
-  private Attempt submitAliasAndSuccessorDeletes(String laterId, long version, long laterVersion) {
-    coordinator =
-        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
-    Alias alias = new Alias("cars", null, null, null, null, null);
-    putSuccessor("successor");
-    putAliases(alias);
-    promoteCopy(0, 1);
-    WriteItem.Delete delete = new WriteItem.Delete();
-    coordinator.writeDocuments(
-        List.of(
-            new DocumentWrite("cars", "a", null, delete, createCondition(version), false),
-            new DocumentWrite(
-                "successor", laterId, null, delete, createCondition(laterVersion), false)),
-        OPTIONS,
-        Callback.createCallback(outcomes::addAll, failure -> refusals.add(failure.getFailure())));
-    return awaitAttempt(0);
+  private static DocumentWrite createDelete(String name, String id) {
+    return new DocumentWrite(
+        name, id, null, new WriteItem.Delete(), WriteItem.Condition.NONE, false);
   }
 
   @Test
@@ -914,19 +950,24 @@ class DocumentCoordinatorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A coordinator cannot distinguish a restored index from one that was created again.",
-      withExceptions = AssertionError.class)
-  void reportsNo404ForAnUnexecutedWriteIfARestoreHasReplacedTheIndex() {
+  void sendsAnUnexecutedWriteToTheRestoredIndexOfItsName() {
     submitWrite();
 
     restoreIndex();
 
-    assertThat(outcomes)
-        .noneMatch(
-            outcome ->
-                outcome.result() instanceof WriteResult.Failed(Failure failure)
-                    && failure.status() == 404);
+    assertThat(awaitAttempt(0).getShard().shardId()).isNotEqualTo(SHARD_ID);
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  @Test
+  void reportsA404ForAnUnexecutedWriteOfADeletedIndex() {
+    submitWrite();
+
+    view.applyChange(new StateChange.RemoveIndex(SHARD_ID.index()));
+
+    assertThat(awaitFailureType()).isEqualTo("index_not_found_exception");
+    assertThat(master.callbacks).isEmpty();
   }
 
   @Test
@@ -955,12 +996,9 @@ class DocumentCoordinatorTest {
     List.of(aliases).forEach(alias -> aliasesByName.put(alias.name(), alias));
     view.applyChange(
         new StateChange.PutIndex(
-            new IndexMetadata(
-                uuid, name, successorShardCount, 1, Settings.EMPTY, Mapping.EMPTY, aliasesByName)));
-    for (int number = 0; number < successorShardCount; number++) {
-      view.applyChange(
-          new StateChange.PutShard(new ShardId(uuid, number), new ShardRouting(1, 0, 1, copies)));
-    }
+            new IndexMetadata(uuid, name, 1, 1, Settings.EMPTY, Mapping.EMPTY, aliasesByName)));
+    view.applyChange(
+        new StateChange.PutShard(new ShardId(uuid, 0), new ShardRouting(1, 0, 1, copies)));
   }
 
   /** Deletes the index, after a successor has got its aliases. */
@@ -981,8 +1019,7 @@ class DocumentCoordinatorTest {
   @ParameterizedTest
   @MethodSource("listChangedAliases")
   void holdsOnlyTheWritesThroughAChangedAliasUntilItIsAcknowledged(Alias changed) {
-    coordinator =
-        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master);
     view.applyChange(new StateChange.SetFormatVersion(3));
     Alias unchanged = new Alias("all", null, null, null, null, null);
     putAliases(unchanged, new Alias("cars", null, null, null, null, null));
@@ -1005,8 +1042,7 @@ class DocumentCoordinatorTest {
 
   @Test
   void waitsForTheMappingOfADocumentOnlyIfTheReadNeedsIt() {
-    coordinator =
-        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master);
     promoteCopy(0, 1);
     List<Long> mappingVersions = new ArrayList<>();
     for (boolean needsMapping : List.of(true, false)) {
@@ -1071,8 +1107,7 @@ class DocumentCoordinatorTest {
 
   @Test
   void importLeavesMemoryForASmallWrite() {
-    coordinator =
-        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master, 8000);
+    coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master, 8000);
     promoteCopy(0, 1);
     submitWrites(DocumentCoordinator.MIN_IMPORT_ITEM_COUNT);
     submitWrite();
@@ -1084,9 +1119,7 @@ class DocumentCoordinatorTest {
 
   @Test
   void importsWaitForMemoryInABoundedQueue() {
-    coordinator =
-        new DocumentCoordinator(
-            simulation.addMachine("larger").startProcess(), view, master, 40_000);
+    coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master, 40_000);
     promoteCopy(0, 1);
     int itemCount = DocumentCoordinator.MIN_IMPORT_ITEM_COUNT;
     for (int count = 0; count < 5; count++) {
@@ -1123,8 +1156,7 @@ class DocumentCoordinatorTest {
 
   @Test
   void rejectsWholeImportsButNoSmallWriteAfterOverload() {
-    coordinator =
-        new DocumentCoordinator(simulation.addMachine("larger").startProcess(), view, master);
+    coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master);
     promoteCopy(0, 1);
     for (int count = 0; count < 10; count++) {
       submitWrites(100);

@@ -1,10 +1,13 @@
 package wulan.replication.group;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.replication.log.LogEntry;
+import wulan.replication.log.RequestTable;
 import wulan.replication.log.TermHistory;
 import wulan.replication.store.StoreApplier;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
 
@@ -30,9 +33,18 @@ public sealed interface StreamMessage extends Message {
   /** A message to the primary. */
   sealed interface ToPrimary extends StreamMessage {}
 
-  /** Starts a session: the copy truncates its log to match {@code terms}, and acknowledges. */
+  /**
+   * Starts a session: the copy truncates its log to match {@code terms}, and acknowledges.
+   *
+   * @param requests the primary's request table after {@link Reason#NEEDS_REQUESTS}, otherwise null
+   */
   @TypeId(609)
-  record Probe(Header header, long sendTime, TermHistory terms) implements ToReplica {}
+  record Probe(
+      Header header,
+      long sendTime,
+      TermHistory terms,
+      @Since(4) RequestTable.@Nullable Snapshot requests)
+      implements ToReplica {}
 
   /**
    * The next operations, if any, and what the copy may and must do. Each operation is durable on
@@ -105,6 +117,10 @@ public sealed interface StreamMessage extends Message {
     NEEDS_FILES,
     /** It has committed operations that the primary lacks, and keeps them. */
     @TypeId(3)
-    DIVERGED
+    DIVERGED,
+    /** It has recovered from a store, and asks for a probe with the request table. */
+    @TypeId(4)
+    @Since(4)
+    NEEDS_REQUESTS
   }
 }

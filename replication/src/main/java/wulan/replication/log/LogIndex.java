@@ -2,6 +2,7 @@ package wulan.replication.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,14 @@ final class LogIndex {
 
   private long lastRewrittenSeqNo = -1;
 
+  /**
+   * The time bound of a replayed summary, until the next entry or restart. It holds up to {@link
+   * #replayedBoundSeqNo}, and describes the released operations if the log restarts there.
+   */
+  private RequestTable.@Nullable TimeBound replayedBound;
+
+  private long replayedBoundSeqNo;
+
   LogIndex(int requestTableSize) {
     requests = new RequestTable(requestTableSize);
   }
@@ -50,6 +59,7 @@ final class LogIndex {
   }
 
   void addEntries(List<LogEntry> entries, long position, long nowNanos) {
+    replayedBound = null;
     for (LogEntry entry : entries) {
       long seqNo = entry.operation().seqNo();
       if (seqNo <= getLastSeqNo()) {
@@ -62,6 +72,29 @@ final class LogIndex {
       }
     }
     requests.evictExpired(nowNanos);
+  }
+
+  void replayTimeBound(WalRecord.Summary summary) {
+    replayedBound =
+        Objects.requireNonNullElse(summary.timeBound(), new RequestTable.TimeBound(0, 0));
+    replayedBoundSeqNo = summary.lastSeqNo();
+    requests.addTimeBound(replayedBound, replayedBoundSeqNo);
+  }
+
+  /** A corrupt range can have truncated and replaced the operations of an earlier summary. */
+  void recordCorruption() {
+    damaged = true;
+    replayedBound = null;
+  }
+
+  /** Returns a bound that holds up to the end of the log, also before a commit is attached. */
+  RequestTable.TimeBound computeTimeBound() {
+    if (recordedLastSeqNo <= getLastSeqNo()) {
+      return requests.getTimeBound();
+    }
+    return replayedBound != null && replayedBoundSeqNo >= recordedLastSeqNo
+        ? replayedBound
+        : new RequestTable.TimeBound(recordedLastSeqNo + 1, 0);
   }
 
   /** Moves entries that the log already has to {@code newPositions}. */
@@ -86,15 +119,20 @@ final class LogIndex {
     discardedEntries.clear();
     positions.removeFrom(lastSeqNo + 1);
     requests.truncateAfter(getLastSeqNo());
+    replayedBoundSeqNo = Math.min(replayedBoundSeqNo, lastSeqNo);
     terms = terms.truncateAfter(lastSeqNo);
     commitPoint = Math.min(commitPoint, lastSeqNo);
     recordedLastSeqNo = Math.min(recordedLastSeqNo, lastSeqNo);
   }
 
   /** Forgets all entries; the next one has {@code seqNo}. */
-  void restartAt(long seqNo, long nowNanos) {
+  void restartAt(long seqNo) {
     positions.restartAt(seqNo);
-    requests.restartAt(seqNo, nowNanos);
+    requests.restartAt(seqNo);
+    if (replayedBound != null) {
+      requests.addTimeBound(replayedBound, replayedBoundSeqNo);
+      replayedBound = null;
+    }
     terms = TermHistory.EMPTY;
     commitPoint = -1;
     recordedLastSeqNo = -1;
@@ -123,13 +161,14 @@ final class LogIndex {
   }
 
   /** Joins the entries to the commit of the store; a gap between the two is damage. */
-  void attachCommit(long commitSeqNo, TermHistory commitTerms, long nowNanos) {
+  void attachCommit(long commitSeqNo, TermHistory commitTerms) {
     damaged |= lacksEntriesAfter(commitSeqNo);
     recordedLastSeqNo = -1;
     replayedSummary = null;
     if (positions.getStart() > commitSeqNo + 1 || getLastSeqNo() < commitSeqNo) {
-      restartAt(commitSeqNo + 1, nowNanos);
+      restartAt(commitSeqNo + 1);
     }
+    replayedBound = null;
     TermHistory joinedTerms = commitTerms.truncateAfter(commitSeqNo);
     for (long seqNo = commitSeqNo + 1;
         seqNo <= getLastSeqNo();

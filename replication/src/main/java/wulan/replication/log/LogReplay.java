@@ -92,7 +92,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
   public void onCorruption(long start, long end) {
     LOG.error("the WAL is corrupt from position {} to {}", start, end);
     corruptRanges.add(new CorruptRangeFile.Range(start, end));
-    indexes.values().forEach(index -> index.damaged = true);
+    indexes.values().forEach(LogIndex::recordCorruption);
   }
 
   @Override
@@ -152,7 +152,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
             ? first.seqNo() == nextSeqNo && index.terms.getTerm(nextSeqNo) == first.primaryTerm()
             : first.seqNo() >= index.positions.getStart() && first.seqNo() <= nextSeqNo;
     if (!connected) {
-      index.restartAt(first.seqNo(), nowNanos);
+      index.restartAt(first.seqNo());
     }
     index.damaged = false;
     index.recordedLastSeqNo = -1;
@@ -165,7 +165,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
     LogIndex rewritten = partialRewrites.remove(batch.shardId());
     if (rewritten == null || rewritten.positions.getLastValue() != batch.previousPosition()) {
       rewritten = new LogIndex(requestTableSize);
-      rewritten.restartAt(batch.entries().getFirst().operation().seqNo(), nowNanos);
+      rewritten.restartAt(batch.entries().getFirst().operation().seqNo());
     }
     rewritten.addEntries(batch.entries(), position, nowNanos);
     if (!batch.last()) {
@@ -209,12 +209,13 @@ final class LogReplay implements WriteAheadLog.Visitor {
   private void replaySummary(WalRecord.Summary summary) {
     LogIndex index = getIndex(summary.shardId());
     index.replayedSummary = summary;
+    index.replayTimeBound(summary);
     index.recordedLastSeqNo = summary.lastSeqNo();
     index.flushedSeqNo = summary.flushedSeqNo();
     if (summary.damaged()) {
       index.damaged = true;
     } else if (index.damaged && summary.flushedSeqNo() == summary.lastSeqNo()) {
-      index.restartAt(summary.lastSeqNo() + 1, nowNanos);
+      index.restartAt(summary.lastSeqNo() + 1);
       index.damaged = false;
     }
   }

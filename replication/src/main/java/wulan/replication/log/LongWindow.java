@@ -1,6 +1,7 @@
 package wulan.replication.log;
 
 import java.util.Objects;
+import java.util.stream.LongStream;
 
 /** A sliding window of {@code long} values, indexed by sequence number. */
 final class LongWindow {
@@ -26,6 +27,10 @@ final class LongWindow {
   /** Returns -1 if the window is empty. */
   long getLastValue() {
     return start == end ? -1 : getValue(end - 1);
+  }
+
+  long[] copyValues() {
+    return LongStream.range(start, end).map(this::getValue).toArray();
   }
 
   void setValue(long index, long value) {

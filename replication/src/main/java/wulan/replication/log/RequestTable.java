@@ -5,12 +5,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import wulan.runtime.Nanos;
 
 /**
  * The request IDs of a log's latest operations, by which a primary recognizes a retry. Every copy
- * keeps one, so that it survives a failover. It holds 40 bytes for each operation.
+ * keeps one, so that it survives a failover. It holds 48 bytes for each operation.
+ *
+ * <p>Invariant: {@link #coversRequest} is false if an operation of the request is in the log, but
+ * not in the table. Request times are only compared with each other, so that holds for any clocks.
  */
 public final class RequestTable {
   static final int MIN_SIZE = 256;
@@ -27,17 +31,34 @@ public final class RequestTable {
       long version,
       List<UnwrittenItem> unwrittenItems) {}
 
+  /** No operation from {@code firstSeqNo} on has a request time above {@code latestTime}. */
+  record TimeBound(long firstSeqNo, long latestTime) {}
+
+  /** A table's content from {@code firstSeqNo} on, for a copy that has recovered from a store. */
+  public record Snapshot(
+      long firstSeqNo,
+      long[] requestIds,
+      long[] items,
+      long[] versions,
+      long[] latestTimes,
+      SortedMap<Long, List<UnwrittenItem>> unwrittenItems,
+      EvictedRequests.Snapshot evicted,
+      long latestTime) {}
+
   private final LongWindow requestIds = new LongWindow();
   private final LongWindow items = new LongWindow();
   private final LongWindow versions = new LongWindow();
   private final LongWindow arrivalNanos = new LongWindow();
+
+  /** For each operation, the value of {@link #latestTime} after its addition. */
+  private final LongWindow latestTimes = new LongWindow();
 
   /** Hash chains: each operation names the previous one of its bucket. */
   private final LongWindow previousSeqNos = new LongWindow();
 
   private long[] latestSeqNos = new long[MIN_BUCKET_COUNT];
   private final List<LongWindow> columns =
-      List.of(requestIds, items, versions, arrivalNanos, previousSeqNos);
+      List.of(requestIds, items, versions, arrivalNanos, latestTimes, previousSeqNos);
 
   /** By sequence number, for the few operations that have any. Each counts toward the size. */
   private final NavigableMap<Long, List<UnwrittenItem>> unwrittenItems = new TreeMap<>();
@@ -45,11 +66,16 @@ public final class RequestTable {
   private final EvictedRequests evictedRequests = new EvictedRequests();
   private final int capacity;
   private long unwrittenItemCount;
-  private long horizonNanos;
+
+  /** The highest request time that the table has seen. Never decreases. */
+  private long latestTime;
+
+  /** Whether a snapshot has been restored since the last {@link #restartAt}. */
+  private boolean restored;
 
   RequestTable(int capacity) {
     this.capacity = capacity;
-    restartAt(0, 0);
+    restartAt(0);
   }
 
   /** Returns the last sequence number that is not remembered, or -1. */
@@ -59,15 +85,79 @@ public final class RequestTable {
 
   /**
    * Returns whether {@link #findMatches} has every operation of {@code requestId} after {@code
-   * afterSeqNo}.
+   * afterSeqNo}. {@code requestTime} is that of the request's operations, or 0.
    */
-  public boolean coversRequest(long requestId, long afterSeqNo) {
-    return !evictedRequests.mayContain(requestId, afterSeqNo);
+  public boolean coversRequest(long requestId, long requestTime, long afterSeqNo) {
+    return !evictedRequests.mayContain(requestId, requestTime, afterSeqNo);
   }
 
-  /** Returns a local time by which the operation at the horizon had been assigned. */
-  public long getHorizonNanos() {
-    return horizonNanos;
+  /** Returns whether {@code seqNo} has reached half of the table's capacity or retention time. */
+  public boolean isNearEviction(long seqNo, long nowNanos) {
+    return seqNo <= getHorizon()
+        || (seqNo < requestIds.getEnd()
+            && exceedsLimits(seqNo, capacity / 2, nowNanos - RETENTION_NANOS / 2));
+  }
+
+  public long getLatestTime() {
+    return latestTime;
+  }
+
+  /**
+   * Returns whether the primary's table can verify retries that this one cannot, because the log
+   * continues a commit of whose operations this table knows nothing.
+   */
+  public boolean needsSnapshot() {
+    return !restored && evictedRequests.getFirstTimedSeqNo() > 0;
+  }
+
+  public Snapshot createSnapshot() {
+    return new Snapshot(
+        requestIds.getStart(),
+        requestIds.copyValues(),
+        items.copyValues(),
+        versions.copyValues(),
+        latestTimes.copyValues(),
+        new TreeMap<>(unwrittenItems),
+        evictedRequests.createSnapshot(),
+        latestTime);
+  }
+
+  /**
+   * Replaces the content by the part of {@code snapshot} that this table's log has. That log must
+   * be a prefix of the snapshot's. Does nothing if the snapshot was taken before the log's end.
+   */
+  public void restoreSnapshot(Snapshot snapshot, long nowNanos) {
+    long lastSeqNo = requestIds.getEnd() - 1;
+    if (snapshot.firstSeqNo + snapshot.requestIds.length <= lastSeqNo) {
+      return;
+    }
+    restartAt(snapshot.firstSeqNo);
+    evictedRequests.restoreSnapshot(snapshot.evicted, nowNanos);
+    for (int i = 0; i < snapshot.requestIds.length; i++) {
+      addOperation(
+          snapshot.requestIds[i],
+          snapshot.items[i],
+          snapshot.versions[i],
+          snapshot.latestTimes[i],
+          snapshot.unwrittenItems.getOrDefault(snapshot.firstSeqNo + i, List.of()),
+          nowNanos);
+    }
+    latestTime = Math.max(latestTime, snapshot.latestTime);
+    truncateAfter(lastSeqNo);
+    restored = true;
+  }
+
+  TimeBound getTimeBound() {
+    return new TimeBound(evictedRequests.getFirstTimedSeqNo(), latestTime);
+  }
+
+  /** Records {@code bound}, which holds for the operations up to {@code lastSeqNo}. */
+  void addTimeBound(TimeBound bound, long lastSeqNo) {
+    long firstTimedSeqNo = evictedRequests.getFirstTimedSeqNo();
+    if (bound.firstSeqNo < firstTimedSeqNo && lastSeqNo + 1 >= firstTimedSeqNo) {
+      evictedRequests.extendTimedRange(bound);
+      latestTime = Math.max(latestTime, bound.latestTime);
+    }
   }
 
   /** Returns the operations of {@code requestId}, latest first. */
@@ -96,16 +186,34 @@ public final class RequestTable {
   }
 
   void addEntry(LogEntry entry, long nowNanos) {
+    latestTime = Math.max(latestTime, entry.requestTime());
+    addOperation(
+        entry.requestId(),
+        ((long) entry.itemIndex() << 1) | (entry.existed() ? 1 : 0),
+        entry.operation().version(),
+        latestTime,
+        entry.unwrittenItems(),
+        nowNanos);
+  }
+
+  private void addOperation(
+      long requestId,
+      long item,
+      long version,
+      long timeBound,
+      List<UnwrittenItem> unwritten,
+      long nowNanos) {
+    long firstUnlinked = requestIds.getEnd();
     previousSeqNos.addValue(-1);
-    requestIds.addValue(entry.requestId());
-    items.addValue(((long) entry.itemIndex() << 1) | (entry.existed() ? 1 : 0));
-    versions.addValue(entry.operation().version());
+    requestIds.addValue(requestId);
+    items.addValue(item);
+    versions.addValue(version);
+    latestTimes.addValue(timeBound);
     arrivalNanos.addValue(nowNanos);
-    if (!entry.unwrittenItems().isEmpty()) {
-      unwrittenItems.put(entry.operation().seqNo(), entry.unwrittenItems());
-      unwrittenItemCount += entry.unwrittenItems().size();
+    if (!unwritten.isEmpty()) {
+      unwrittenItems.put(firstUnlinked, unwritten);
+      unwrittenItemCount += unwritten.size();
     }
-    long firstUnlinked = entry.operation().seqNo();
     if (requestIds.getEnd() - requestIds.getStart() > 2L * latestSeqNos.length) {
       latestSeqNos = new long[latestSeqNos.length * 2];
       Arrays.fill(latestSeqNos, -1);
@@ -118,10 +226,7 @@ public final class RequestTable {
     }
   }
 
-  /**
-   * Evicts in large steps. A retry must name the current horizon, which it learns from a previous
-   * attempt, so a horizon that moved with every operation would refuse it forever.
-   */
+  /** Evicts operations in steps of an eighth of the capacity, or of 10 s. */
   void evictExpired(long nowNanos) {
     evictOperations(nowNanos);
     evictedRequests.removeExpired(capacity * EVICTED_CAPACITY_FACTOR, nowNanos - RETENTION_NANOS);
@@ -134,8 +239,11 @@ public final class RequestTable {
     }
     while (exceedsLimits(start, capacity - capacity / 8, nowNanos - RETENTION_NANOS)) {
       removeUnwrittenItems(unwrittenItems.headMap(start, true));
-      horizonNanos = arrivalNanos.getValue(start);
-      evictedRequests.addOperation(requestIds.getValue(start), start, horizonNanos);
+      evictedRequests.addOperation(
+          requestIds.getValue(start),
+          start,
+          latestTimes.getValue(start),
+          arrivalNanos.getValue(start));
       start++;
     }
     for (LongWindow column : columns) {
@@ -144,8 +252,9 @@ public final class RequestTable {
   }
 
   void truncateAfter(long lastSeqNo) {
-    if (lastSeqNo <= getHorizon()) {
-      restartAt(lastSeqNo + 1, horizonNanos);
+    if (lastSeqNo < getHorizon()) {
+      removeOperations(lastSeqNo + 1);
+      evictedRequests.truncateAfter(lastSeqNo);
       return;
     }
     for (long seqNo = requestIds.getEnd() - 1; seqNo > lastSeqNo; seqNo--) {
@@ -155,12 +264,17 @@ public final class RequestTable {
     removeUnwrittenItems(unwrittenItems.tailMap(lastSeqNo, false));
   }
 
-  void restartAt(long seqNo, long nowNanos) {
-    columns.forEach(column -> column.restartAt(seqNo));
+  /** Forgets everything about the operations before {@code seqNo}, which is the next one. */
+  void restartAt(long seqNo) {
+    removeOperations(seqNo);
     evictedRequests.restartAt(seqNo);
+    restored = false;
+  }
+
+  private void removeOperations(long nextSeqNo) {
+    columns.forEach(column -> column.restartAt(nextSeqNo));
     removeUnwrittenItems(unwrittenItems);
     Arrays.fill(latestSeqNos, -1);
-    horizonNanos = nowNanos;
   }
 
   private void removeUnwrittenItems(Map<Long, List<UnwrittenItem>> range) {

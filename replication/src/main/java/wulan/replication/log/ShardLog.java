@@ -70,7 +70,7 @@ public final class ShardLog {
     }
     long previousLastSeqNo = getLastSeqNo();
     boolean unrecorded = commitSeqNo > Math.max(previousLastSeqNo, index.flushedSeqNo);
-    index.attachCommit(commitSeqNo, commitTerms, nodeLog.getNanos());
+    index.attachCommit(commitSeqNo, commitTerms);
     if (getLastSeqNo() != previousLastSeqNo) {
       discardCache();
     }
@@ -225,7 +225,7 @@ public final class ShardLog {
 
   /** Forgets all entries after one was found corrupt. Follow it with {@link #attachCommit}. */
   public void markDamaged() {
-    index.restartAt(0, nodeLog.getNanos());
+    index.restartAt(0);
     index.damaged = true;
     discardCache();
   }
@@ -241,7 +241,7 @@ public final class ShardLog {
   /** Discards the whole log. The store can be deleted or replaced once {@code onDurable} runs. */
   public void resetLog(Runnable onDurable) {
     nodeLog.appendRecord(new WalRecord.Reset(shardId));
-    index.restartAt(0, nodeLog.getNanos());
+    index.restartAt(0);
     index.flushedSeqNo = -1;
     index.replayedSummary = null;
     index.discardedEntries.clear();
@@ -410,7 +410,8 @@ public final class ShardLog {
         index.flushedSeqNo,
         Math.max(getLastSeqNo(), index.recordedLastSeqNo),
         index.damaged,
-        index.findTerm(index.flushedSeqNo));
+        index.findTerm(index.flushedSeqNo),
+        index.computeTimeBound());
   }
 
   private void appendSummary() {

@@ -42,6 +42,16 @@ public record TermHistory(List<Start> starts) {
     return starts.stream().mapToLong(Start::term).filter(later -> later > term).min().orElse(0);
   }
 
+  /** Returns the last sequence number, at most {@code limit}, whose term is below {@code term}. */
+  public long findEndBeforeTerm(long term, long limit) {
+    for (Start start : starts) {
+      if (start.term >= term) {
+        return Math.min(limit, start.firstSeqNo - 1);
+      }
+    }
+    return limit;
+  }
+
   /** Returns the last sequence number of the term of {@code seqNo}, at most {@code limit}. */
   public long findTermEnd(long seqNo, long limit) {
     for (Start start : starts) {

@@ -1,6 +1,7 @@
 package wulan.replication.log;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
@@ -61,11 +62,15 @@ sealed interface WalRecord {
   /**
    * A store has lost data unless it has the operation {@code flushedSeqNo} of {@code flushedTerm},
    * which is 0 if unknown.
+   *
+   * @param timeBound holds up to {@code lastSeqNo}; null in format version 3, in which no operation
+   *     has a request time
    */
   record Summary(
       ShardId shardId,
       long flushedSeqNo,
       long lastSeqNo,
       boolean damaged,
-      @Since(value = 3, droppable = true) long flushedTerm) {}
+      @Since(value = 3, droppable = true) long flushedTerm,
+      @Since(value = 4, droppable = true) RequestTable.@Nullable TimeBound timeBound) {}
 }

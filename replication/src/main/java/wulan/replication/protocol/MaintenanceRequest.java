@@ -23,7 +23,7 @@ public record MaintenanceRequest(
 
   /**
    * Waits until the primary has committed every write that it began before it applied {@code
-   * stateVersion}. If that state blocks writes, the shard no longer changes afterwards.
+   * stateVersion}. No write follows that this state blocks, or whose alias it has changed.
    */
   @TypeId(4)
   public record Drain() implements Action {}

@@ -45,6 +45,15 @@ public record WriteRequest(
    */
   public record SourceLimit(long maxBytes, boolean admitsFirst) {}
 
+  /**
+   * What a primary needs to decide whether it can have forgotten an operation of a request. All
+   * attempts on one shard have the same values.
+   *
+   * @param primaryTerm the term of the first attempt; no operation of the request has a lower one
+   * @param requestTime positive; stored with each operation of the request
+   */
+  public record FirstAttempt(long primaryTerm, long requestTime) {}
+
   /** Creates a request without a {@code sourceLimit}. */
   public WriteRequest(
       long requestId,
@@ -73,10 +82,12 @@ public record WriteRequest(
    *     refused
    * @param retry whether an earlier attempt ended in a transport failure, was cancelled, or had an
    *     unknown outcome
-   * @param knownCommitPoint a sequence number that was committed before the first attempt that can
-   *     have been executed, or -1
-   * @param items empty to ask for a {@link WriteResponse.CommitPoint}, from format version 3 on
+   * @param knownCommitPoint in format version 3, a sequence number that was committed before the
+   *     first attempt that can have been executed; otherwise -1
+   * @param items in format version 3, empty to ask for a {@link WriteResponse.CommitPoint}
    * @param filter applies to every item, or null
+   * @param aliases null if every item names the index itself
+   * @param firstAttempt null in format version 3, and for the batch of a job
    */
   public record Shard(
       ShardId shardId,
@@ -85,8 +96,27 @@ public record WriteRequest(
       boolean retry,
       long knownCommitPoint,
       List<WriteItem> items,
-      @Nullable WriteFilter filter) {
-    /** Creates a request without a filter. */
+      @Nullable WriteFilter filter,
+      @Since(value = 4, droppable = true) @Nullable ResolvedAliases aliases,
+      @Since(4) @Nullable FirstAttempt firstAttempt) {
+    /** Returns 0 without a {@code firstAttempt}. */
+    public long getRequestTime() {
+      return firstAttempt == null ? 0 : firstAttempt.requestTime;
+    }
+
+    /** Creates a request without aliases and without a request time. */
+    public Shard(
+        ShardId shardId,
+        long primaryTerm,
+        int attempt,
+        boolean retry,
+        long knownCommitPoint,
+        List<WriteItem> items,
+        @Nullable WriteFilter filter) {
+      this(shardId, primaryTerm, attempt, retry, knownCommitPoint, items, filter, null, null);
+    }
+
+    /** Creates a request without a filter, aliases or a request time. */
     public Shard(
         ShardId shardId,
         long primaryTerm,

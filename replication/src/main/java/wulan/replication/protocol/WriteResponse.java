@@ -3,14 +3,19 @@ package wulan.replication.protocol;
 import java.util.List;
 import wulan.api.write.WriteResult;
 import wulan.runtime.Failure;
-import wulan.runtime.Nanos;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
 
-/** One outcome for each shard of a {@link WriteRequest}, in the same order. */
+/**
+ * One outcome for each shard of a {@link WriteRequest}, in the same order.
+ *
+ * @param latestRequestTime the highest request time that those shards have seen, or 0
+ */
 @TypeId(619)
-public record WriteResponse(List<Outcome> shards) implements Message {
+public record WriteResponse(
+    List<Outcome> shards, @Since(value = 4, droppable = true) long latestRequestTime)
+    implements Message {
   /** What happened to the items of one shard. */
   public sealed interface Outcome {}
 
@@ -31,23 +36,16 @@ public record WriteResponse(List<Outcome> shards) implements Message {
   public record Unknown(Failure failure) implements Outcome {}
 
   /**
-   * A retry was not executed, because the primary remembers only the request IDs after {@code
-   * seqNo}, which is committed and above {@code knownCommitPoint}. Only the response to an earlier
-   * attempt can still tell the outcome. Only a coordinator in format version 2, which cannot ask
-   * for a {@link CommitPoint}, resends with {@code seqNo} as the known commit point if {@link
-   * #precedesFirstAttempt} holds.
+   * A retry was not executed, because the primary can have forgotten an operation of the request up
+   * to the committed {@code seqNo}. Only the response to an earlier attempt can still tell the
+   * outcome.
    *
-   * @param ageNanos a lower bound on the time since {@code seqNo} was assigned
+   * @param ageNanos 0; only release 0.2.0 read it
    */
   @TypeId(4)
-  public record RetryUnverified(long seqNo, long ageNanos) implements Outcome {
-    /** {@code elapsedNanos} runs from before the first attempt until this outcome arrived. */
-    public boolean precedesFirstAttempt(long elapsedNanos) {
-      return ageNanos > Nanos.addClockDrift(elapsedNanos);
-    }
-  }
+  public record RetryUnverified(long seqNo, long ageNanos) implements Outcome {}
 
-  /** The answer for a shard without items: a sequence number that is committed, or -1. */
+  /** For a shard without items, in format version 3: a committed sequence number, or -1. */
   @TypeId(5)
   @Since(3)
   public record CommitPoint(long seqNo) implements Outcome {}

@@ -2,12 +2,14 @@ package wulan.replication.recovery;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import wulan.replication.ReplicationContext;
 import wulan.replication.group.LogMatcher;
 import wulan.replication.group.ReplicaProgress;
 import wulan.replication.group.StreamMessage;
 import wulan.replication.group.StreamMessage.Header;
 import wulan.replication.log.LogEntry;
+import wulan.replication.log.RequestTable;
 import wulan.replication.log.ShardLog;
 import wulan.replication.shard.TermState;
 import wulan.runtime.Callback;
@@ -48,7 +50,7 @@ public final class ReplicaRecovery {
   /** Starts a new session, and asks the copy to match its log. */
   public void startSession() {
     progress.startSession(term.createSendTime(), term.getRequiredSeqNo());
-    sendProbe();
+    sendProbe(null);
   }
 
   /** Chooses the log or the store for a copy whose matched log ends at {@code lastSeqNo}. */
@@ -73,6 +75,11 @@ public final class ReplicaRecovery {
       case READY -> startSession();
       case NEEDS_FILES -> switchToRecovery();
       case DIVERGED -> progress.markDiverged();
+      case NEEDS_REQUESTS -> {
+        if (!progress.isStreaming() && !progress.needsRecovery()) {
+          sendProbe(term.log.getRequests().createSnapshot());
+        }
+      }
     }
   }
 
@@ -81,7 +88,7 @@ public final class ReplicaRecovery {
     if (progress.needsRecovery()) {
       sendStartRecovery();
     } else {
-      sendProbe();
+      sendProbe(null);
     }
   }
 
@@ -139,10 +146,10 @@ public final class ReplicaRecovery {
     }
   }
 
-  private void sendProbe() {
+  private void sendProbe(RequestTable.@Nullable Snapshot requests) {
     progress.recordSend(term.createSendTime());
     context.network.sendMessage(
         progress.node.address(),
-        new StreamMessage.Probe(createHeader(), progress.getLastSendTime(), term.terms));
+        new StreamMessage.Probe(createHeader(), progress.getLastSendTime(), term.terms, requests));
   }
 }

@@ -219,16 +219,18 @@ public final class Primary {
    * the pause only prevents unknown outcomes. So writes resume if a step takes longer than {@link
    * #HAND_OVER_TIMEOUT_NANOS}.
    *
-   * <p>A copy that has just recovered cannot verify the retry of an older request. So such a
-   * request is answered first, unless none of its items has been executed.
+   * <p>The successor cannot verify the retry of a request whose operations have left its request
+   * table. So such a request is answered first.
    */
   void handOverTo(long allocationId) {
     long nowNanos = context.scheduler.getNanos();
+    writes.setCompletingRequests(allocationId != 0);
     if (allocationId == 0 || nowNanos < nextHandOverNanos || group.isClosed()) {
       return;
     }
-    long matchedSeqNo = nowNanos < postponementDeadlineNanos ? findMatchedSeqNo(allocationId) : -1;
-    if (writes.hasUnverifiableWrite(matchedSeqNo, PendingWrite::isPartlyExecuted)) {
+    long matchedSeqNo = findMatchedSeqNo(allocationId);
+    boolean postponable = nowNanos < postponementDeadlineNanos;
+    if (postponable && writes.hasUnverifiableWrite(matchedSeqNo, PendingWrite::isPartlyExecuted)) {
       return;
     }
     nextHandOverNanos = nowNanos + HAND_OVER_RETRY_NANOS;
@@ -250,7 +252,10 @@ public final class Primary {
         deadlineNanos,
         resume.onResult(
             _ -> {
-              if (writes.hasUnverifiableWrite(matchedSeqNo, PendingWrite::isPartlyExecuted)) {
+              if (!postponable) {
+                promote.onSuccess(Unit.INSTANCE);
+              } else if (writes.hasUnverifiableWrite(
+                  matchedSeqNo, PendingWrite::isPartlyExecuted)) {
                 writes.setPaused(false);
               } else {
                 answerExecutedWrites(matchedSeqNo, deadlineNanos, promote);

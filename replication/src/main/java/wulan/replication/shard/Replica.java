@@ -9,9 +9,11 @@ import wulan.replication.group.StreamMessage.Append;
 import wulan.replication.group.StreamMessage.Header;
 import wulan.replication.group.StreamMessage.Reason;
 import wulan.replication.log.LogEntry;
+import wulan.replication.log.RequestTable;
 import wulan.replication.log.ShardLog;
 import wulan.replication.store.StoreApplier;
 import wulan.replication.store.StoreDriver;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.network.NodeAddress;
 
 /**
@@ -79,6 +81,9 @@ final class Replica {
     header = probe.header();
     highestSendTime = Math.max(highestSendTime, probe.sendTime());
     Reason refusal = matcher.matchLog(probe);
+    if (refusal == null && !restoreRequests(probe)) {
+      refusal = Reason.NEEDS_REQUESTS;
+    }
     if (refusal != null) {
       sendUnmatched(header, refusal);
       return;
@@ -136,6 +141,19 @@ final class Replica {
       ackScheduled = true;
       context.scheduler.executeTask(this::sendAck);
     }
+  }
+
+  /**
+   * Returns whether the request table is complete, so that this copy can verify every retry that
+   * the primary can once it is promoted. Requires that the log is a prefix of the primary's.
+   */
+  private boolean restoreRequests(StreamMessage.Probe probe) {
+    RequestTable requests = log.getRequests();
+    if (requests.needsSnapshot() && probe.requests() != null) {
+      requests.restoreSnapshot(probe.requests(), context.scheduler.getNanos());
+    }
+    return !requests.needsSnapshot()
+        || !Feature.REQUEST_TIMES.isEnabled(context.clusterView.getState().formatVersion());
   }
 
   /** Returns whether a message belongs to the matched session; asks for a probe if it is newer. */

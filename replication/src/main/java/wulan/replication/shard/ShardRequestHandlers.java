@@ -153,7 +153,7 @@ public final class ShardRequestHandlers {
           }
           call.responseBudget
               .closeAfterReply(context.dataLane, sender.address(), reply)
-              .onSuccess(new WriteResponse(outcomes));
+              .onSuccess(new WriteResponse(outcomes, call.latestRequestTime));
         });
   }
 

@@ -39,6 +39,9 @@ public final class PendingWrite {
   /** How many operations this attempt has added to the log. */
   int writtenCount;
 
+  /** The lowest sequence number of an operation of any attempt, or {@link Long#MAX_VALUE}. */
+  long firstSeqNo = Long.MAX_VALUE;
+
   /** The log has been searched for the operations of other attempts up to here. */
   long filteredSeqNo = -1;
 
@@ -105,7 +108,10 @@ public final class PendingWrite {
             request.attempt(),
             request.retry(),
             request.knownCommitPoint(),
-            List.of());
+            List.of(),
+            null,
+            null,
+            request.firstAttempt());
     return sourceBytes;
   }
 

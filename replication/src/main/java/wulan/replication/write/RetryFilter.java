@@ -12,6 +12,7 @@ import wulan.replication.log.RequestTable;
 import wulan.replication.log.ShardLog;
 import wulan.replication.log.UnwrittenItem;
 import wulan.replication.protocol.ShardFailures;
+import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Failure;
 import wulan.runtime.ShardId;
@@ -38,14 +39,15 @@ final class RetryFilter {
    * Fills in the results that the log has from other attempts. Returns null if the other items can
    * be executed, and otherwise the outcome of the attempt. Call it before each part of the attempt.
    */
-  WriteResponse.@Nullable Outcome filterAttempt(PendingWrite write, long nowNanos) {
+  WriteResponse.@Nullable Outcome filterAttempt(PendingWrite write) {
     long requestId = write.call.requestId;
     RequestTable requests = log.getRequests();
     List<RequestTable.Match> matches = requests.findMatches(requestId, write.filteredSeqNo);
+    write.call.latestRequestTime = Math.max(write.call.latestRequestTime, requests.getLatestTime());
     if (write.request.retry()
         && matches.size() < write.knownResults.length
         && !requests.coversRequest(
-            requestId, Math.max(write.request.knownCommitPoint(), write.filteredSeqNo))) {
+            requestId, write.request.getRequestTime(), computeSearchedSeqNo(write))) {
       if (write.writtenCount > 0) {
         return new WriteResponse.Unknown(
             ShardFailures.createUnknownOutcome(
@@ -53,14 +55,14 @@ final class RetryFilter {
       }
       // A failover can discard an uncommitted horizon, and assign its sequence number again.
       return requests.getHorizon() <= log.getCommitPoint()
-          ? new WriteResponse.RetryUnverified(
-              requests.getHorizon(), nowNanos - requests.getHorizonNanos())
+          ? new WriteResponse.RetryUnverified(requests.getHorizon(), 0)
           : new WriteResponse.Unknown(
               ShardFailures.createUnknownOutcome(
                   shardId, "the primary has more uncommitted operations than request IDs"));
     }
     write.filteredSeqNo = log.getLastSeqNo();
     for (RequestTable.Match match : matches) {
+      write.firstSeqNo = Math.min(write.firstSeqNo, match.seqNo());
       WriteItem item = write.request.items().get(match.itemIndex());
       write.knownResults[match.itemIndex()] =
           new WriteResult.Success(
@@ -80,6 +82,16 @@ final class RetryFilter {
       }
     }
     return null;
+  }
+
+  /** Returns a sequence number up to which {@code write} knows every operation of its request. */
+  private long computeSearchedSeqNo(PendingWrite write) {
+    WriteRequest.FirstAttempt first = write.request.firstAttempt();
+    return Math.max(
+        write.filteredSeqNo,
+        first == null
+            ? write.request.knownCommitPoint()
+            : log.getTerms().findEndBeforeTerm(first.primaryTerm(), log.getLastSeqNo()));
   }
 
   /**
@@ -115,7 +127,15 @@ final class RetryFilter {
       if (entryIndex < resolved.entries().size()
           && resolved.entries().get(entryIndex).itemIndex() == itemIndex) {
         LogEntry entry = resolved.entries().get(entryIndex++);
-        entries.add(unwritten == null ? entry : attachItems(entry, write, unwritten));
+        entries.add(
+            new LogEntry(
+                entry.operation(),
+                entry.requestId(),
+                itemIndex,
+                entry.existed(),
+                unwritten == null ? List.of() : listUnwrittenItems(write, unwritten),
+                write.request.getRequestTime()));
+        write.firstSeqNo = Math.min(write.firstSeqNo, entry.operation().seqNo());
         write.writtenCount++;
         write.filteredSeqNo = entry.operation().seqNo();
       }
@@ -125,7 +145,7 @@ final class RetryFilter {
     }
   }
 
-  private static LogEntry attachItems(LogEntry entry, PendingWrite write, List<Integer> indices) {
+  private static List<UnwrittenItem> listUnwrittenItems(PendingWrite write, List<Integer> indices) {
     List<UnwrittenItem> items = new ArrayList<>(indices.size());
     for (int itemIndex : indices) {
       switch (requireNonNull(write.knownResults[itemIndex])) {
@@ -138,8 +158,7 @@ final class RetryFilter {
         case WriteResult.Success _ -> {} // Another attempt has written the item since.
       }
     }
-    return new LogEntry(
-        entry.operation(), entry.requestId(), entry.itemIndex(), entry.existed(), items);
+    return items;
   }
 
   private static WriteResult toResult(UnwrittenItem item) {

@@ -34,6 +34,9 @@ public final class WriteCall {
   /** The part of the node's in-flight bytes that this call holds. Data loop only. */
   long inFlightBytes;
 
+  /** The highest request time in the logs of the call's shards. Data loop only. */
+  public long latestRequestTime;
+
   /** The shards of a paced call that are admitted and unanswered. Data loop only. */
   int queuedShardCount;
 

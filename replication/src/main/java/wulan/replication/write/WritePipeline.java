@@ -16,6 +16,7 @@ import wulan.replication.group.ReplicationGroup;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
 import wulan.replication.log.TermHistory;
+import wulan.replication.protocol.ResolvedAliases;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteResponse;
 import wulan.replication.shard.DiskMonitor;
@@ -67,6 +68,7 @@ public final class WritePipeline {
   private boolean resolving;
   private boolean awaitingCapacity;
   private boolean paused;
+  private boolean completingRequests;
 
   public WritePipeline(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
     this.context = context;
@@ -118,19 +120,31 @@ public final class WritePipeline {
     resolveNextBatch();
   }
 
-  /** A new cluster state can end the hold of a swap. */
+  /** Resumes the queued writes if the new state has ended {@link IndexSwap#holdsWrites}. */
   public void handleNewState() {
     resolveNextBatch();
   }
 
   /**
-   * Returns whether an unanswered write satisfies {@code condition}, and a copy without the request
-   * IDs up to {@code seqNo} could not verify its retry. A job's retry needs only its cursor.
+   * Returns whether an unanswered write satisfies {@code condition}, and a successor whose log was
+   * matched at {@code matchedSeqNo} might not verify its retry. A job's retry needs only its
+   * cursor.
    */
-  public boolean hasUnverifiableWrite(long seqNo, Predicate<PendingWrite> condition) {
+  public boolean hasUnverifiableWrite(long matchedSeqNo, Predicate<PendingWrite> condition) {
     return unansweredWrites.stream()
-        .filter(write -> write.jobId == 0 && write.request.knownCommitPoint() < seqNo)
+        .filter(write -> write.jobId == 0 && isNearEviction(write, matchedSeqNo))
         .anyMatch(condition);
+  }
+
+  /** Only a successor in format version 3 lacks the request IDs up to {@code matchedSeqNo}. */
+  private boolean isNearEviction(PendingWrite write, long matchedSeqNo) {
+    return (write.request.firstAttempt() == null && write.request.knownCommitPoint() < matchedSeqNo)
+        || log.getRequests().isNearEviction(write.firstSeqNo, context.scheduler.getNanos());
+  }
+
+  /** While set, a request runs all of its parts before the next one starts. */
+  public void setCompletingRequests(boolean newCompletingRequests) {
+    completingRequests = newCompletingRequests;
   }
 
   public boolean isDrained() {
@@ -373,12 +387,12 @@ public final class WritePipeline {
         refuseAsNotPrimary(write, "a later attempt of the request may have been executed");
         continue;
       }
-      WriteResponse.Outcome outcome = retryFilter.filterAttempt(write, nowNanos);
-      Failure swapRefusal = IndexSwap.findWriteRefusal(getLatestIndex(), write.jobId);
+      WriteResponse.Outcome outcome = retryFilter.filterAttempt(write);
+      Failure targetRefusal = findTargetRefusal(write);
       if (outcome != null) {
         completeWrite(write, outcome);
-      } else if (swapRefusal != null) {
-        failRemainingItems(write, swapRefusal);
+      } else if (targetRefusal != null) {
+        failRemainingItems(write, targetRefusal);
       } else if (block != null) {
         failRemainingItems(write, block);
       } else if (write.call.deadlineNanos <= nowNanos) {
@@ -391,6 +405,25 @@ public final class WritePipeline {
       }
     }
     return batch;
+  }
+
+  /** Returns why this index is not a target of {@code write} in the current state, or null. */
+  private @Nullable Failure findTargetRefusal(PendingWrite write) {
+    ResolvedAliases aliases = write.request.aliases();
+    Failure change =
+        aliases == null
+            ? null
+            : aliases.findChange(context.clusterView.getState(), group.shardId.index());
+    return change != null ? change : IndexSwap.findWriteRefusal(getLatestIndex(), write.jobId);
+  }
+
+  private boolean mayAppend(List<PendingWrite> batch) {
+    for (PendingWrite write : batch) {
+      if (findTargetRefusal(write) != null) {
+        return false;
+      }
+    }
+    return findWriteBlock() == null && !isHeld();
   }
 
   /** Returns whether the swap of a live reindex makes writes wait. */
@@ -438,7 +471,8 @@ public final class WritePipeline {
   }
 
   /**
-   * Appends the entries of a batch, unless a block or a hold has been applied since it was taken.
+   * Appends the entries of {@code batch}. If a block, a swap or an alias change has been applied
+   * since {@link #takeBatch}, its writes return to the queue instead, so that none follows a drain.
    */
   private void finishBatch(
       List<PendingWrite> batch,
@@ -450,7 +484,7 @@ public final class WritePipeline {
       return;
     }
     List<WriteResolver.Resolution> resolutions =
-        findWriteBlock() == null && !isHeld() ? result.resolutions() : List.of();
+        mayAppend(batch) ? result.resolutions() : List.of();
     batch
         .subList(resolutions.size(), batch.size())
         .reversed()
@@ -478,6 +512,8 @@ public final class WritePipeline {
             WulanException.createRejection(
                     "the request's [timeout] ended before this item was executed; send it again")
                 .getFailure());
+      } else if (completingRequests) {
+        getQueue(write).addFirst(write);
       } else {
         getQueue(write).addLast(write);
       }

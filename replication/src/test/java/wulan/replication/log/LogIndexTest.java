@@ -7,13 +7,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import wulan.engineapi.store.Operation;
 import wulan.replication.ReplicationOptions;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
 
 /** Compares the term history and the request table with a plain list of entries. */
 final class LogIndexTest {
@@ -46,6 +49,64 @@ final class LogIndexTest {
     }
     assertThat(entries.size() - 1 - index.requests.getHorizon())
         .isBetween((long) RequestTable.MIN_SIZE, 1300L);
+  }
+
+  /** Request times are random, and the table is sometimes replaced by a snapshot of itself. */
+  @Property(tries = 200)
+  void coversNoRequestWithAnEvictedOperation(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    LogIndex index = new LogIndex(8);
+    List<LogEntry> entries = new ArrayList<>();
+    int coveredCount = 0;
+    for (int step = 0; step < 300; step++) {
+      long requestTime = 1 + step + random.nextLong(20);
+      for (int item = random.nextInt(3); item >= 0; item--) {
+        Operation operation = createEntry(1, entries.size(), 0).operation();
+        entries.add(new LogEntry(operation, step, item, false, List.of(), requestTime));
+        index.addEntries(List.of(entries.getLast()), 0, 0);
+      }
+      if (random.nextInt(20) == 0) {
+        RequestTable.Snapshot snapshot = index.requests.createSnapshot();
+        entries.subList(Math.max(0, entries.size() - random.nextInt(12)), entries.size()).clear();
+        if (random.nextBoolean()) {
+          index.truncateAfter(entries.size() - 1L);
+        } else {
+          index.restartAt(entries.size());
+          index.requests.restoreSnapshot(snapshot, 0);
+        }
+      }
+
+      for (LogEntry entry : entries) {
+        if (index.requests.coversRequest(entry.requestId(), entry.requestTime(), -1)) {
+          assertThat(index.requests.findMatches(entry.requestId()))
+              .anyMatch(match -> match.seqNo() == entry.operation().seqNo());
+        }
+      }
+      coveredCount += index.requests.coversRequest(-1, step + 21, -1) ? 1 : 0;
+    }
+    assertThat(coveredCount).as("steps that cover a lost request with a later time").isEqualTo(300);
+  }
+
+  @Example
+  void replayedTimeBoundDoesNotCoverOperationsThatCanHaveBeenReplaced() {
+    List<Consumer<LogIndex>> replacements =
+        List.of(index -> index.truncateAfter(5), LogIndex::recordCorruption);
+    assertThat(coversLaterRequestAfterReplay(_ -> {}, 9)).isTrue();
+    assertThat(coversLaterRequestAfterReplay(_ -> {}, 10)).isFalse();
+    assertThat(replacements).noneMatch(change -> coversLaterRequestAfterReplay(change, 9));
+  }
+
+  /** Replays a summary up to sequence number 9 and {@code change}, and attaches a commit. */
+  private static boolean coversLaterRequestAfterReplay(
+      Consumer<LogIndex> change, long commitSeqNo) {
+    LogIndex index = new LogIndex(8);
+    index.replayTimeBound(
+        new WalRecord.Summary(
+            new ShardId(new IndexUuid(1), 0), 9, 9, false, 1, new RequestTable.TimeBound(0, 100)));
+    change.accept(index);
+    index.attachCommit(commitSeqNo, TermHistory.EMPTY.extendHistory(1, 0));
+    assertThat(index.requests.coversRequest(1, 100, -1)).isFalse();
+    return index.requests.coversRequest(1, 101, -1);
   }
 
   @Property(tries = 10)

@@ -5,7 +5,9 @@ import java.io.IOException;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteResult;
+import wulan.rest.http.FailureWriter;
 import wulan.rest.http.RawJson;
+import wulan.runtime.Failure;
 
 /** Writes the outcome of a write, as a response or as a bulk item. */
 final class WriteResponses {
@@ -52,13 +54,33 @@ final class WriteResponses {
     generator.writeEndObject();
     writeSequenceNumber(generator, success.seqNo(), success.primaryTerm());
     if (success.source() != null) {
-      generator.writeObjectFieldStart("get");
-      writeSequenceNumber(generator, success.seqNo(), success.primaryTerm());
-      generator.writeBooleanField("found", true);
-      generator.writeFieldName("_source");
-      RawJson.writeValue(generator, success.source());
-      generator.writeEndObject();
+      writeGet(
+          generator,
+          new WriteOutcome.CurrentDocument(
+              success.seqNo(), success.primaryTerm(), success.source()));
+    } else if (outcome.substitute() != null) {
+      writeGet(generator, outcome.substitute());
     }
+  }
+
+  private static void writeGet(JsonGenerator generator, WriteOutcome.SourceSubstitute content)
+      throws IOException {
+    generator.writeObjectFieldStart("get");
+    switch (content) {
+      case WriteOutcome.CurrentDocument(long seqNo, long primaryTerm, byte[] source) -> {
+        writeSequenceNumber(generator, seqNo, primaryTerm);
+        generator.writeBooleanField("found", true);
+        generator.writeFieldName("_source");
+        RawJson.writeValue(generator, source);
+      }
+      case WriteOutcome.DeletedDocument _ -> generator.writeBooleanField("found", false);
+      case WriteOutcome.UnreadableDocument(Failure failure) -> {
+        generator.writeBooleanField("found", false);
+        generator.writeFieldName("error");
+        FailureWriter.writeFailure(generator, failure);
+      }
+    }
+    generator.writeEndObject();
   }
 
   static void writeSequenceNumber(JsonGenerator generator, long seqNo, long primaryTerm)

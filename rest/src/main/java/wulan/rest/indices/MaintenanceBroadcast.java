@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.replication.protocol.MaintenanceResponse;
@@ -25,8 +26,8 @@ import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
 import wulan.state.shard.ShardCopy;
@@ -34,7 +35,8 @@ import wulan.state.shard.ShardRouting;
 
 /**
  * Runs one maintenance action on every shard of some indices, with one request for each node, and
- * follows failovers. A shard without a primary counts as failed. Data loop only.
+ * follows failovers. A shard without a primary counts as failed. If an index is removed meanwhile,
+ * the action starts again on the indices that the request then names. Data loop only.
  */
 final class MaintenanceBroadcast {
   private static final long RETRY_INTERVAL_NANOS = Nanos.ofMillis(50);
@@ -62,27 +64,40 @@ final class MaintenanceBroadcast {
   private final AdminContext context;
   private final MaintenanceHandler.Plan plan;
   private final Callback<RestResponse> callback;
+  private final Function<ClusterState, List<IndexState>> resolveIndices;
   private final boolean refresh;
   private final long deadlineNanos;
   private final List<Task> waitingTasks = new ArrayList<>();
   private final Map<NodeInfo, Call> callsByNode = new LinkedHashMap<>();
   private final List<Map.Entry<CopyView, Failure>> failures = new ArrayList<>();
   private final Set<Map.Entry<ShardId, NodeId>> assignedCopies = new HashSet<>();
+  private List<IndexState> indices = List.of();
   private @Nullable Cancellable retryTimer;
   private int totalCount;
   private int successfulCount;
   private int failedCount;
 
   MaintenanceBroadcast(
-      AdminContext context, MaintenanceHandler.Plan plan, Callback<RestResponse> callback) {
+      AdminContext context,
+      MaintenanceHandler.Plan plan,
+      Function<ClusterState, List<IndexState>> resolveIndices,
+      long deadlineNanos,
+      Callback<RestResponse> callback) {
+    this.resolveIndices = resolveIndices;
     this.context = context;
     this.plan = plan;
     this.callback = callback;
     refresh = plan.action() instanceof MaintenanceRequest.Refresh;
-    deadlineNanos = context.getScheduler().getNanos() + plan.timeoutNanos();
+    this.deadlineNanos = deadlineNanos;
   }
 
-  void startBroadcast(ClusterState state, List<IndexState> indices) {
+  void startBroadcast(ClusterState state) {
+    try {
+      indices = resolveIndices.apply(state);
+    } catch (WulanException failure) {
+      callback.onFailure(failure);
+      return;
+    }
     for (CopyView view : CopyView.listCopies(state, indices)) {
       if (view.primary() || !plan.primaryOnly()) {
         totalCount++;
@@ -101,15 +116,19 @@ final class MaintenanceBroadcast {
 
   private void sendTasks() {
     ClusterState state = context.clusterView().getState();
+    if (indices.stream().anyMatch(index -> state.getIndex(index.metadata().uuid()) == null)) {
+      callsByNode.values().forEach(call -> call.handle().cancelTask());
+      new MaintenanceBroadcast(context, plan, resolveIndices, deadlineNanos, callback)
+          .startBroadcast(state);
+      return;
+    }
     cancelObsoleteCalls(state);
     Map<NodeInfo, List<Task>> tasksByNode = new LinkedHashMap<>();
     List<Task> tasks = List.copyOf(waitingTasks);
     waitingTasks.clear();
     for (Task task : tasks) {
       NodeInfo node = findNode(state, task);
-      if (state.getIndex(task.view.index().uuid()) == null) {
-        failTask(task, IndexResolver.createIndexNotFound(task.view.index().name()).getFailure());
-      } else if (node == null) {
+      if (node == null) {
         // A lost replica counts like one that was inactive from the start.
         if (task.view.primary()) {
           retryTask(

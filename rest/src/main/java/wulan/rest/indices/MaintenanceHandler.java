@@ -26,8 +26,13 @@ public record MaintenanceHandler(AdminContext context, Function<RestRequest, Pla
     return context.prepareAction(
         request,
         (state, callback) ->
-            new MaintenanceBroadcast(context, plan, callback)
-                .startBroadcast(state, resolveIndices.apply(state)));
+            new MaintenanceBroadcast(
+                    context,
+                    plan,
+                    resolveIndices,
+                    context.getScheduler().getNanos() + plan.timeoutNanos(),
+                    callback)
+                .startBroadcast(state));
   }
 
   public static Plan planFlush(RestRequest request) {

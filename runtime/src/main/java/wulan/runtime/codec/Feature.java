@@ -14,6 +14,12 @@ public enum Feature {
   SINGLE_USE_FIRST_SCROLL_ID(4),
   /** The state records the version at which each alias last changed. */
   ALIAS_VERSIONS(3),
+
+  /**
+   * A write names its request time, and a recovered copy receives the request table. Before, each
+   * write first asks its primary for a commit point.
+   */
+  REQUEST_TIMES(4),
   ;
 
   private final int firstVersion;

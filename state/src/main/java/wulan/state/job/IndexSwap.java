@@ -7,6 +7,7 @@ import wulan.state.ClusterState;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
+import wulan.state.index.Rerouting;
 
 /**
  * The part that an index has in a live reindex.
@@ -80,24 +81,10 @@ public record IndexSwap(long jobId, Phase phase, long version, long minPrimaryTe
               + index.name()
               + "] is the destination of a live reindex, and takes writes once it has the alias");
     } else if (swap.phase == Phase.REPLACED && jobId == 0 && IndexBlock.WRITE.isSet(index)) {
-      return swap.createReplacedFailure(index);
+      // A request in format version 3 names no aliases, so only this refusal reroutes it.
+      return Rerouting.createFailure(
+          "a live reindex has replaced index [" + index.name() + "]", swap.version);
     }
     return null;
-  }
-
-  /** Returns the failure after which a coordinator applies {@link #version} and routes again. */
-  public Failure createReplacedFailure(IndexMetadata index) {
-    return new Failure(
-            503,
-            JobRequest.INDEX_REPLACED,
-            "a live reindex has replaced index [" + index.name() + "]; nothing was written")
-        .withDetail("state_version", Long.toString(version));
-  }
-
-  /** Returns the version in a failure of {@link #createReplacedFailure}, or -1 for any other. */
-  public static long findReplacedVersion(Failure failure) {
-    return failure.type().equals(JobRequest.INDEX_REPLACED)
-        ? Long.parseLong(failure.details().getOrDefault("state_version", "-1"))
-        : -1;
   }
 }

@@ -1,0 +1,55 @@
+# Request times replace the request for a commit point
+
+## Problem
+
+A primary may execute a retry only if it has forgotten no operation of that request. In 0.3.0 the coordinator proved that with a commit point from before its first attempt, and
+asked for one if it had none from the last 10 s. With 400 coordinators and 12,000 shards, a coordinator writes to a shard every 80 s, so at least 72% of the writes at the peak
+took an extra round trip. Four nodes never show that.
+
+## Options
+
+These were decided by reasoning, apart from the message counts below.
+
+| option | verdict |
+|---|---|
+| Keep commit points for ever, and the evicted IDs for hours | Each of the 4.8 million pairs still asks once, and again after each restart. |
+| Compare two monotonic clocks, as 0.2.0 did | A suspended machine applies a retry twice. The order of writes must need no clock. |
+| A counter for each coordinator, and the highest evicted one for each | No clock at all. But each copy stores and sends a map of all processes, and needs a second bound for when that overflows. |
+| A time in the high bits of the request ID | 32 random bits in each second collide about once in 3 hours on a shard with 1,000 requests/s. |
+| A time with each operation, and the highest forgotten one | Chosen. One number describes everything that a copy has forgotten. |
+
+## Design
+
+Each operation stores the time that its coordinator gave the request. A retry is executed only if its time is above that of every forgotten operation. An operation of the request
+has exactly that time, so **the rule is safe for any clocks**: it only compares numbers that the log holds. Clocks decide how often a retry can be verified.
+
+| difficulty | solution | counterexample in `RequestTimeTest` |
+|---|---|---|
+| Times are not ordered in the log. | The table keeps the running maximum, and not the last value. | `refusesTheRetryOfAForgottenRequestWhateverTheOtherClocksShow` |
+| A restarted copy lacks the released operations. | Each WAL checkpoint stores the maximum. A truncation or a corrupt range after it limits what it covers. | `restartedCopiesKnowTheRequestTimesOfReleasedOperations` |
+| A copy that has recovered from a store has no operations. | It accepts a session only with the primary's request table. | `copyThatHasRecoveredFromAStoreRecognizesAnEarlierRequest` |
+| After a restore, no copy knows the earlier times. | A retry also names its first term, before which it has no operation. | `executesARetryWithAnEarlyTimeIfItsFirstTermBeganAfterEveryForgottenRequest` |
+| One wall clock that is a day ahead would make all other retries unverifiable for a day. | Each response has the shard's maximum, and the coordinator's `RequestClock` adopts it. | `RetryScenarioTest.lostWriteIsRetriedAfterTheTableHasForgottenOtherRequests` |
+
+The table travels in the probe that starts a session, on the copy's request. So it needs no timeout or retry of its own, and no copy is in sync without it.
+That ends the unknown outcomes of a primary that fails just after its successor has recovered.
+
+A request with more operations than the table holds can never be verified, in 0.3.0 either. A hand-over now waits for such a request, and meanwhile runs one request at a time,
+because interleaved imports would postpone it for ever (`RetryScenarioTest.handOverDuringLargeImportsLeavesNoUnknownOutcome`).
+
+## Gain
+
+`WriteMessageCountTest` counts every message of a write from a node without the shard.
+
+| copies | 0.3.0, without a recent commit point | now |
+|---|---|---|
+| 2 | 6 messages, 3 round trips | 4 messages, 2 round trips |
+| 3 | 12 messages, 4 round trips | 10 messages, 3 round trips |
+
+## Cost
+
+- About 8 bytes for each operation in the WAL, on the wire and in the request table.
+- A session after a recovery takes one more round trip, with up to about 2 MB.
+- A coordinator whose wall clock is over 60 s behind the others can get an unknown outcome for a write that is lost before its first response from any primary.
+- Primaries of 0.3.0 know only commit points. So until the upgrade is finalized, every write asks for one; the cache is deleted. That path, and the hand-over's wait for older commit
+  points, can go when format version 3 is no longer sent.

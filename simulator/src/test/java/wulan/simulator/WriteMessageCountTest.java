@@ -1,0 +1,103 @@
+package wulan.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import wulan.api.document.WriteOptions;
+import wulan.api.write.WriteItem;
+import wulan.runtime.Json;
+import wulan.runtime.Nanos;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.simulator.fault.MessageKinds;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
+
+/** Counts every message that a write adds to those of an idle cluster. */
+class WriteMessageCountTest {
+  private final CheckedCluster checked =
+      new CheckedCluster(new Simulation(1), ClusterShape.createShape(3, 1));
+  private final Simulation simulation = checked.simulation;
+  private final List<String> sentKinds = new ArrayList<>();
+  private final List<IndexMetadata> indices = new ArrayList<>();
+
+  @Test
+  void writeWithOneReplicaTakesFourMessages() {
+    createIndex(1);
+
+    assertEachWriteSends("WriteRequest", "Append", "Ack", "WriteResponse");
+  }
+
+  /** Each replica learns of the other's fsync in a second round trip. */
+  @Test
+  void writeWithTwoReplicasTakesTenMessages() {
+    createIndex(2);
+
+    assertEachWriteSends(
+        "WriteRequest",
+        "Append",
+        "Append",
+        "Ack",
+        "Ack",
+        "Append",
+        "Append",
+        "Ack",
+        "Ack",
+        "WriteResponse");
+  }
+
+  /** The first write of each node to the shard, and one after a minute, cost as much as any. */
+  private void assertEachWriteSends(String... expectedKinds) {
+    for (long idleNanos : List.of(Nanos.ofSeconds(1), Nanos.ofSeconds(60))) {
+      for (SimulatedNode coordinator : checked.cluster.listMasters()) {
+        sentKinds.clear();
+        simulation.runFor(idleNanos);
+        Set<String> idleKinds = new HashSet<>(sentKinds);
+        assertThat(idleKinds).doesNotContain(expectedKinds);
+        sentKinds.clear();
+
+        sendWrite(coordinator.getProcess());
+        simulation.runFor(Nanos.ofMillis(500));
+
+        assertThat(sentKinds)
+            .filteredOn(kind -> !idleKinds.contains(kind))
+            .containsExactlyInAnyOrder(expectedKinds);
+      }
+    }
+  }
+
+  private void sendWrite(NodeProcess process) {
+    byte[] source = Json.toBytes(Json.createObject().put("flag", 1));
+    checked.documents.sendItems(
+        process,
+        indices.getFirst(),
+        List.of(
+            new WriteItem("listing", null, new WriteItem.Index(source), WriteItem.Condition.NONE)),
+        WriteOptions.DEFAULT);
+  }
+
+  private void createIndex(int replicaCount) {
+    checked.supervisor.superviseNodes();
+    checked.waitUntilGreen(_ -> true);
+    checked.admin.createIndex(
+        checked.cluster.listMasters().getFirst().getProcess(),
+        checked.admin.describeIndex("listings", 1, replicaCount, Settings.EMPTY),
+        indices::add);
+    checked.waitUntilGreen(_ -> true);
+    simulation.runFor(Nanos.ofSeconds(10));
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              String kind = MessageKinds.computeKind(message);
+              sentKinds.add(kind.contains(".replication.") ? kind.replaceAll(".*[.$]", "") : kind);
+              return true;
+            });
+  }
+}
