@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.field.Numbers;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;

@@ -10,9 +10,12 @@ import org.apache.lucene.search.SortedNumericSortField;
 import org.apache.lucene.search.SortedSetSelector;
 import org.apache.lucene.search.SortedSetSortField;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.field.FieldHandler;
+import wulan.engine.field.NumberEncoding;
 import wulan.runtime.WulanException;
 import wulan.state.index.IndexSettings;
 import wulan.state.mapping.FieldMapping;
+import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
 import wulan.state.settings.Setting;
 import wulan.state.settings.Settings;
@@ -62,43 +65,23 @@ final class IndexSorts {
     }
     SortedNumericSelector.Type selector =
         useMaximum ? SortedNumericSelector.Type.MAX : SortedNumericSelector.Type.MIN;
-    return switch (field.type()) {
-      case KEYWORD, IP ->
-          new SortedSetSortField(
-              field.path(),
-              descending,
-              useMaximum ? SortedSetSelector.Type.MAX : SortedSetSelector.Type.MIN,
-              missingIsHighest ? SortField.STRING_LAST : SortField.STRING_FIRST);
-      case INTEGER, SHORT, BYTE ->
-          new SortedNumericSortField(
-              field.path(),
-              SortField.Type.INT,
-              descending,
-              selector,
-              missingIsHighest ? Integer.MAX_VALUE : Integer.MIN_VALUE);
-      case FLOAT, HALF_FLOAT ->
-          new SortedNumericSortField(
-              field.path(),
-              SortField.Type.FLOAT,
-              descending,
-              selector,
-              missingIsHighest ? Float.POSITIVE_INFINITY : Float.NEGATIVE_INFINITY);
-      case DOUBLE ->
-          new SortedNumericSortField(
-              field.path(),
-              SortField.Type.DOUBLE,
-              descending,
-              selector,
-              missingIsHighest ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY);
-      case LONG, BOOLEAN, DATE ->
-          new SortedNumericSortField(
-              field.path(),
-              SortField.Type.LONG,
-              descending,
-              selector,
-              missingIsHighest ? Long.MAX_VALUE : Long.MIN_VALUE);
-      case TEXT, BINARY, GEO_POINT, OBJECT, NESTED, ALIAS -> throw createMissingDocValues(field);
-    };
+    NumberEncoding encoding = FieldHandler.getHandler(field.type()).findEncoding();
+    if (field.type().hasTermValues() && field.type() != FieldType.TEXT) {
+      return new SortedSetSortField(
+          field.path(),
+          descending,
+          useMaximum ? SortedSetSelector.Type.MAX : SortedSetSelector.Type.MIN,
+          missingIsHighest ? SortField.STRING_LAST : SortField.STRING_FIRST);
+    } else if (encoding == null) {
+      throw createMissingDocValues(field);
+    }
+    // Sortable longs compare as the numbers that they stand for.
+    return new SortedNumericSortField(
+        field.path(),
+        SortField.Type.LONG,
+        descending,
+        selector,
+        encoding.toKey(missingIsHighest ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY));
   }
 
   private static WulanException createMissingDocValues(FieldMapping field) {

@@ -24,36 +24,23 @@ record IndexedValues(SchemaField root) implements ValueSelector {
       }
       field = child;
     }
-    return switch (field.getType()) {
-      case OBJECT, NESTED ->
-          field.enabled
-              && (firstByte == '"'
-                  || field.getType() == FieldType.NESTED
-                  || !field.properties.isEmpty()
-                  || field.getMapping().isAddedLater()
-                  || !ignoresUnmappedMembers(field));
-      case TEXT, KEYWORD, BINARY ->
-          field.isIndexed()
-              || mayBeRefused(field, firstByte)
-              || field.hasDocValues()
-              || field.listedInFieldNames
-              || field.ignoreAbove != Integer.MAX_VALUE
-              || !field.multiFields.isEmpty()
-              || !field.copyToPaths.isEmpty();
-      case LONG,
-          INTEGER,
-          SHORT,
-          BYTE,
-          DOUBLE,
-          FLOAT,
-          HALF_FLOAT,
-          BOOLEAN,
-          DATE,
-          IP,
-          GEO_POINT,
-          ALIAS ->
-          true;
-    };
+    FieldType type = field.getType();
+    if (type.isContainer()) {
+      return field.enabled
+          && (firstByte == '"'
+              || type == FieldType.NESTED
+              || !field.properties.isEmpty()
+              || field.getMapping().isAddedLater()
+              || !ignoresUnmappedMembers(field));
+    }
+    return !(type.isString() || type == FieldType.BINARY)
+        || field.isIndexed()
+        || mayBeRefused(field, firstByte)
+        || field.hasDocValues()
+        || field.listedInFieldNames
+        || field.ignoreAbove != Integer.MAX_VALUE
+        || !field.multiFields.isEmpty()
+        || !field.copyToPaths.isEmpty();
   }
 
   /** Returns whether a stored value of a leaf field can be one that is skipped as malformed. */

@@ -1,13 +1,11 @@
 package wulan.engine.document;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.lucene.document.InetAddressPoint;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -15,10 +13,11 @@ import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.analysis.NamedAnalyzer;
+import wulan.engine.field.FieldHandler;
+import wulan.engine.field.NumberEncoding;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.index.IndexSettings;
@@ -29,15 +28,16 @@ import wulan.state.mapping.MappingErrors;
 import wulan.state.settings.Settings;
 
 /**
- * A field or object of an {@link IndexSchema}, with the conversions between its values and their
- * indexed forms. Immutable once the schema is built.
+ * A field or object of an {@link IndexSchema}. Its {@link FieldHandler} converts its values.
+ * Immutable once the schema is built.
  *
  * <p>Numbers, dates and booleans have sorted numeric doc values that hold a <em>sortable long</em>:
- * the value itself, or Lucene's sortable bits of a float or double. A boolean also has the term T
- * or F.
+ * the value itself, or Lucene's sortable bits of a float or double.
  */
 public final class SchemaField {
   private final FieldMapping mapping;
+  private final FieldHandler handler;
+  private final NumberEncoding encoding;
   private final @Nullable String nestedPath;
   private final NamedAnalyzer indexAnalyzer;
   private final NamedAnalyzer searchAnalyzer;
@@ -62,10 +62,9 @@ public final class SchemaField {
   final boolean normalized;
   final boolean listedInFieldNames;
   final int ignoreAbove;
-  final int analysisVersion;
+  private final int analysisVersion;
   final IndexAnalyzers analyzers;
 
-  /** That of a {@code scaled_float}, or 0. */
   private final double scalingFactor;
 
   final @Nullable JsonNode nullValue;
@@ -78,6 +77,8 @@ public final class SchemaField {
       Settings settings,
       IndexAnalyzers analyzers) {
     this.mapping = mapping;
+    handler = FieldHandler.getHandler(mapping.type());
+    encoding = Objects.requireNonNullElse(handler.findEncoding(), NumberEncoding.LONG);
     nestedPath =
         parent == null
             ? null
@@ -97,7 +98,7 @@ public final class SchemaField {
     ignoreMalformed =
         mapping.getBoolean(
             "ignore_malformed",
-            IndexSettings.IGNORE_MALFORMED.getValue(settings) && canIgnoreMalformed(getType()));
+            IndexSettings.IGNORE_MALFORMED.getValue(settings) && handler.canIgnoreMalformed());
     ignoresObjects =
         mapping.getBoolean("ignore_malformed", IndexSettings.IGNORE_MALFORMED.getValue(settings));
     ignoreAbove = mapping.getInt("ignore_above", Integer.MAX_VALUE);
@@ -151,13 +152,6 @@ public final class SchemaField {
     postingsType.freeze();
   }
 
-  private static boolean canIgnoreMalformed(FieldType type) {
-    return switch (type.getFamily()) {
-      case INTEGRAL, FLOATING_POINT, BOOLEAN, DATE, IP, BINARY, GEO_POINT -> true;
-      case STRING, CONTAINER, ALIAS -> false;
-    };
-  }
-
   private NamedAnalyzer selectAnalyzer(
       IndexAnalyzers analyzers,
       String parameter,
@@ -188,6 +182,31 @@ public final class SchemaField {
 
   public FieldType getType() {
     return mapping.type();
+  }
+
+  public FieldHandler getHandler() {
+    return handler;
+  }
+
+  public boolean isCoerced() {
+    return coerce;
+  }
+
+  public boolean ignoresMalformed() {
+    return ignoreMalformed;
+  }
+
+  public boolean isNormalized() {
+    return normalized;
+  }
+
+  /** Returns the factor of a {@code scaled_float}, or 0. */
+  public double getScalingFactor() {
+    return scalingFactor;
+  }
+
+  public int getAnalysisVersion() {
+    return analysisVersion;
   }
 
   public FieldMapping getMapping() {
@@ -256,122 +275,19 @@ public final class SchemaField {
     return positionIncrementGap;
   }
 
-  /**
-   * Returns the term of a text (unanalyzed), keyword (normalized), boolean or ip value; else a 400.
-   */
+  /** See {@link FieldHandler#toTerm}. */
   public BytesRef toTerm(String text) {
-    return switch (getType().getFamily()) {
-      case BOOLEAN -> new BytesRef(toSortableLong(text) == 1 ? "T" : "F");
-      case IP -> encodeAddress(text);
-      case STRING, INTEGRAL, FLOATING_POINT, DATE, BINARY, GEO_POINT, CONTAINER, ALIAS ->
-          normalized ? indexAnalyzer.normalizeText(text) : new BytesRef(text);
-    };
+    return handler.toTerm(this, text);
   }
 
-  /**
-   * Returns the sortable long of a number, date or boolean, as it would be indexed: the fraction of
-   * an integer is dropped. A malformed or out-of-range value is a 400.
-   */
+  /** See {@link FieldHandler#toSortableLong}. */
   public long toSortableLong(String text) {
-    return switch (getType().getFamily()) {
-      case DATE -> dateFormat.parseMillis(text);
-      case BOOLEAN -> parseBoolean(text);
-      case INTEGRAL, FLOATING_POINT ->
-          applyScaling(Numbers.parseSortableLong(getType(), text, true));
-      case STRING, IP, BINARY, GEO_POINT, CONTAINER, ALIAS ->
-          throw WulanException.createIllegalArgument(
-              "field [" + getPath() + "] of type [" + getType().getTypeName() + "] has no numbers");
-    };
+    return handler.toSortableLong(this, text);
   }
 
-  /** As {@link #toSortableLong} for a floating-point field, but an overflow gives an infinity. */
-  public long toSortableBound(String text) {
-    double rounded = Numbers.parseFloatingPoint(getType(), text);
-    return Double.isInfinite(rounded)
-        ? Numbers.toSortableBits(getType(), rounded)
-        : toSortableLong(text);
-  }
-
-  long applyScaling(long sortableLong) {
-    return scalingFactor == 0
-        ? sortableLong
-        : NumericUtils.doubleToSortableLong(
-            (double) Math.round(toDouble(sortableLong) * scalingFactor) / scalingFactor);
-  }
-
-  /** Returns the number that a sortable long stands for. */
+  /** Returns the number that a sortable long stands for. Any other doc value stands for itself. */
   public double toDouble(long sortableLong) {
-    return switch (getType()) {
-      case DOUBLE -> NumericUtils.sortableLongToDouble(sortableLong);
-      case FLOAT, HALF_FLOAT -> NumericUtils.sortableIntToFloat((int) sortableLong);
-      case LONG, INTEGER, SHORT, BYTE, BOOLEAN, DATE -> (double) sortableLong;
-      // An aggregation that only counts values also converts term IDs and encoded points.
-      case TEXT, KEYWORD, IP, GEO_POINT -> (double) sortableLong;
-      case BINARY, OBJECT, NESTED, ALIAS -> throw createTypeMismatch("doc values");
-    };
-  }
-
-  /** Returns a sortable long as a response shows it: a Long, Double, Boolean or formatted date. */
-  public Object formatValue(long sortableLong) {
-    return switch (getType().getFamily()) {
-      case DATE -> dateFormat.formatMillis(sortableLong);
-      case BOOLEAN -> sortableLong != 0;
-      case FLOATING_POINT -> toDouble(sortableLong);
-      case INTEGRAL, GEO_POINT -> sortableLong;
-      case STRING, IP, BINARY, CONTAINER, ALIAS -> throw createTypeMismatch("numbers");
-    };
-  }
-
-  /** Returns a keyword's or ip's doc value as a response shows it. */
-  public String formatValue(BytesRef term) {
-    return getType() == FieldType.IP
-        ? formatAddress(InetAddressPoint.decode(BytesRef.deepCopyOf(term).bytes))
-        : term.utf8ToString();
-  }
-
-  public static BytesRef encodeAddress(String text) {
-    return new BytesRef(InetAddressPoint.encode(parseAddress(text)));
-  }
-
-  /** Returns the sortable long of {@code true} or {@code false}. */
-  public static long parseBoolean(String text) {
-    return switch (text) {
-      case "true" -> 1;
-      case "false" -> 0;
-      default ->
-          throw WulanException.createIllegalArgument(
-              "Failed to parse value [" + text + "] as only [true] or [false] are allowed.");
-    };
-  }
-
-  private static InetAddress parseAddress(String text) {
-    try {
-      InetAddress address = InetAddress.ofLiteral(text);
-      // The JDK also accepts the abbreviated IPv4 forms, such as 1.2.3 and 127.
-      if (text.contains(":")
-          ? !text.startsWith("[") && !text.contains("%")
-          : address.getHostAddress().equals(text)) {
-        return address;
-      }
-    } catch (IllegalArgumentException _) {
-      // Reported below.
-    }
-    throw WulanException.createIllegalArgument("'" + text + "' is not an IP string literal.");
-  }
-
-  /** Returns the form of RFC 5952, in which the first longest run of zero groups is {@code ::}. */
-  private static String formatAddress(InetAddress address) {
-    String delimited = ":" + address.getHostAddress() + ":";
-    for (int groupCount = 8; groupCount >= 2; groupCount--) {
-      int start = delimited.indexOf(":0".repeat(groupCount) + ":");
-      if (start >= 0) {
-        int end = start + 2 * groupCount;
-        return delimited.substring(Math.min(1, start), start)
-            + "::"
-            + delimited.substring(end + 1, Math.max(end + 1, delimited.length() - 1));
-      }
-    }
-    return address.getHostAddress();
+    return encoding.toDouble(sortableLong);
   }
 
   /** Returns a query for the documents that have a value in this leaf field. */

@@ -16,7 +16,6 @@ import wulan.runtime.regex.StepBudget;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexValidator;
-import wulan.state.mapping.FieldType;
 import wulan.state.mapping.MappingErrors;
 
 /** Refuses index metadata whose mapping, analysis or index sort cannot be compiled. Thread-safe. */
@@ -91,10 +90,12 @@ public final class SchemaValidator implements IndexValidator {
   }
 
   private static void checkField(SchemaField field) {
-    if (field.getType() == FieldType.GEO_POINT
+    if (field.getHandler().isStructured()
         && !(field.multiFields.isEmpty() && field.copyToPaths.isEmpty())) {
       throw MappingErrors.createParsingError(
-          "[fields] and [copy_to] are not supported on the geo_point field ["
+          "[fields] and [copy_to] are not supported on the "
+              + field.getType().getTypeName()
+              + " field ["
               + field.getPath()
               + "]");
     }

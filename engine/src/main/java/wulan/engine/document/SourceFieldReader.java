@@ -2,21 +2,15 @@ package wulan.engine.document;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.BooleanNode;
-import com.fasterxml.jackson.databind.node.DoubleNode;
-import com.fasterxml.jackson.databind.node.FloatNode;
-import com.fasterxml.jackson.databind.node.LongNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourcePaths;
+import wulan.engine.field.FieldHandler;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
-import wulan.state.mapping.GeoPoint;
 
 /** Reads one field of the search option {@code fields} from sources, as the mapping parses it. */
 public final class SourceFieldReader {
@@ -53,7 +47,7 @@ public final class SourceFieldReader {
           SourcePaths.findValues(
               source,
               path,
-              array -> field.getType() == FieldType.GEO_POINT && array.path(0).isNumber())) {
+              array -> field.getHandler().isStructured() && array.path(0).isNumber())) {
         boolean emptyNumber =
             field.getType().isNumeric() && field.coerce && "".equals(value.textValue());
         JsonNode effectiveValue = value.isNull() || emptyNumber ? field.nullValue : value;
@@ -74,41 +68,13 @@ public final class SourceFieldReader {
 
   /** Throws a 400 for a value that was not indexed. */
   private JsonNode convertValue(JsonNode value) {
-    // A date such as 1700000000.5 would otherwise be printed with an exponent.
-    String text =
-        field.getType() == FieldType.DATE
-                && value.isDouble()
-                && Double.isFinite(value.doubleValue())
-            ? value.decimalValue().toPlainString()
-            : value.asText();
-    if (value.isContainerNode() && field.getType() != FieldType.GEO_POINT) {
+    FieldHandler handler = field.getHandler();
+    if (value.isContainerNode() && !handler.isStructured()) {
       throw WulanException.createIllegalArgument("expected a value, but found an object");
     }
-    return switch (field.getType()) {
-      case TEXT, BINARY -> TextNode.valueOf(text);
-      case KEYWORD, IP ->
-          TextNode.valueOf(
-              field.formatValue(StepBudget.runInStoredScope(textOrigin, () -> field.toTerm(text))));
-      case DATE -> TextNode.valueOf(dateFormat.formatMillis(field.toSortableLong(text)));
-      case BOOLEAN -> BooleanNode.valueOf(!text.isEmpty() && field.toSortableLong(text) == 1);
-      case LONG, INTEGER, SHORT, BYTE -> {
-        if (field.ignoreMalformed && value.isTextual() && Numbers.hasDigitGroups(text)) {
-          throw Numbers.createAmbiguityError(text);
-        }
-        yield LongNode.valueOf(Numbers.parseSortableLong(field.getType(), text, field.coerce));
-      }
-      case FLOAT, HALF_FLOAT -> {
-        field.toSortableLong(text); // Refuses the values that were not indexed.
-        yield FloatNode.valueOf(Float.parseFloat(text));
-      }
-      case DOUBLE -> DoubleNode.valueOf(field.toDouble(field.toSortableLong(text)));
-      case GEO_POINT -> {
-        GeoPoint point = GeoPoint.parsePoint(value);
-        ObjectNode json = Json.createObject().put("type", "Point");
-        json.putArray("coordinates").add(point.lon()).add(point.lat());
-        yield json;
-      }
-      case OBJECT, NESTED, ALIAS -> throw field.createTypeMismatch("a value");
-    };
+    return field.normalized
+        ? StepBudget.runInStoredScope(
+            textOrigin, () -> handler.readSourceValue(field, value, dateFormat))
+        : handler.readSourceValue(field, value, dateFormat);
   }
 }

@@ -18,7 +18,7 @@ import wulan.state.mapping.MappingErrors;
  * Reads sources. A source is returned to clients byte for byte, inside responses, so it must be one
  * object of standard JSON in UTF-8: no comments, byte order mark or trailing content.
  */
-final class SourceJson {
+public final class SourceJson {
   private static final ObjectReader READER =
       Json.MAPPER.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
@@ -107,7 +107,7 @@ final class SourceJson {
   }
 
   /** Reads the value that starts at the current token. */
-  static JsonNode readTree(JsonParser parser) throws IOException {
+  public static JsonNode readTree(JsonParser parser) throws IOException {
     return READER.readTree(parser);
   }
 }

@@ -253,7 +253,7 @@ final class SourceParser {
 
   private void parseField(SchemaField field, Scope scope) throws IOException {
     JsonToken token = parser.currentToken();
-    if (token == JsonToken.START_ARRAY && field.getType() != FieldType.GEO_POINT) {
+    if (token == JsonToken.START_ARRAY && !field.getHandler().isStructured()) {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         parseField(field, scope);
       }

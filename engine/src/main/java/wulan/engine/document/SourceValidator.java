@@ -167,7 +167,7 @@ final class SourceValidator {
       Walk walk = tryWalk(() -> IndexingCost.createUpperBound(maxBytes, schema.getMaxFieldCount()));
       // The members of a point are merged, so only the result shows whether it is valid.
       return walk != null
-          && !walk.values().hasPoint()
+          && !walk.values().hasStructuredValue()
           && walk.values().getMisreadableValues().isEmpty()
           && walk.dynamicFields().createPatch() == null;
     } catch (WulanException _) {

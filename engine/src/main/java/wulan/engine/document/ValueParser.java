@@ -2,29 +2,28 @@ package wulan.engine.document;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
-import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.lucene.document.Document;
+import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.NamedAnalyzer;
+import wulan.engine.field.FieldHandler;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
-import wulan.state.mapping.GeoPoint;
 
-/** Converts the values of one source by the types of their fields. Single use. */
-final class ValueParser {
+/**
+ * Passes the values of one source to their {@link FieldHandler}s, and counts their cost. Single
+ * use.
+ */
+public final class ValueParser {
   /** One value of a field, as the source spells it. */
   record FieldValue(SchemaField field, String text) {}
 
@@ -38,7 +37,7 @@ final class ValueParser {
   /** An upper bound on the positions of any one field so far. */
   private long positionCount;
 
-  private boolean hasPoint;
+  private boolean hasStructuredValue;
 
   /** Whether the current source field has a {@code copy_to} that can be newer than its value. */
   private boolean copiedByLaterMapping;
@@ -60,13 +59,17 @@ final class ValueParser {
     return misreadableValues;
   }
 
-  boolean hasPoint() {
-    return hasPoint;
+  boolean hasStructuredValue() {
+    return hasStructuredValue;
   }
 
   /** Returns the fields with a skipped text that an earlier release can have indexed. */
   Set<String> getUnindexedPaths() {
     return unindexedPaths;
+  }
+
+  public boolean usesFormat1Rules() {
+    return format1;
   }
 
   void startSourceField(SchemaField field) {
@@ -82,7 +85,7 @@ final class ValueParser {
     }
   }
 
-  void countValue(SchemaField field, int characterCount) {
+  public void countValue(SchemaField field, int characterCount) {
     if (cost != null) {
       cost.addValue(field, characterCount);
     }
@@ -90,45 +93,26 @@ final class ValueParser {
 
   /**
    * Converts the value at the parser's current token, and adds it to {@code document} unless that
-   * is null, which only validates. Consumes tokens only for a geo_point. An invalid value is a 400.
+   * is null, which only validates. Consumes tokens only for a structured type. An invalid value is
+   * a 400.
    */
   void parseValue(JsonParser parser, SchemaField field, @Nullable Document document)
       throws IOException {
     JsonToken token = parser.currentToken();
-    boolean emptyNumber =
-        token == JsonToken.VALUE_STRING
-            && field.coerce
-            && field.getType().isNumeric()
-            && parser.getTextLength() == 0;
-    if (token == JsonToken.VALUE_NULL || emptyNumber) {
+    FieldHandler handler = field.getHandler();
+    if (token == JsonToken.VALUE_NULL) {
       parseNullValue(field, document);
       return;
-    }
-    if (!token.isScalarValue() && field.getType() != FieldType.GEO_POINT) {
+    } else if (!token.isScalarValue() && !handler.isStructured()) {
       throw WulanException.createIllegalArgument("expected a value, but found an object");
     }
-    boolean hasValue =
-        switch (field.getType()) {
-          case TEXT -> parseText(parser.getText(), field, document);
-          case KEYWORD, IP -> parseTerm(parser.getText(), field, document);
-          case LONG, INTEGER, SHORT, BYTE, DOUBLE, FLOAT, HALF_FLOAT ->
-              addNumber(parseNumber(parser, field), field, document);
-          case DATE -> addNumber(parseDate(parser.getText(), field), field, document);
-          case BOOLEAN -> addNumber(parseBoolean(parser), field, document);
-          case BINARY -> checkBase64(parser.getText(), field);
-          case GEO_POINT -> {
-            hasPoint = true;
-            parsePoints(parser, field, document);
-            yield false; // Each point has added the field's name.
-          }
-          case OBJECT, NESTED, ALIAS -> throw field.createTypeMismatch("a value");
-        };
-    if (hasValue) {
+    hasStructuredValue |= handler.isStructured();
+    if (handler.parseValue(parser, field, this, document)) {
       addFieldName(field, document);
     }
   }
 
-  void parseNullValue(SchemaField field, @Nullable Document document) throws IOException {
+  public void parseNullValue(SchemaField field, @Nullable Document document) throws IOException {
     if (field.nullValue != null) {
       try (JsonParser substitute = Json.MAPPER.createParser(Json.toBytes(field.nullValue))) {
         substitute.nextToken();
@@ -141,7 +125,7 @@ final class ValueParser {
     }
   }
 
-  private boolean parseText(String text, SchemaField field, @Nullable Document document)
+  public boolean addText(String text, SchemaField field, @Nullable Document document)
       throws IOException {
     countValue(field, field.isAnalyzed() ? text.length() : 0);
     if (document != null) {
@@ -201,15 +185,13 @@ final class ValueParser {
   }
 
   /** Returns false if {@code ignore_above} skips the value. */
-  private boolean parseTerm(String text, SchemaField field, @Nullable Document document) {
+  public boolean addKeyword(String text, SchemaField field, @Nullable Document document) {
     if (text.length() > field.ignoreAbove) {
       return false;
     }
-    boolean keyword = field.getType() == FieldType.KEYWORD;
-    if (keyword && !(field.isIndexed() || field.hasDocValues())) {
+    if (!field.isIndexed() && !field.hasDocValues()) {
       countValue(field, 0);
-    } else if (keyword
-        && document == null
+    } else if (document == null
         && !field.normalized
         && text.length() <= IndexWriter.MAX_TERM_LENGTH / UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR) {
       countValue(field, text.length());
@@ -218,7 +200,7 @@ final class ValueParser {
       TokenChecker.checkTermLength(field, term);
       countValue(field, term.length);
       if (document != null) {
-        LuceneFields.addTerm(document, field, term);
+        LuceneFields.addKeyword(document, field, term);
       }
     }
     return true;
@@ -237,71 +219,17 @@ final class ValueParser {
     }
   }
 
-  private boolean checkBase64(String text, SchemaField field) {
-    try {
-      Base64.getDecoder().decode(text.replace("\n", "").replace("\r", ""));
-    } catch (IllegalArgumentException exception) {
-      throw WulanException.createIllegalArgument(
-          "the value is not valid Base64: " + exception.getMessage());
-    }
+  /** Adds a value to the doc values, in which an indexed number is searched too. */
+  public boolean addNumber(long sortableLong, SchemaField field, @Nullable Document document) {
     countValue(field, 0);
-    return true;
-  }
-
-  private boolean addNumber(long sortableLong, SchemaField field, @Nullable Document document) {
-    countValue(field, 0);
-    if (document != null) {
-      LuceneFields.addNumber(document, field, sortableLong);
+    if (document != null && (field.isIndexed() || field.hasDocValues())) {
+      document.add(new SortedNumericDocValuesField(field.getPath(), sortableLong));
     }
     return true;
   }
 
-  private static long parseBoolean(JsonParser parser) throws IOException {
-    JsonToken token = parser.currentToken();
-    if (token.isBoolean() || parser.getTextLength() == 0) {
-      return token == JsonToken.VALUE_TRUE ? 1 : 0;
-    }
-    return SchemaField.parseBoolean(parser.getText());
-  }
-
-  private long parseDate(String text, SchemaField field) {
-    DateFormat format = field.getDateFormat();
-    if (format1) {
-      return format.parseFormat1Millis(text);
-    }
-    try {
-      return format.parseMillis(text);
-    } catch (WulanException refusal) {
-      long millis = format.parseFormat1Millis(text);
-      recordMisreadable(field, text, refusal);
-      return millis;
-    }
-  }
-
-  private long parseNumber(JsonParser parser, SchemaField field) throws IOException {
-    FieldType type = field.getType();
-    JsonToken token = parser.currentToken();
-    if (type.isIntegral()
-        && token == JsonToken.VALUE_NUMBER_INT
-        && parser.getNumberType() != JsonParser.NumberType.BIG_INTEGER) {
-      return Numbers.checkRange(type, parser.getLongValue());
-    }
-    if (token == JsonToken.VALUE_STRING && !field.coerce) {
-      throw WulanException.createIllegalArgument(type.getTypeName() + " value passed as String");
-    }
-    // The text is converted because Jackson's cached number depends on which getter ran first.
-    String text = parser.getText();
-    long sortableLong = field.applyScaling(Numbers.parseSortableLong(type, text, field.coerce));
-    if (token == JsonToken.VALUE_STRING
-        && type.isIntegral()
-        && !format1
-        && Numbers.hasDigitGroups(text)) {
-      recordMisreadable(field, text, Numbers.createAmbiguityError(text));
-    }
-    return sortableLong;
-  }
-
-  private void recordMisreadable(SchemaField field, String text, WulanException refusal) {
+  /** Records a value that only the rules of format 1 accept; see {@link #getMisreadableValues}. */
+  public void recordMisreadable(SchemaField field, String text, WulanException refusal) {
     if (field.ignoreMalformed) {
       throw refusal;
     }
@@ -311,95 +239,8 @@ final class ValueParser {
     }
   }
 
-  private void parsePoints(JsonParser parser, SchemaField field, @Nullable Document document)
-      throws IOException {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
-      // Reading a tree clears the current token, which the caller still needs after a scalar.
-      JsonNode json =
-          parser.currentToken().isScalarValue()
-              ? parser.currentToken() == JsonToken.VALUE_STRING
-                  ? TextNode.valueOf(parser.getText())
-                  : Json.parseJson(parser.getText())
-              : SourceJson.readTree(parser);
-      parsePointTree(json, field, document);
-      return;
-    }
-    double lat = Double.NaN;
-    double lon = Double.NaN;
-    ObjectNode otherMembers = null;
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      boolean numeric = parser.nextToken().isNumeric();
-      if (numeric && name.equals("lat")) {
-        lat = parser.getDoubleValue();
-      } else if (numeric && name.equals("lon")) {
-        lon = parser.getDoubleValue();
-      } else {
-        otherMembers = otherMembers == null ? Json.createObject() : otherMembers;
-        otherMembers.set(name, SourceJson.readTree(parser));
-      }
-    }
-    if (otherMembers == null && !Double.isNaN(lat) && !Double.isNaN(lon)) {
-      addPoint(new GeoPoint(lat, lon), field, document);
-      return;
-    }
-    ObjectNode point = otherMembers == null ? Json.createObject() : otherMembers;
-    if (!Double.isNaN(lat)) {
-      point.put("lat", lat);
-    }
-    if (!Double.isNaN(lon)) {
-      point.put("lon", lon);
-    }
-    parsePointTree(point, field, document);
-  }
-
-  private void parsePointTree(JsonNode json, SchemaField field, @Nullable Document document)
-      throws IOException {
-    if (json.isNull()) {
-      if (field.nullValue != null) {
-        addPoint(GeoPoint.parsePoint(field.nullValue), field, document);
-      }
-    } else if (json.isArray() && !json.path(0).isNumber()) {
-      WulanException firstFailure = null;
-      for (JsonNode element : json) {
-        try {
-          parsePointTree(element, field, document);
-        } catch (WulanException failure) {
-          if (field.analysisVersion < 3) {
-            throw failure;
-          }
-          firstFailure = firstFailure == null ? failure : firstFailure;
-        }
-      }
-      if (firstFailure != null) {
-        throw firstFailure;
-      }
-    } else {
-      addPoint(
-          GeoPoint.parsePoint(json, field.getMapping().getBoolean("ignore_z_value", true)),
-          field,
-          document);
-    }
-  }
-
-  private void addPoint(GeoPoint point, SchemaField field, @Nullable Document document) {
-    GeoPoint indexedPoint =
-        field.ignoreMalformed && !point.isInRange() ? point.normalizePoint() : point;
-    if (!indexedPoint.isInRange()) {
-      throw WulanException.createIllegalArgument(
-          (Math.abs(point.lat()) <= 90
-                  ? "illegal longitude value [" + point.lon()
-                  : "illegal latitude value [" + point.lat())
-              + "] for "
-              + field.getPath());
-    }
-    countValue(field, 0);
-    if (document != null) {
-      LuceneFields.addPoint(document, field, indexedPoint);
-    }
-    addFieldName(field, document);
-  }
-
-  private static void addFieldName(SchemaField field, @Nullable Document document) {
+  /** Records that the field exists, if no other structure shows that. */
+  public static void addFieldName(SchemaField field, @Nullable Document document) {
     if (document != null && field.listedInFieldNames) {
       LuceneFields.addMarker(document, IndexSchema.FIELD_NAMES_FIELD, field.getPath());
     }

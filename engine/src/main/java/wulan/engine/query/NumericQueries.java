@@ -2,16 +2,12 @@ package wulan.engine.query;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.apache.lucene.document.SortedNumericDocValuesField;
-import org.apache.lucene.index.Term;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.TermQuery;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query.Range;
 import wulan.engine.column.ColumnQuery;
@@ -27,6 +23,10 @@ public final class NumericQueries {
   public record SortableRange(long min, long max) {
     public static final SortableRange EMPTY = new SortableRange(1, 0);
 
+    public static SortableRange ofValue(long value) {
+      return new SortableRange(value, value);
+    }
+
     public boolean containsValue(long value) {
       return value >= min && value <= max;
     }
@@ -35,7 +35,7 @@ public final class NumericQueries {
   private NumericQueries() {}
 
   /** Returns the values that {@code range} matches, given the ceiling and floor of each bound. */
-  static SortableRange resolveRange(Range range, Function<String, SortableRange> resolver) {
+  public static SortableRange resolveRange(Range range, Function<String, SortableRange> resolver) {
     long min = Long.MIN_VALUE;
     long max = Long.MAX_VALUE;
     if (range.lower() != null) {
@@ -56,7 +56,8 @@ public final class NumericQueries {
   }
 
   /** As {@link #resolveRange} for a numeric field, on which a bound can be infinite. */
-  static SortableRange resolveNumberRange(Range range, Function<String, SortableRange> resolver) {
+  public static SortableRange resolveNumberRange(
+      Range range, Function<String, SortableRange> resolver) {
     int lowerSign = getInfinitySign(range.lower());
     int upperSign = getInfinitySign(range.upper());
     SortableRange finiteRange =
@@ -82,43 +83,12 @@ public final class NumericQueries {
     };
   }
 
-  /**
-   * Returns the number that a floating-point field holds for {@code number}, or an infinity if that
-   * is beyond the range of its type. Queries and aggregations round their bounds with it.
-   */
-  public static double roundValue(SchemaField field, double number) {
-    if (!field.getType().isFloatingPoint()) {
-      return number;
-    }
-    // Only a double can have a scaling factor.
-    return field.getType() == FieldType.DOUBLE && Double.isFinite(number)
-        ? field.toDouble(field.toSortableLong(Double.toString(number)))
-        : field.getType().roundValue(number);
-  }
-
-  static Query createRangeQuery(SchemaField field, Range range) {
-    SortableRange sortableRange =
-        field.getType().isNumeric()
-            ? resolveNumberRange(range, text -> resolveBound(field, text))
-            : resolveRange(range, text -> resolveValue(field, text));
-    return createRangeQuery(field, sortableRange.min(), sortableRange.max());
-  }
-
-  /** As {@link #resolveValue}, and accepts a number beyond the range of a floating-point type. */
-  private static SortableRange resolveBound(SchemaField field, String text) {
-    if (field.getType().isIntegral()) {
-      return resolveInteger(field.getType(), text);
-    }
-    long value = field.toSortableBound(text);
-    return new SortableRange(value, value);
-  }
-
-  static Query createRangeQuery(SchemaField field, long min, long max) {
+  public static Query createRangeQuery(SchemaField field, SortableRange range) {
     String path = field.getPath();
+    long min = range.min();
+    long max = range.max();
     if (min > max) {
       return Compilation.MATCH_NONE;
-    } else if (field.getType() == FieldType.BOOLEAN && field.isIndexed()) { // A boolean is scored.
-      return createBooleanQuery(field, min, max);
     }
     return new ColumnQuery(
         path,
@@ -126,18 +96,8 @@ public final class NumericQueries {
         () -> SortedNumericDocValuesField.newSlowRangeQuery(path, min, max));
   }
 
-  private static Query createBooleanQuery(SchemaField field, long min, long max) {
-    List<BytesRef> terms = new ArrayList<>();
-    for (long value = Math.max(0, min); value <= Math.min(1, max); value++) {
-      terms.add(field.toTerm(Boolean.toString(value == 1)));
-    }
-    return terms.size() == 1
-        ? new TermQuery(new Term(field.getPath(), terms.getFirst()))
-        : TermUnionQuery.createSetQuery(field.getPath(), terms);
-  }
-
   /** Returns the sortable longs of those of {@code values} whose ceiling and floor are equal. */
-  static long[] listExactValues(List<?> values, Function<String, SortableRange> resolver) {
+  public static long[] listExactValues(List<?> values, Function<String, SortableRange> resolver) {
     return values.stream()
         .map(value -> resolver.apply(value.toString()))
         .filter(range -> range.min() == range.max())
@@ -145,13 +105,12 @@ public final class NumericQueries {
         .toArray();
   }
 
-  static Query createSetQuery(SchemaField field, List<String> texts) {
-    long[] values = listExactValues(texts, text -> resolveValue(field, text));
+  public static Query createSetQuery(SchemaField field, long[] values) {
     String path = field.getPath();
     if (values.length <= 1) {
       return values.length == 0
           ? Compilation.MATCH_NONE
-          : createRangeQuery(field, values[0], values[0]);
+          : createRangeQuery(field, SortableRange.ofValue(values[0]));
     }
     return new ColumnQuery(
         path,
@@ -159,20 +118,8 @@ public final class NumericQueries {
         () -> SortedNumericDocValuesField.newSlowSetQuery(path, values));
   }
 
-  /**
-   * Returns the ceiling and the floor of a value; they differ for a fraction on an integer field.
-   */
-  private static SortableRange resolveValue(SchemaField field, String text) {
-    FieldType type = field.getType();
-    if (!type.isIntegral()) {
-      long value = field.toSortableLong(text);
-      return new SortableRange(value, value);
-    }
-    return resolveInteger(type, text);
-  }
-
   /** Returns the ceiling and the floor of a number; one that no integer type holds is a 400. */
-  static SortableRange resolveInteger(FieldType type, String text) {
+  public static SortableRange resolveInteger(FieldType type, String text) {
     BigDecimal number = parseDecimal(text);
     long limit = type == FieldType.LONG ? Long.MAX_VALUE : Integer.MAX_VALUE;
     if (number.compareTo(BigDecimal.valueOf(limit)) > 0

@@ -357,12 +357,12 @@ final class ScoreFunctions {
   }
 
   private static double parseLength(SchemaField field, String name, String text) {
-    return switch (field.getType().getFamily()) {
-      case DATE -> (double) TimeUnit.NANOSECONDS.toMillis(Units.parseNanos(name, text));
-      case GEO_POINT -> Distances.parseMeters(text, "m");
-      case INTEGRAL, FLOATING_POINT, BOOLEAN -> Double.parseDouble(text);
-      case STRING, IP, BINARY, CONTAINER, ALIAS -> throw field.createTypeMismatch("a distance");
-    };
+    if (field.getType() == FieldType.DATE) {
+      return (double) TimeUnit.NANOSECONDS.toMillis(Units.parseNanos(name, text));
+    }
+    return field.getType() == FieldType.GEO_POINT
+        ? Distances.parseMeters(text, "m")
+        : Double.parseDouble(text);
   }
 
   private static SegmentFunction compileRandom(Compilation compilation, RandomScore random) {

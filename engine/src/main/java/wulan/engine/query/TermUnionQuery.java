@@ -31,7 +31,7 @@ public final class TermUnionQuery extends Query {
     this.query = query;
   }
 
-  static Query createSetQuery(String field, List<BytesRef> terms) {
+  public static Query createSetQuery(String field, List<BytesRef> terms) {
     return new TermInSetQuery(REWRITE, field, terms);
   }
 

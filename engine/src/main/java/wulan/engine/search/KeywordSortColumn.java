@@ -46,7 +46,7 @@ record KeywordSortColumn(SortKey.Field key, @Nullable SchemaField field) impleme
   @Nullable Object formatValue(@Nullable Object hitValue) {
     return hitValue == null || !isAddress()
         ? hitValue
-        : requireNonNull(field).formatValue(toTerm(hitValue.toString()));
+        : requireNonNull(field).getHandler().formatTerm(toTerm(hitValue.toString()));
   }
 
   @Override

@@ -29,6 +29,9 @@ import wulan.api.search.ValueOrder;
 import wulan.engine.column.DistanceBounds;
 import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
+import wulan.engine.field.BooleanHandler;
+import wulan.engine.field.FieldHandler;
+import wulan.engine.field.NumberEncoding;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
@@ -49,7 +52,7 @@ record NumericSortColumn(
     String path,
     boolean descending,
     SortKey.Mode mode,
-    Encoding encoding,
+    NumberEncoding encoding,
     long missingKey,
     @Nullable Reducer reducer,
     @Nullable ToLongFunction<String> textParser)
@@ -57,54 +60,6 @@ record NumericSortColumn(
 
   /** The double nearest to both limits of a long, up to the sign. */
   private static final double LONG_LIMIT = 0x1p63;
-
-  /** What a key stands for. */
-  enum Encoding {
-    INT,
-    LONG,
-    FLOAT,
-    DOUBLE,
-    /** A sequence number, shown with the shard ordinal in the high bits. */
-    SHARD_DOC;
-
-    static Encoding getEncoding(FieldType type) {
-      return switch (type) {
-        case INTEGER, SHORT, BYTE, BOOLEAN -> INT;
-        case FLOAT, HALF_FLOAT -> FLOAT;
-        case DOUBLE -> DOUBLE;
-        case LONG, DATE -> LONG;
-        case TEXT, KEYWORD, IP, BINARY, GEO_POINT, OBJECT, NESTED, ALIAS ->
-            throw new IllegalArgumentException(
-                "type must be a number, a date or a boolean, but was " + type);
-      };
-    }
-
-    boolean is32Bit() {
-      return this == INT || this == FLOAT;
-    }
-
-    boolean isIntegral() {
-      return this != FLOAT && this != DOUBLE;
-    }
-
-    double toDouble(long key) {
-      return switch (this) {
-        case FLOAT -> NumericUtils.sortableIntToFloat((int) key);
-        case DOUBLE -> NumericUtils.sortableLongToDouble(key);
-        default -> (double) key;
-      };
-    }
-
-    /** Returns the nearest key; an infinite value gives the lowest or highest one. */
-    long toKey(double value) {
-      return switch (this) {
-        case FLOAT -> NumericUtils.floatToSortableInt((float) value);
-        case DOUBLE -> NumericUtils.doubleToSortableLong(value);
-        case INT -> (int) Math.clamp(Math.round(value), Integer.MIN_VALUE, Integer.MAX_VALUE);
-        default -> Math.round(value);
-      };
-    }
-  }
 
   /** Converts doc values to keys. Stateless. */
   sealed interface Reducer {
@@ -117,7 +72,7 @@ record NumericSortColumn(
   }
 
   /** Converts doc values of {@code source} encoding; an integral {@code target} drops fractions. */
-  record NumberReducer(Encoding source, Encoding target) implements Reducer {
+  record NumberReducer(NumberEncoding source, NumberEncoding target) implements Reducer {
     @Override
     public long toKey(long docValue, int variant) {
       if (source == target || (source.isIntegral() && target.isIntegral())) {
@@ -133,7 +88,7 @@ record NumericSortColumn(
 
     @Override
     public long toKey(long docValue, int variant) {
-      return Encoding.DOUBLE.toKey(computeDistance(docValue, key.origins().get(variant)));
+      return NumberEncoding.DOUBLE.toKey(computeDistance(docValue, key.origins().get(variant)));
     }
 
     private double computeDistance(long docValue, SortKey.Point origin) {
@@ -161,7 +116,7 @@ record NumericSortColumn(
         MetaFields.SEQ_NO,
         descending,
         SortKey.Mode.MIN,
-        withShard ? Encoding.SHARD_DOC : Encoding.LONG,
+        withShard ? NumberEncoding.SHARD_DOC : NumberEncoding.LONG,
         0,
         null,
         null);
@@ -172,8 +127,8 @@ record NumericSortColumn(
         path,
         key.descending(),
         key.mode(),
-        Encoding.DOUBLE,
-        Encoding.DOUBLE.toKey(Double.POSITIVE_INFINITY),
+        NumberEncoding.DOUBLE,
+        NumberEncoding.DOUBLE.toKey(Double.POSITIVE_INFINITY),
         new DistanceReducer(key),
         null);
   }
@@ -181,18 +136,20 @@ record NumericSortColumn(
   /** {@code field} is null if the index does not map the key's field. */
   static NumericSortColumn ofField(
       SortKey.Field key, FieldType type, @Nullable SchemaField field, QueryCompiler compiler) {
-    Encoding source = Encoding.getEncoding(type);
-    Encoding encoding =
+    NumberEncoding source = requireNonNull(FieldHandler.getHandler(type).findEncoding());
+    NumberEncoding encoding =
         switch (key.numericType()) {
           case null ->
-              source == Encoding.INT && key.mode() == SortKey.Mode.SUM ? Encoding.LONG : source;
-          case "double" -> Encoding.DOUBLE;
-          default -> Encoding.LONG;
+              source == NumberEncoding.INT && key.mode() == SortKey.Mode.SUM
+                  ? NumberEncoding.LONG
+                  : source;
+          case "double" -> NumberEncoding.DOUBLE;
+          default -> NumberEncoding.LONG;
         };
     boolean selects = key.mode() == SortKey.Mode.MIN || key.mode() == SortKey.Mode.MAX;
     ToLongFunction<String> textParser = null;
     if (type == FieldType.BOOLEAN) {
-      textParser = SchemaField::parseBoolean;
+      textParser = BooleanHandler::parseBoolean;
     } else if (type == FieldType.DATE) {
       DateFormat format =
           field == null
@@ -211,7 +168,7 @@ record NumericSortColumn(
   }
 
   private static long computeMissingKey(
-      SortKey.Field key, Encoding encoding, @Nullable ToLongFunction<String> textParser) {
+      SortKey.Field key, NumberEncoding encoding, @Nullable ToLongFunction<String> textParser) {
     boolean isLast = key.missing().equals(SortKey.MISSING_LAST);
     if (isLast || key.missing().equals(SortKey.MISSING_FIRST)) {
       return encoding.toKey(
@@ -252,7 +209,7 @@ record NumericSortColumn(
     return parseDouble(value);
   }
 
-  private static long toNearestKey(Number number, Encoding encoding) {
+  private static long toNearestKey(Number number, NumberEncoding encoding) {
     return number instanceof Long integer && encoding.isIntegral() && !encoding.is32Bit()
         ? integer
         : encoding.toKey(number.doubleValue());
@@ -389,7 +346,7 @@ record NumericSortColumn(
 
   long encodeKey(@Nullable Object value, int shardOrdinal) {
     long key = toNearestKey(parseNumber(value, textParser), encoding);
-    return encoding == Encoding.SHARD_DOC
+    return encoding == NumberEncoding.SHARD_DOC
         ? Math.max(-1, key) - ((long) shardOrdinal << SortKey.ShardDoc.SEQ_NO_BITS)
         : key;
   }

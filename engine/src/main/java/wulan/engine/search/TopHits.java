@@ -18,6 +18,7 @@ import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SortKey;
 import wulan.engine.column.SearchSegment;
+import wulan.engine.field.NumberEncoding;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocCursor;
@@ -146,7 +147,7 @@ abstract class TopHits implements BoundedRanker {
           switch (columns.get(i)) {
             case SortColumn.Score score -> i == 0 && score.descending();
             case NumericSortColumn numeric ->
-                numeric.encoding() != NumericSortColumn.Encoding.SHARD_DOC
+                numeric.encoding() != NumberEncoding.SHARD_DOC
                     && (i > 0
                         || numeric.reducer() == null
                         || numeric.reducer().getVariantCount() == 1);

@@ -33,7 +33,7 @@ import org.apache.lucene.util.NumericUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.engine.column.EncodedPoints;
-import wulan.engine.document.SchemaField;
+import wulan.engine.field.IpHandler;
 import wulan.engine.index.Column;
 import wulan.engine.index.FieldLengths;
 import wulan.engine.index.LiveDocuments;
@@ -68,7 +68,7 @@ class DecodedLuceneIndexTest {
       assertThat(readValues(hosts))
           .map(ordinal -> hosts.getTerms().readTerm(ordinal.intValue(), new BytesRefBuilder()))
           .containsExactly(
-              SchemaField.encodeAddress("10.0.0.1"), SchemaField.encodeAddress("10.0.0.2"));
+              IpHandler.encodeAddress("10.0.0.1"), IpHandler.encodeAddress("10.0.0.2"));
       assertThat(DocValues.getSortedSet(new SegmentReader(index, null, 2), "host").nextDoc())
           .isEqualTo(1);
     }

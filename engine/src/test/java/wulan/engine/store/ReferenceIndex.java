@@ -54,7 +54,7 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import wulan.engine.document.IndexSchema;
-import wulan.engine.document.SchemaField;
+import wulan.engine.field.IpHandler;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.TermSortField;
 import wulan.engineapi.source.ValueSelector;
@@ -248,8 +248,8 @@ final class ReferenceIndex {
       case 13 ->
           SortedSetDocValuesField.newSlowRangeQuery(
               "address",
-              SchemaField.encodeAddress("10.0.0.8"),
-              SchemaField.encodeAddress("10.0.0.15"),
+              IpHandler.encodeAddress("10.0.0.8"),
+              IpHandler.encodeAddress("10.0.0.15"),
               true,
               true);
       case 14, 15, 16, 17 -> new TermQuery(new Term(textField, word));

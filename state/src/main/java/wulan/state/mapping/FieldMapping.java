@@ -63,20 +63,14 @@ public record FieldMapping(
 
   /** Returns whether the field has postings or points. */
   public boolean isIndexed() {
-    return switch (type.getFamily()) {
-      case BINARY, CONTAINER, ALIAS -> false;
-      case STRING, INTEGRAL, FLOATING_POINT, BOOLEAN, DATE, IP, GEO_POINT ->
-          getBoolean("index", true);
-    };
+    return type.isIndexable() && getBoolean("index", true);
   }
 
   /** Returns whether the field has doc values. Those of a text field hold its analyzed terms. */
   public boolean hasDocValues() {
-    return switch (type.getFamily()) {
-      case BINARY, CONTAINER, ALIAS -> false;
-      case STRING, INTEGRAL, FLOATING_POINT, BOOLEAN, DATE, IP, GEO_POINT ->
-          type == FieldType.TEXT ? getBoolean("fielddata", false) : getBoolean("doc_values", true);
-    };
+    return type == FieldType.TEXT
+        ? getBoolean("fielddata", false)
+        : type.isIndexable() && getBoolean("doc_values", true);
   }
 
   public boolean hasNorms() {

@@ -6,9 +6,8 @@ import wulan.runtime.Invariants;
 import wulan.runtime.codec.TypeId;
 
 /**
- * The type of a mapped field. The lower-case name is the one that a mapping uses. A switch over the
- * types or their families has no {@code default}, so that the compiler finds each one that a new
- * constant affects.
+ * The type of a mapped field. The lower-case name is the one that a mapping uses. In the engine, a
+ * {@code FieldHandler} implements each {@link Family}.
  */
 public enum FieldType {
   @TypeId(0)
@@ -48,16 +47,30 @@ public enum FieldType {
 
   /** The types that most code treats alike. */
   public enum Family {
-    STRING,
-    INTEGRAL,
-    FLOATING_POINT,
-    BOOLEAN,
-    DATE,
-    IP,
-    BINARY,
-    GEO_POINT,
-    CONTAINER,
-    ALIAS
+    STRING(Storage.TERMS),
+    INTEGRAL(Storage.SORTABLE_LONGS),
+    FLOATING_POINT(Storage.SORTABLE_LONGS),
+    BOOLEAN(Storage.SORTABLE_LONGS),
+    DATE(Storage.SORTABLE_LONGS),
+    IP(Storage.TERMS),
+    BINARY(Storage.NONE),
+    GEO_POINT(Storage.UNORDERED),
+    CONTAINER(Storage.NONE),
+    ALIAS(Storage.NONE);
+
+    private final Storage storage;
+
+    Family(Storage storage) {
+      this.storage = storage;
+    }
+  }
+
+  /** What the index holds of a family's values. */
+  private enum Storage {
+    SORTABLE_LONGS,
+    TERMS,
+    UNORDERED,
+    NONE
   }
 
   /** A {@code double} whose values are rounded by its {@code scaling_factor}. */
@@ -134,18 +147,17 @@ public enum FieldType {
    * Returns whether doc values are longs in the order of the values: numbers, dates and booleans.
    */
   public boolean hasSortableLongs() {
-    return switch (family) {
-      case INTEGRAL, FLOATING_POINT, BOOLEAN, DATE -> true;
-      case STRING, IP, BINARY, GEO_POINT, CONTAINER, ALIAS -> false;
-    };
+    return family.storage == Storage.SORTABLE_LONGS;
   }
 
   /** Returns whether doc values are terms. */
   public boolean hasTermValues() {
-    return switch (family) {
-      case STRING, IP -> true;
-      case INTEGRAL, FLOATING_POINT, BOOLEAN, DATE, BINARY, GEO_POINT, CONTAINER, ALIAS -> false;
-    };
+    return family.storage == Storage.TERMS;
+  }
+
+  /** Returns whether a field of the type can have postings or doc values. */
+  public boolean isIndexable() {
+    return family.storage != Storage.NONE;
   }
 
   /** Returns whether values have an order, so that they can be matched, sorted and grouped. */

@@ -67,12 +67,13 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
     if (field == null) {
       return null;
     }
-    return switch (field.type().getFamily()) {
-      case ALIAS -> findValueType(mapping, field.findString("path"));
-      case INTEGRAL, BOOLEAN, DATE -> FieldType.LONG;
-      case FLOATING_POINT -> field.type() == FieldType.DOUBLE ? FieldType.DOUBLE : FieldType.FLOAT;
-      case STRING, IP, BINARY, GEO_POINT, CONTAINER -> null;
-    };
+    FieldType type = field.type();
+    if (type == FieldType.ALIAS) {
+      return findValueType(mapping, field.findString("path"));
+    } else if (type.isFloatingPoint()) {
+      return type == FieldType.DOUBLE ? FieldType.DOUBLE : FieldType.FLOAT;
+    }
+    return type.hasSortableLongs() ? FieldType.LONG : null;
   }
 
   /** Returns {@code request} with its {@code search_after} in the terms of hits. */

@@ -30,6 +30,9 @@ import wulan.engine.aggregation.terms.TermsSelection;
 import wulan.engine.aggregation.terms.Vocabulary;
 import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
+import wulan.engine.field.BooleanHandler;
+import wulan.engine.field.IpHandler;
+import wulan.engine.field.NumberHandler;
 import wulan.engine.index.Column;
 import wulan.engine.query.NumericQueries;
 import wulan.engine.search.HitFetcher;
@@ -403,9 +406,10 @@ public final class ValueReader implements TermsSelection.KeyOrder {
     String text = value.toString();
     return switch (format.kind()) {
       case STRING, UNMAPPED -> convertTerm(new BytesRef(text));
-      case IP -> convertTerm(SchemaField.encodeAddress(text));
+      case IP -> convertTerm(IpHandler.encodeAddress(text));
       case DATE -> (long) parseDate(value, 0);
-      case BOOLEAN -> text.equals("1") ? 1 : text.equals("0") ? 0 : SchemaField.parseBoolean(text);
+      case BOOLEAN ->
+          text.equals("1") ? 1 : text.equals("0") ? 0 : BooleanHandler.parseBoolean(text);
       case LONG -> requireNonNull(findInteger(value));
       case DOUBLE -> NumericUtils.doubleToSortableLong(parseNumber(value, 0));
     };
@@ -420,7 +424,7 @@ public final class ValueReader implements TermsSelection.KeyOrder {
       case LONG -> Objects.<Object>requireNonNullElse(findInteger(value), parseNumber(value, 0));
       case DOUBLE -> parseNumber(value, 0);
       case STRING, UNMAPPED -> formatTerm(new BytesRef(value.toString()));
-      case IP -> formatTerm(SchemaField.encodeAddress(value.toString()));
+      case IP -> formatTerm(IpHandler.encodeAddress(value.toString()));
       case DATE, BOOLEAN -> parseValue(value);
     };
   }
@@ -429,7 +433,7 @@ public final class ValueReader implements TermsSelection.KeyOrder {
   public Object parseIndexedKey(Object value) {
     Object key = parseKey(value);
     return key instanceof Double number && field != null && field.getType().isFloatingPoint()
-        ? (Object) NumericQueries.roundValue(field, number)
+        ? (Object) NumberHandler.roundValue(field, number)
         : key;
   }
 
@@ -443,7 +447,7 @@ public final class ValueReader implements TermsSelection.KeyOrder {
     if (field == null || geoFunction != null) {
       return NumericUtils.doubleToSortableLong(bound);
     }
-    double rounded = NumericQueries.roundValue(field, bound);
+    double rounded = NumberHandler.roundValue(field, bound);
     return convertsToDouble || field.getType() == FieldType.DOUBLE
         ? NumericUtils.doubleToSortableLong(rounded)
         : NumericUtils.floatToSortableInt((float) rounded);

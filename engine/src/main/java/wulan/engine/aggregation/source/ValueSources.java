@@ -1,5 +1,7 @@
 package wulan.engine.aggregation.source;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DecimalFormats;
 import wulan.api.aggregation.GeoFunction;
@@ -29,15 +31,7 @@ final class ValueSources {
     } else if (field == null) {
       return missing == null ? Kind.UNMAPPED : usage == Usage.NUMBERS ? Kind.DOUBLE : Kind.STRING;
     }
-    return switch (field.getType().getFamily()) {
-      case STRING -> Kind.STRING;
-      case IP -> Kind.IP;
-      case DATE -> Kind.DATE;
-      case BOOLEAN -> Kind.BOOLEAN;
-      case FLOATING_POINT -> Kind.DOUBLE;
-      case INTEGRAL, GEO_POINT -> Kind.LONG;
-      case BINARY, CONTAINER, ALIAS -> throw field.createTypeMismatch("doc values");
-    };
+    return requireNonNull(field.getHandler().findKeyKind());
   }
 
   static @Nullable SchemaField findField(

@@ -1,4 +1,4 @@
-package wulan.engine.document;
+package wulan.engine.field;
 
 import java.math.BigDecimal;
 import java.util.function.Function;
@@ -8,7 +8,7 @@ import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
 /** Converts numbers to the sortable longs of their field types. Invalid values are a 400. */
-final class Numbers {
+public final class Numbers {
   private static final int MAX_TEXT_LENGTH = 1000;
 
   /** Digits in groups of three, as in {@code 15.000}, {@code 1,500,000} and {@code 1.500,50}. */
@@ -19,11 +19,11 @@ final class Numbers {
   private Numbers() {}
 
   /** Returns whether a separator in {@code text} may be a thousands separator. */
-  static boolean hasDigitGroups(String text) {
+  public static boolean hasDigitGroups(String text) {
     return text.length() <= MAX_TEXT_LENGTH && DIGIT_GROUPS.matcher(text.strip()).matches();
   }
 
-  static WulanException createAmbiguityError(String text) {
+  public static WulanException createAmbiguityError(String text) {
     return WulanException.createIllegalArgument(
         "Value [\""
             + text
