@@ -29,6 +29,12 @@
       <artifactId>lucene-core</artifactId>
     </dependency>
     <dependency>
+      <!-- Lucene moves the codec of release 0.1.0's segments here when its default codec changes. -->
+      <groupId>org.apache.lucene</groupId>
+      <artifactId>lucene-backward-codecs</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.apache.lucene</groupId>
       <artifactId>lucene-analysis-common</artifactId>
     </dependency>

@@ -72,6 +72,15 @@ class ArchitectureTest {
     }
   }
 
+  /** Lucene changes these classes in any release. */
+  @Test
+  void noModuleUsesTheInternalsOfLucene() {
+    noClasses()
+        .should()
+        .dependOnClassesThat(resideInAnyPackage("org.apache.lucene.internal.."))
+        .check(CLASSES);
+  }
+
   @Test
   void onlyTheServerImportsTheEngine() {
     noClasses()

@@ -7,13 +7,13 @@ import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
-import org.apache.lucene.internal.hppc.BitMixer;
-import org.apache.lucene.internal.hppc.LongHashSet;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
+import wulan.api.aggregation.DistinctCounter;
 import wulan.runtime.Json;
 
 /**
@@ -25,18 +25,22 @@ import wulan.runtime.Json;
 final class StoredValueSet {
   private final IndexSchema schema;
   private final byte[] storedSource;
-  private final LongHashSet exactHashes = new LongHashSet();
 
-  /** Computed on first use, because that analyzes the stored texts. */
-  private @Nullable LongHashSet unindexedHashes;
+  /** Ascending. */
+  private final long[] exactHashes;
+
+  /** Ascending. Computed on first use, because that analyzes the stored texts. */
+  private long @Nullable [] unindexedHashes;
 
   StoredValueSet(IndexSchema schema, byte[] storedSource) {
     this.schema = schema;
     this.storedSource = storedSource;
+    LongStream.Builder hashes = LongStream.builder();
     SourceJson.readSource(
         Json.MAPPER,
         storedSource,
-        parser -> hashTree(parser, false, hash -> exactHashes.add(hashExactPath(parser, hash))));
+        parser -> hashTree(parser, false, hash -> hashes.add(hashExactPath(parser, hash))));
+    exactHashes = hashes.build().sorted().toArray();
   }
 
   /**
@@ -47,7 +51,8 @@ final class StoredValueSet {
    */
   boolean containsValue(JsonParser parser, byte[] source, long containerOffset) throws IOException {
     return containsExactValue(parser, source, containerOffset)
-        || hashLeaves(parser, source, containerOffset).allMatch(getUnindexedHashes()::contains);
+        || hashLeaves(parser, source, containerOffset)
+            .allMatch(hash -> Arrays.binarySearch(getUnindexedHashes(), hash) >= 0);
   }
 
   /** As {@link #containsValue}, but only in the same notation. */
@@ -55,12 +60,12 @@ final class StoredValueSet {
       throws IOException {
     long valueHash =
         readValue(parser, source, containerOffset, value -> hashTree(value, false, _ -> {}));
-    return exactHashes.contains(hashExactPath(parser, valueHash));
+    return Arrays.binarySearch(exactHashes, hashExactPath(parser, valueHash)) >= 0;
   }
 
-  private LongHashSet getUnindexedHashes() {
+  private long[] getUnindexedHashes() {
     if (unindexedHashes == null) {
-      LongHashSet hashes = new LongHashSet();
+      LongStream.Builder hashes = LongStream.builder();
       SourceIndexer.walkStoredSource(
           schema,
           storedSource,
@@ -69,7 +74,7 @@ final class StoredValueSet {
             hashLeaves(parser, storedSource, containerOffset).forEach(hashes::add);
             return true;
           });
-      unindexedHashes = hashes;
+      unindexedHashes = hashes.build().sorted().toArray();
     }
     return unindexedHashes;
   }
@@ -190,6 +195,6 @@ final class StoredValueSet {
   }
 
   private static long combineHashes(long first, long second) {
-    return BitMixer.mix64(BitMixer.mix64(first) + second);
+    return DistinctCounter.hashLong(DistinctCounter.hashLong(first) + second);
   }
 }

@@ -137,8 +137,8 @@ public abstract sealed class FieldHandler
   }
 
   /**
-   * Returns a value of the source as a hit lists it under "fields", or throws a 400 if it was
-   * not indexed. {@code value} is a scalar unless the type {@link #isStructured}.
+   * Returns a value of the source as a hit lists it under "fields", or throws a 400 if it was not
+   * indexed. {@code value} is a scalar unless the type {@link #isStructured}.
    */
   public JsonNode readSourceValue(SchemaField field, JsonNode value, DateFormat dateFormat) {
     return TextNode.valueOf(value.asText());

@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.lucene.codecs.Codec;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.DoublePoint;
 import org.apache.lucene.document.Field;
@@ -42,6 +43,12 @@ import wulan.engine.index.SegmentReader;
 import wulan.state.mapping.GeoPoint;
 
 class DecodedLuceneIndexTest {
+  /** Without them, the next default codec of Lucene would make the segments of 0.1.0 unreadable. */
+  @Test
+  void hasTheCodecsOfEarlierLuceneReleases() {
+    assertThat(Codec.availableCodecs()).contains("Lucene101");
+  }
+
   /** Release 0.1.0 stored a field with {@code doc_values: false} as points only. */
   @Test
   void decodesPointsIntoColumns() throws IOException {
