@@ -20,15 +20,15 @@ import wulan.coordinator.search.context.ContextId;
 import wulan.coordinator.search.context.PageDeliveries;
 import wulan.coordinator.search.context.SearchContexts;
 import wulan.coordinator.search.phase.ClientSortValues;
+import wulan.coordinator.search.phase.RestartQueue;
 import wulan.coordinator.search.phase.SearchExecution;
-import wulan.coordinator.search.phase.SearchRetries;
 import wulan.coordinator.search.protocol.ContextMessages.ContextInfo;
 import wulan.coordinator.search.protocol.ContextMessages.ContextList;
 import wulan.coordinator.search.protocol.ContextMessages.ContinueScroll;
 import wulan.coordinator.search.protocol.ContextMessages.SearchPointInTime;
 import wulan.coordinator.search.protocol.ContextMessages.SelectContexts;
 import wulan.coordinator.search.routing.CopyDirectory;
-import wulan.coordinator.search.routing.HedgeDelay;
+import wulan.coordinator.search.routing.HedgePolicy;
 import wulan.coordinator.search.routing.OfflinePeers;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.runtime.Callback;
@@ -103,13 +103,12 @@ public final class SearchCoordinator {
             new StateConfirmer(this.clusterView, stateReader),
             new SearchAdmission(lane.scheduler()),
             new SearchTasks(lane.scheduler(), runtime.getIdentity().bootId()),
-            new SearchRetries(lane.scheduler()),
+            new RestartQueue(lane.scheduler()),
             runtime.getExecutor(NodeRuntime.Pool.REQUEST, lane.scheduler()),
-            new HedgeDelay(),
+            new HedgePolicy(),
             latencyListener,
             masterKnown,
-            keyFormatter,
-            runtime.getFormat());
+            keyFormatter);
     this.contexts = new SearchContexts(runtime.getIdentity().id(), services, this.clusterView);
     this.deliveries = new PageDeliveries(lane);
     this.slowQueryLog = new SlowQueryLog(lane.scheduler());
@@ -170,7 +169,7 @@ public final class SearchCoordinator {
           ClientSortValues converter = ClientSortValues.createConverter(targets, request);
           SearchExecution.executeSearch(
               services,
-              contexts,
+              contexts::pinReaders,
               task,
               targets,
               converter.convertRequest(request),

@@ -7,6 +7,7 @@ import wulan.api.search.ShardFailure;
 import wulan.runtime.Failure;
 import wulan.runtime.FailureKind;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.Rpc;
 
 /** The failures of the search path. */
@@ -50,10 +51,6 @@ public final class SearchFailures {
     return new Failure(503, NO_COPY, reason);
   }
 
-  public static boolean isNoCopy(Failure failure) {
-    return failure.type().equals(NO_COPY);
-  }
-
   public static Failure createContextMissing(String id) {
     return new Failure(404, CONTEXT_MISSING, "No search context found for id [" + id + "]");
   }
@@ -77,6 +74,28 @@ public final class SearchFailures {
     return failure.cause() == null
         ? truncated
         : truncated.withCause(truncateReasons(failure.cause()));
+  }
+
+  /**
+   * Throws if {@code failures}, which are not empty, fail a search of {@code shardCount} shards.
+   */
+  public static void checkFailures(
+      List<ShardFailure> failures, int shardCount, boolean allowPartialResults) {
+    for (ShardFailure failure : failures) {
+      // The limit is on the whole response, so no shard is at fault.
+      if (ResponseBudget.isSizeFailure(failure.reason())) {
+        throw failure.reason().toException();
+      }
+    }
+    boolean allShardsFailed =
+        failures.size() == shardCount
+            && !failures.stream().allMatch(failure -> isTimeout(failure.reason()));
+    // A client can retry a rejection, which serves it better than a partial result.
+    boolean rejected =
+        failures.stream().anyMatch(failure -> failure.reason().getKind() == FailureKind.REJECTED);
+    if (allShardsFailed || rejected || !allowPartialResults) {
+      throw createSearchFailure(failures, shardCount);
+    }
   }
 
   private static boolean isUnmappedField(ShardFailure failure) {

@@ -4,11 +4,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import wulan.api.aggregation.KeyFormatter;
 import wulan.coordinator.search.admission.SearchAdmission;
-import wulan.coordinator.search.phase.SearchRetries;
+import wulan.coordinator.search.phase.RestartQueue;
 import wulan.coordinator.search.routing.CopyDirectory;
-import wulan.coordinator.search.routing.HedgeDelay;
+import wulan.coordinator.search.routing.HedgePolicy;
 import wulan.coordinator.search.routing.OfflinePeers;
-import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.BlockingExecutor;
 
@@ -20,10 +19,9 @@ public record SearchServices(
     StateConfirmer stateConfirmer,
     SearchAdmission admission,
     SearchTasks tasks,
-    SearchRetries retries,
+    RestartQueue restartQueue,
     BlockingExecutor reductionExecutor,
-    HedgeDelay hedgeDelay,
+    HedgePolicy hedgePolicy,
     LongConsumer latencyListener,
     BooleanSupplier masterKnown,
-    KeyFormatter keyFormatter,
-    NodeFormat format) {}
+    KeyFormatter keyFormatter) {}

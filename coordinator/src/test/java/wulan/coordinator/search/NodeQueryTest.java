@@ -12,8 +12,8 @@ import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.admission.SearchQueue;
-import wulan.coordinator.search.phase.HitQuota;
 import wulan.coordinator.search.protocol.EncodedShardRequest;
+import wulan.coordinator.search.protocol.HitQuota;
 import wulan.coordinator.search.protocol.SearchMessages;
 import wulan.coordinator.search.shard.NodeQuery;
 import wulan.coordinator.search.shard.ShardsWork;
@@ -23,6 +23,7 @@ import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
 import wulan.state.index.IndexMetadata;
@@ -46,12 +47,16 @@ class NodeQueryTest {
             new Query.MatchAll(), new HitsRequest(0, 20, List.of(), false, FetchOptions.DEFAULT));
     SearchMessages.RunQuery query =
         new SearchMessages.RunQuery(
-            EncodedShardRequest.wrapJob(new ShardSearchRequest(body, 0, null)),
+            new EncodedShardRequest(
+                EncodedMessage.encodeNow(
+                    new ShardSearchRequest(body, 0, null), FormatVersions.getLatest(), 64),
+                0),
             HitQuota.createFullQuota(body.hits(), 20));
     List<String> expectedIds =
         cluster.listExpectedIds(
             List.of(new ShardFailure("listings", 4, null, SearchFailures.createTimeout())), 0, 20);
     for (int taskCount : List.of(1, 2, 5, 12)) {
+      node.searchedRequests.clear();
       ShardsWork work = new ShardsWork(scheduler, queue, index.uuid(), () -> false, Long.MAX_VALUE);
       NodeQuery.Outcome outcome =
           cluster.simulation.awaitResult(
@@ -63,6 +68,7 @@ class NodeQueryTest {
       assertThat(hits.hits()).extracting(hit -> hit.content().id()).isEqualTo(expectedIds);
       assertThat(hits.totalCount()).isEqualTo(11 * SimulatedSearchCluster.DOCUMENTS_PER_SHARD);
       assertThat(work.getFailures()).containsOnlyKeys(4);
+      assertThat(node.searchedRequests).as("decoded requests").hasSize(1);
     }
   }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -119,6 +121,7 @@ final class SimulatedSearchCluster {
     final NodeRuntime runtime;
     final SearchCoordinator coordinator;
     final Set<Integer> failingShards = new HashSet<>();
+    final Set<Integer> rejectedShards = new HashSet<>();
     final Set<Integer> unreadableShards = new HashSet<>();
     int readerReferenceCount;
     int searchCount;
@@ -137,6 +140,10 @@ final class SimulatedSearchCluster {
 
     /** The mapping version of each searched shard. */
     final List<Long> mappingVersions = new ArrayList<>();
+
+    /** The distinct instances that were searched. */
+    final Set<ShardSearchRequest> searchedRequests =
+        Collections.newSetFromMap(new IdentityHashMap<>());
 
     Runnable acquisitionListener = () -> {};
     boolean readersPinMemory;
@@ -189,6 +196,7 @@ final class SimulatedSearchCluster {
     public PartialResult searchShards(
         ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) throws IOException {
       searchCount++;
+      searchedRequests.add(job);
       deadlineChecks.add(checkDeadline);
       machine.prolongCurrentTask(searchNanos);
       countLimits.add(job.body().totalHitsLimit());
@@ -196,7 +204,8 @@ final class SimulatedSearchCluster {
       if (sortField != null && shards.getFirst().index().mapping().getField(sortField) == null) {
         throw WulanException.createIllegalArgument("No mapping found for [" + sortField + "]");
       }
-      if (shards.size() > maxSearchedShardCount) {
+      if (shards.size() > maxSearchedShardCount
+          || shards.stream().anyMatch(shard -> rejectedShards.contains(shard.ordinal()))) {
         throw NodeMemory.createRejection(0);
       }
       List<Hits> parts = new ArrayList<>();

@@ -27,8 +27,12 @@ public record ShardSearchRequest(
     this(body, nowMillis, statistics, false, true);
   }
 
-  public ShardSearchRequest withOptions(boolean newDefersTopHits, boolean newHashesDoubles) {
-    return new ShardSearchRequest(body, nowMillis, statistics, newDefersTopHits, newHashesDoubles);
+  public ShardSearchRequest withDeferredTopHits(boolean newDefersTopHits) {
+    return new ShardSearchRequest(body, nowMillis, statistics, newDefersTopHits, hashesDoubles);
+  }
+
+  public ShardSearchRequest withStatistics(ScoreStatistics newStatistics) {
+    return new ShardSearchRequest(body, nowMillis, newStatistics, defersTopHits, hashesDoubles);
   }
 
   public ShardSearchRequest withBody(SearchBody newBody) {

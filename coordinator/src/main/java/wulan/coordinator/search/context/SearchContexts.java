@@ -20,7 +20,6 @@ import wulan.coordinator.search.SearchScope;
 import wulan.coordinator.search.SearchServices;
 import wulan.coordinator.search.SearchTask;
 import wulan.coordinator.search.phase.ClientSortValues;
-import wulan.coordinator.search.phase.ScatterRound;
 import wulan.coordinator.search.phase.SearchExecution;
 import wulan.coordinator.search.protocol.ContextMessages;
 import wulan.coordinator.search.protocol.ContextMessages.CheckDelivery;
@@ -34,6 +33,7 @@ import wulan.coordinator.search.protocol.ContextMessages.SelectContexts;
 import wulan.coordinator.search.protocol.SearchMessages.OpenContext;
 import wulan.coordinator.search.routing.SearchPeer;
 import wulan.coordinator.search.routing.SearchTargets;
+import wulan.coordinator.search.scatter.ScatterRound;
 import wulan.coordinator.search.shard.ReaderContexts;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
@@ -229,41 +229,41 @@ public final class SearchContexts {
     // A hedged request can leave readers on a node that is not used; they expire unless renewed.
     OpenContext operation = new OpenContext(id.number(), OPEN_TIMEOUT_NANOS * 2);
     openingCount++;
-    new ScatterRound(
-            services,
-            new SearchTask(),
+    ScatterRound.startRound(
+        services,
+        new SearchTask(),
+        new ScatterRound.Plan(
             targets,
-            new ResponseBudget(),
-            scheduler.getNanos() + OPEN_TIMEOUT_NANOS,
+            targets.shards(),
+            null,
             _ -> operation,
-            outcome -> {
-              openingCount--;
-              Map<Integer, SearchPeer> peersByOrdinal = new TreeMap<>();
-              outcome
-                  .parts()
-                  .forEach(
-                      part ->
-                          part.shards()
-                              .forEach(
-                                  shard -> peersByOrdinal.put(shard.getOrdinal(), part.peer())));
-              Context context =
-                  new Context(
-                      id,
-                      targets.withContext(id.number(), peersByOrdinal),
-                      scheduler.getWallMillis(),
-                      lane);
-              if (outcome.failures().isEmpty()) {
-                contexts.put(id, context);
-                renewContext(context, keepAliveNanos);
-                callback.onSuccess(context);
-              } else {
-                closeContext(context);
-                callback.onFailure(
-                    SearchFailures.createSearchFailure(
-                        outcome.failures(), targets.shards().size()));
-              }
-            })
-        .startRound(targets.shards(), null);
+            scheduler.getNanos() + OPEN_TIMEOUT_NANOS),
+        new ResponseBudget(),
+        outcome -> {
+          openingCount--;
+          Map<Integer, SearchPeer> peersByOrdinal = new TreeMap<>();
+          outcome
+              .parts()
+              .forEach(
+                  part ->
+                      part.shards()
+                          .forEach(shard -> peersByOrdinal.put(shard.getOrdinal(), part.peer())));
+          Context context =
+              new Context(
+                  id,
+                  targets.withContext(id.number(), peersByOrdinal),
+                  scheduler.getWallMillis(),
+                  lane);
+          if (outcome.failures().isEmpty()) {
+            contexts.put(id, context);
+            renewContext(context, keepAliveNanos);
+            callback.onSuccess(context);
+          } else {
+            closeContext(context);
+            callback.onFailure(
+                SearchFailures.createSearchFailure(outcome.failures(), targets.shards().size()));
+          }
+        });
   }
 
   /** Serves a call as a task that is not listed, because the calling node lists the search. */
@@ -424,7 +424,7 @@ public final class SearchContexts {
         };
     SearchExecution.executeSearch(
         services,
-        this,
+        this::pinReaders,
         task,
         context.targets,
         completeRequest,

@@ -11,10 +11,12 @@ import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.api.search.Hits;
+import wulan.coordinator.search.protocol.HitQuota;
 import wulan.coordinator.search.protocol.SearchMessages.QueryResult;
 import wulan.coordinator.search.protocol.SearchMessages.RunQuery;
 import wulan.coordinator.search.routing.SearchPeer;
 import wulan.coordinator.search.routing.SearchTargets;
+import wulan.coordinator.search.scatter.NodePart;
 import wulan.engineapi.search.PartialResult;
 import wulan.runtime.codec.EncodedMessage;
 
@@ -40,16 +42,16 @@ final class NodeResult {
 
   private @Nullable PartialResult result;
 
-  NodeResult(ScatterRound.Part part) {
-    QueryResult answer = (QueryResult) part.result();
+  NodeResult(NodePart part) {
+    QueryResult queryResult = (QueryResult) part.result();
     this.peer = part.peer();
     this.shards = part.shards();
     this.quota = ((RunQuery) part.operation()).quota();
-    this.fetchId = answer.fetchId();
-    this.truncated = answer.truncated();
-    this.hasDeferredHits = answer.hasDeferredHits();
-    this.reservedBytes = answer.resultBytes();
-    this.encodedResult = answer.result();
+    this.fetchId = queryResult.fetchId();
+    this.truncated = queryResult.truncated();
+    this.hasDeferredHits = queryResult.hasDeferredHits();
+    this.reservedBytes = queryResult.resultBytes();
+    this.encodedResult = queryResult.result();
   }
 
   PartialResult getResult() {

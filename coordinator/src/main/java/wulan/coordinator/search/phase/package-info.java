@@ -1,2 +1,2 @@
-/** Runs one search on its coordinator, from the scatter to the response. */
+/** Runs one search on its coordinator, as a sequence of phases. */
 package wulan.coordinator.search.phase;

@@ -7,24 +7,24 @@ import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.Since;
 
 /**
- * A job that is sent to many nodes. The coordinator encodes it once, and a data node decodes it in
- * its search pool instead of on its data loop. Thread-safe.
+ * A {@link ShardSearchRequest} that is sent to many nodes. The coordinator encodes it once, and a
+ * data node decodes it in its search pool instead of on its search loop. Thread-safe.
  *
  * @param shapeHash see {@link SearchShape}
  */
 public record EncodedShardRequest(
-    EncodedMessage encodedJob, @Since(value = 2, droppable = true) int shapeHash) {
+    EncodedMessage encodedRequest, @Since(value = 2, droppable = true) int shapeHash) {
   static {
     MessageTypes.registerTypes(ShardSearchRequest.class);
   }
 
-  public static EncodedShardRequest wrapJob(ShardSearchRequest job) {
+  public static EncodedShardRequest encodeRequest(ShardSearchRequest request) {
     return new EncodedShardRequest(
-        EncodedMessage.encodeMessage(job), SearchShape.computeHash(job.body()));
+        EncodedMessage.encodeMessage(request), SearchShape.computeHash(request.body()));
   }
 
-  /** Returns the job, which a receiving node decodes on each call. */
-  public ShardSearchRequest toJob() {
-    return encodedJob.decodeMessage(ShardSearchRequest.class);
+  /** Returns the request, which a receiving node decodes on each call, and so calls once. */
+  public ShardSearchRequest decodeRequest() {
+    return encodedRequest.decodeMessage(ShardSearchRequest.class);
   }
 }

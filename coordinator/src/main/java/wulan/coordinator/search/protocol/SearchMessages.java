@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DeferredHit;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
-import wulan.coordinator.search.phase.HitQuota;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
 import wulan.runtime.Failure;
@@ -66,10 +65,10 @@ public final class SearchMessages {
   public sealed interface ShardsOperation {}
 
   @TypeId(1)
-  public record RunQuery(EncodedShardRequest job, HitQuota quota) implements ShardsOperation {}
+  public record RunQuery(EncodedShardRequest request, HitQuota quota) implements ShardsOperation {}
 
   @TypeId(2)
-  public record CollectStatistics(EncodedShardRequest job) implements ShardsOperation {}
+  public record CollectStatistics(EncodedShardRequest request) implements ShardsOperation {}
 
   /**
    * Keeps the latest readers under {@code contextId}. In a request for the readers of that context,

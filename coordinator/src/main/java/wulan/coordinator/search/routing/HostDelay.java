@@ -6,7 +6,7 @@ import wulan.runtime.Nanos;
  * How long recent requests to the nodes of one host spent in queues and on the network. A large
  * cluster's coordinator hears from one node too rarely to tell that it is slow. Search loop only.
  */
-final class HostDelay {
+public final class HostDelay {
   /** One pause does not count for more than this. */
   private static final long MAX_SAMPLE_NANOS = Nanos.ofMillis(200);
 

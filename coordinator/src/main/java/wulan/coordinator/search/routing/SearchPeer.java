@@ -62,7 +62,7 @@ public final class SearchPeer {
   private long congestionNanos;
   private double congestion;
 
-  SearchPeer(NodeInfo node, boolean local, HostDelay hostDelay) {
+  public SearchPeer(NodeInfo node, boolean local, HostDelay hostDelay) {
     this.hostDelay = hostDelay;
     this.node = node;
     this.local = local;

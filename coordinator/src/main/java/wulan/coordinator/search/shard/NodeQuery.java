@@ -7,10 +7,11 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchBody;
-import wulan.coordinator.search.phase.HitQuota;
+import wulan.coordinator.search.protocol.HitQuota;
 import wulan.coordinator.search.protocol.SearchMessages.RunQuery;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
@@ -23,11 +24,11 @@ import wulan.runtime.memory.MemoryPool;
 /** Searches a node's shards for one request and fetches the hits of its quota. */
 public final class NodeQuery {
   /**
-   * {@code job} is the job as it was run, with the quota's limit; {@code rankedHits} have no
-   * content.
+   * {@code request} is the request as it was run, with the quota's limit; {@code rankedHits} have
+   * no content.
    */
   public record Outcome(
-      ShardSearchRequest job,
+      ShardSearchRequest request,
       EncodedMessage result,
       long resultBytes,
       List<Hit> rankedHits,
@@ -43,6 +44,14 @@ public final class NodeQuery {
 
   /** Holds the results of subsets of the shards until they are merged. */
   private final MemoryPool.Reservation unmergedMemory = MemoryPool.AGGREGATIONS.createReservation();
+
+  /** The request with the limits of the quota, once the first task has decoded it. */
+  private @Nullable ShardSearchRequest decodedRequest;
+
+  /**
+   * Whether the quota ranks fewer hits than the search asks for. Set with {@link #decodedRequest}.
+   */
+  private boolean limitsHits;
 
   public NodeQuery(
       NodeSearcher searcher,
@@ -63,12 +72,7 @@ public final class NodeQuery {
   public void runQuery(int taskCount, Callback<Outcome> outcomeCallback) {
     Callback<Outcome> callback = outcomeCallback.runBefore(unmergedMemory::close);
     if (taskCount == 1) {
-      work.submitTask(
-          () -> {
-            ShardSearchRequest job = query.job().toJob();
-            return fetchQuota(job, searchShards(job, shards));
-          },
-          callback);
+      work.submitTask(() -> fetchQuota(searchShards(shards)), callback);
       return;
     }
     // Results are merged in shard order, so that floating-point sums do not depend on timing.
@@ -82,15 +86,12 @@ public final class NodeQuery {
             resultsByTask.put(taskIndex, results);
             if (resultsByTask.size() == taskCount) {
               work.submitTask(
-                  () ->
-                      fetchQuota(
-                          query.job().toJob(),
-                          resultsByTask.values().stream().flatMap(List::stream).toList()),
+                  () -> fetchQuota(resultsByTask.values().stream().flatMap(List::stream).toList()),
                   callback);
             }
           };
       work.submitTask(
-          () -> searchShards(query.job().toJob(), subset),
+          () -> searchShards(subset),
           Callback.createCallback(
               addResults,
               failure -> {
@@ -101,22 +102,30 @@ public final class NodeQuery {
     }
   }
 
-  private ShardSearchRequest applyQuota(ShardSearchRequest job) {
-    SearchBody body = job.body();
-    HitQuota quota = query.quota();
-    return quota.limit() < body.hits().getLimit() || quota.countLimit() < body.totalHitsLimit()
-        ? job.withBody(
-            body.withLimits(quota.limit(), Math.min(quota.countLimit(), body.totalHitsLimit())))
-        : job;
+  /** Returns the same instance to all tasks, so that the node decodes the request once. */
+  private synchronized ShardSearchRequest getRequest() {
+    if (decodedRequest == null) {
+      ShardSearchRequest request = query.request().decodeRequest();
+      SearchBody body = request.body();
+      HitQuota quota = query.quota();
+      limitsHits = quota.limit() < body.hits().getLimit();
+      decodedRequest =
+          limitsHits || quota.countLimit() < body.totalHitsLimit()
+              ? request.withBody(
+                  body.withLimits(
+                      quota.limit(), Math.min(quota.countLimit(), body.totalHitsLimit())))
+              : request;
+    }
+    return decodedRequest;
   }
 
-  private List<PartialResult> searchShards(ShardSearchRequest fullJob, List<Shard> subset) {
-    ShardSearchRequest job = applyQuota(fullJob);
+  private List<PartialResult> searchShards(List<Shard> subset) {
+    ShardSearchRequest request = getRequest();
     return work.runIsolatingFailures(
         subset,
-        !job.body().aggregations().isEmpty(),
+        !request.body().aggregations().isEmpty(),
         someShards -> {
-          PartialResult result = searcher.searchShards(job, someShards, work::checkDeadline);
+          PartialResult result = searcher.searchShards(request, someShards, work::checkDeadline);
           if (someShards.size() < shards.size()) {
             unmergedMemory.reserveBytes(result.estimateBytes());
           }
@@ -124,11 +133,10 @@ public final class NodeQuery {
         });
   }
 
-  private Outcome fetchQuota(ShardSearchRequest fullJob, List<PartialResult> results)
-      throws IOException {
-    ShardSearchRequest job = applyQuota(fullJob);
+  private Outcome fetchQuota(List<PartialResult> results) throws IOException {
+    ShardSearchRequest request = getRequest();
     HitQuota quota = query.quota();
-    PartialResult result = PartialResult.mergeResults(job.body(), results);
+    PartialResult result = PartialResult.mergeResults(request.body(), results);
     // The fetch can wait for its turn among the long searches.
     long rankedBytes = result.estimateBytes();
     work.getBudget().reserveBytes(rankedBytes);
@@ -138,7 +146,7 @@ public final class NodeQuery {
         quota.fetchStart() >= fetchEnd
             ? List.of()
             : searcher.fetchHits(
-                job, shards, hits.subList(quota.fetchStart(), fetchEnd), work::checkDeadline);
+                request, shards, hits.subList(quota.fetchStart(), fetchEnd), work::checkDeadline);
     for (int i = 0; i < fetchedHits.size(); i++) {
       hits.set(quota.fetchStart() + i, fetchedHits.get(i));
     }
@@ -147,12 +155,12 @@ public final class NodeQuery {
     work.getBudget().releaseBytes(rankedBytes);
     work.getBudget().reserveBytes(resultBytes);
     return new Outcome(
-        job,
+        request,
         encoder.apply(fetchedResult),
         resultBytes,
         result.hits().hits(),
         fetchedHits.size() == hits.size(),
-        quota.limit() < fullJob.body().hits().getLimit() && hits.size() == quota.limit(),
-        job.defersTopHits() && !DeferredHit.listHits(result.aggregations()).isEmpty());
+        limitsHits && hits.size() == quota.limit(),
+        request.defersTopHits() && !DeferredHit.listHits(result.aggregations()).isEmpty());
   }
 }

@@ -32,7 +32,7 @@ final class PendingFetches {
 
   /** A search result, with one reference to the reader of each of its shards. */
   record Entry(
-      ShardSearchRequest job,
+      ShardSearchRequest request,
       List<Shard> shards,
       List<Hit> hits,
       boolean hasDeferredHits,
@@ -65,7 +65,7 @@ final class PendingFetches {
             + LATENCY_MULTIPLE * latencyNanos;
     Entry entry =
         new Entry(
-            outcome.job(),
+            outcome.request(),
             shards,
             outcome.rankedHits(),
             outcome.hasDeferredHits(),
@@ -98,7 +98,7 @@ final class PendingFetches {
     }
     entry.shards().forEach(shard -> shard.reader().retainReference());
     return new Entry(
-        entry.job(),
+        entry.request(),
         entry.shards(),
         entry.hits(),
         false,

@@ -35,6 +35,7 @@ import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
+import wulan.engineapi.search.ShardSearchRequest;
 import wulan.replication.ReadableCopies;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
@@ -197,7 +198,7 @@ public final class ShardSearchService {
         request.timeoutNanos(),
         isAborted,
         reply,
-        checkDeadline -> searcher.fetchHits(entry.job(), entry.shards(), hits, checkDeadline));
+        checkDeadline -> searcher.fetchHits(entry.request(), entry.shards(), hits, checkDeadline));
   }
 
   private void fetchTopHits(
@@ -213,7 +214,7 @@ public final class ShardSearchService {
         isAborted,
         reply,
         checkDeadline ->
-            searcher.fetchTopHits(entry.job(), entry.shards(), request.hits(), checkDeadline));
+            searcher.fetchTopHits(entry.request(), entry.shards(), request.hits(), checkDeadline));
   }
 
   /** Runs {@code fetcher} in the pool, and releases {@code entry}. */
@@ -357,19 +358,20 @@ public final class ShardSearchService {
         case RunQuery query ->
             new NodeQuery(searcher, query, shards, work, this::wrapResult)
                 .runQuery(
-                    queue.chooseTaskCount(firstIndex, query.job().shapeHash(), shards.size()),
+                    queue.chooseTaskCount(firstIndex, query.request().shapeHash(), shards.size()),
                     Callback.createCallback(
                         outcome -> completeQuery(query, outcome), this::failExecution));
-        case CollectStatistics(EncodedShardRequest job) ->
+        case CollectStatistics(EncodedShardRequest encoded) ->
             work.submitTask(
-                () ->
-                    ScoreStatistics.sumStatistics(
-                        work.runIsolatingFailures(
-                            shards,
-                            false,
-                            subset ->
-                                searcher.collectStatistics(
-                                    job.toJob(), subset, work::checkDeadline))),
+                () -> {
+                  ShardSearchRequest decoded = encoded.decodeRequest();
+                  return ScoreStatistics.sumStatistics(
+                      work.runIsolatingFailures(
+                          shards,
+                          false,
+                          subset ->
+                              searcher.collectStatistics(decoded, subset, work::checkDeadline)));
+                },
                 Callback.createCallback(
                     statistics -> {
                       releaseReaders(shards);
@@ -414,7 +416,7 @@ public final class ShardSearchService {
     }
 
     private void completeQuery(RunQuery query, NodeQuery.Outcome outcome) {
-      queue.recordRunTime(firstIndex, query.job().shapeHash(), work.getRunNanos());
+      queue.recordRunTime(firstIndex, query.request().shapeHash(), work.getRunNanos());
       long latencyNanos = scheduler.getNanos() - startNanos;
       long fetchId = 0;
       if (outcome.fullyFetched() && !outcome.hasDeferredHits()) {

@@ -1,4 +1,4 @@
-package wulan.coordinator.search.phase;
+package wulan.coordinator.search.protocol;
 
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
@@ -37,7 +37,7 @@ public record HitQuota(int limit, int countLimit, int fetchStart, int fetchEnd) 
    *
    * @param evenShards whether the shards are of one index, and so have similar numbers of matches
    */
-  static HitQuota estimateQuota(SearchBody body, double share, boolean evenShards) {
+  public static HitQuota estimateQuota(SearchBody body, double share, boolean evenShards) {
     HitsRequest hits = body.hits();
     int countLimit = evenShards ? estimateCountLimit(body, share) : SearchBody.COUNT_ALL;
     double variance = share * (1 - share);

@@ -1,0 +1,109 @@
+package wulan.coordinator.search.phase;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import wulan.api.query.Query;
+import wulan.api.search.Collapse;
+import wulan.api.search.Hits;
+import wulan.api.search.HitsRequest;
+import wulan.coordinator.search.SearchFailures;
+import wulan.runtime.Callback;
+import wulan.runtime.WulanException;
+import wulan.runtime.memory.ResponseBudget;
+
+/**
+ * Searches the inner hits of each collapsed hit, a few groups at a time. After a timeout, the
+ * response lacks the remaining groups. Any other failure fails the search.
+ */
+final class ExpandPhase implements SearchPhase {
+  private static final int MAX_CONCURRENT_SEARCHES = 16;
+
+  /** A map entry with a result that has no hits. */
+  private static final long BYTES_PER_GROUP = 100;
+
+  private final SearchAttempt attempt;
+  private final Collapse collapse;
+  private final List<Map.Entry<String, HitsRequest>> requests;
+  private final ResponseBudget budget = new ResponseBudget();
+  private long deadlineNanos;
+  private long groupCount;
+  private long startedCount;
+  private long finishedCount;
+
+  ExpandPhase(SearchAttempt attempt, Collapse collapse) {
+    this.attempt = attempt;
+    this.collapse = collapse;
+    this.requests = List.copyOf(collapse.innerHits().entrySet());
+  }
+
+  @Override
+  public void runPhase() {
+    attempt.innerHits =
+        attempt.page.hits().stream().<Map<String, Hits>>map(_ -> new TreeMap<>()).toList();
+    attempt.task.addEndListener(_ -> budget.close());
+    deadlineNanos = attempt.computeRoundDeadlineNanos();
+    groupCount = (long) attempt.page.hits().size() * requests.size();
+    if (groupCount == 0) {
+      attempt.completePhase();
+    }
+    for (int i = 0; i < Math.min(collapse.maxConcurrentSearches(), MAX_CONCURRENT_SEARCHES); i++) {
+      searchNextGroup();
+    }
+  }
+
+  private void searchNextGroup() {
+    if (attempt.task.isEnded() || attempt.expansionTimedOut || startedCount == groupCount) {
+      return;
+    }
+    long timeoutNanos = deadlineNanos - attempt.getNanos();
+    if (timeoutNanos <= 0) {
+      handleFailure(SearchFailures.createTimeout().toException());
+      return;
+    }
+    int hitIndex = (int) (startedCount / requests.size());
+    Map.Entry<String, HitsRequest> request = requests.get((int) (startedCount++ % requests.size()));
+    Object key = attempt.page.hits().get(hitIndex).collapseKey();
+    Query filter =
+        key != null
+            ? new Query.Term(collapse.field(), key, false)
+            : new Query.Bool(
+                List.of(), List.of(), List.of(), List.of(new Query.Exists(collapse.field())), null);
+    SearchExecution.executeSubsearch(
+        attempt,
+        attempt
+            .request
+            .body()
+            .toGroupSearch(
+                filter, request.getValue(), collapse.innerCollapses().get(request.getKey())),
+        timeoutNanos,
+        Callback.createCallback(
+            response ->
+                runUnlessTimedOut(() -> addGroup(hitIndex, request.getKey(), response.hits())),
+            failure -> runUnlessTimedOut(() -> handleFailure(failure))));
+  }
+
+  private void runUnlessTimedOut(Runnable step) {
+    if (!attempt.expansionTimedOut) {
+      attempt.runStep(step);
+    }
+  }
+
+  private void addGroup(int hitIndex, String name, Hits hits) {
+    budget.reserveBytes(BYTES_PER_GROUP + hits.estimateContentBytes());
+    attempt.innerHits.get(hitIndex).put(name, hits);
+    if (++finishedCount == groupCount) {
+      attempt.completePhase();
+    } else {
+      searchNextGroup();
+    }
+  }
+
+  private void handleFailure(WulanException failure) {
+    if (!SearchFailures.isTimeout(failure.getFailure())) {
+      throw failure;
+    }
+    attempt.expansionTimedOut = true;
+    attempt.completePhase();
+  }
+}

@@ -1,0 +1,241 @@
+package wulan.coordinator.search.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import wulan.coordinator.search.SearchFailures;
+import wulan.coordinator.search.SearchServices;
+import wulan.coordinator.search.protocol.SearchMessages.InSyncProof;
+import wulan.coordinator.search.protocol.SearchMessages.IndexDefinition;
+import wulan.coordinator.search.protocol.SearchMessages.IndexShards;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Nanos;
+import wulan.state.ClusterState;
+import wulan.state.index.IndexMetadata;
+
+/**
+ * Lists the copies to which one scatter round can send a shard: the active ones, and otherwise
+ * in-sync copies on nodes that are marked offline but still respond. Search loop only.
+ */
+public final class CopyChooser {
+  /** A node that is tried before all others if {@code isPreferred}, and otherwise after them. */
+  public record PeerHint(SearchPeer peer, boolean isPreferred) {}
+
+  /** Whether a shard without an untried active copy can get a further candidate. */
+  public enum InactiveCopy {
+    NONE,
+    /** An offline node responds, and is a candidate after {@link #confirmState}. */
+    UNCONFIRMED,
+    /** An offline node is being probed, or a restarted copy is about to become active. */
+    PENDING
+  }
+
+  /** How long after the first search for it a restarted copy is expected to become active. */
+  private static final long MAX_ACTIVATION_NANOS = Nanos.ofSeconds(30);
+
+  private final SearchServices services;
+  private final SearchTargets targets;
+  private final @Nullable SearchPeer avoidedPeer;
+  private final @Nullable SearchPeer preferredPeer;
+
+  /** From 0 to 1. Nodes whose traffic share is not above it are used only if they must be. */
+  private final double trafficFraction;
+
+  /**
+   * Was read from the master after the round began. A write is acknowledged without a copy only
+   * after that copy's removal has committed, so its in-sync copies have every earlier write.
+   */
+  private @Nullable ClusterState confirmedState;
+
+  private boolean confirmationEnded;
+
+  public CopyChooser(SearchServices services, SearchTargets targets, @Nullable PeerHint hint) {
+    this.services = services;
+    this.targets = targets;
+    this.avoidedPeer = hint != null && !hint.isPreferred() ? hint.peer() : null;
+    this.preferredPeer = hint != null && hint.isPreferred() ? hint.peer() : null;
+    this.trafficFraction =
+        targets.preference().drawTrafficFraction(services.lane().scheduler().getRandom());
+  }
+
+  /**
+   * Returns the nodes of the best copies outside {@code triedPeers}: responsive ones, then those of
+   * the preference, then warm ones. The result is empty if no copy is left.
+   */
+  public List<SearchPeer> listCandidates(
+      SearchTargets.Shard shard, List<SearchPeer> triedPeers, long nowNanos) {
+    if (targets.contextId() != 0) {
+      return triedPeers.isEmpty()
+          ? List.of(requireNonNull(targets.contextPeers().get(shard.getOrdinal())))
+          : List.of();
+    }
+    List<List<CopyDirectory.Copy>> copiesByShard =
+        services.directory().getCopiesByShard(shard.index().metadata().uuid());
+    if (copiesByShard.isEmpty()) {
+      return List.of();
+    }
+    List<SearchPeer> peers =
+        selectBestPeers(copiesByShard.get(shard.number()), triedPeers, nowNanos);
+    return peers.isEmpty() && confirmedState != null
+        ? selectBestPeers(
+            listOfflineCopies(shard, triedPeers, OfflinePeers.Status.REACHABLE),
+            triedPeers,
+            nowNanos)
+        : peers;
+  }
+
+  /** Returns the indices into {@code candidates} that each chosen node serves. */
+  public Map<SearchPeer, BitSet> selectCover(List<List<SearchPeer>> candidates, long nowNanos) {
+    Preference preference = targets.preference();
+    boolean sticky =
+        preference.rule() == Preference.Rule.STICKY
+            || (preference.rule() == Preference.Rule.BY_QUERY
+                && !CopySelector.isCongested(candidates, nowNanos));
+    long seed =
+        sticky
+            ? preference.arguments().hashCode()
+            : services.lane().scheduler().getRandom().nextLong();
+    return CopySelector.selectCover(candidates, seed, sticky, nowNanos);
+  }
+
+  /**
+   * Looks for a further copy of {@code shard}, for which {@link #listCandidates} has found none.
+   */
+  public InactiveCopy findInactiveCopy(SearchTargets.Shard shard, List<SearchPeer> triedPeers) {
+    if (targets.contextId() != 0) {
+      return InactiveCopy.NONE;
+    }
+    boolean masterKnown = services.masterKnown().getAsBoolean();
+    boolean mayConfirm =
+        !confirmationEnded && (masterKnown || !services.stateConfirmer().hasLastReadFailed());
+    if (mayConfirm
+        && !listOfflineCopies(shard, triedPeers, OfflinePeers.Status.REACHABLE).isEmpty()) {
+      return InactiveCopy.UNCONFIRMED;
+    }
+    return !listOfflineCopies(shard, triedPeers, OfflinePeers.Status.UNKNOWN).isEmpty()
+            || (masterKnown
+                && services.directory().checkActivating(shard.getId(), MAX_ACTIVATION_NANOS))
+        ? InactiveCopy.PENDING
+        : InactiveCopy.NONE;
+  }
+
+  /**
+   * Reads the in-sync sets from the master, and then runs {@code listener}, also after a failure or
+   * {@code timeoutNanos}. A round calls it at most once.
+   */
+  public void confirmState(long timeoutNanos, Runnable listener) {
+    Cancellable timer =
+        services
+            .lane()
+            .scheduler()
+            .scheduleTask(timeoutNanos, () -> endConfirmation(null, listener));
+    services
+        .stateConfirmer()
+        .confirmState(
+            latest -> {
+              timer.cancelTask();
+              endConfirmation(latest, listener);
+            });
+  }
+
+  /** Returns what replaces the state lease of {@code peer}, or null if that node is online. */
+  public @Nullable InSyncProof createProof(SearchPeer peer, List<IndexShards> indices) {
+    if (confirmedState == null || !services.offlinePeers().containsPeer(peer)) {
+      return null;
+    }
+    Map<IndexUuid, IndexDefinition> definitions = new LinkedHashMap<>();
+    for (IndexShards shards : indices) {
+      IndexMetadata index = requireNonNull(confirmedState.getIndex(shards.index())).metadata();
+      definitions.put(
+          index.uuid(), new IndexDefinition(index.mapping().version(), index.settings()));
+    }
+    return new InSyncProof(peer.getNode().identity().bootId(), definitions);
+  }
+
+  /**
+   * Returns whether a request to {@code peer} can still succeed. One with a proof, or for the
+   * readers of a context, needs no state lease on its node.
+   */
+  public boolean canRespond(SearchPeer peer) {
+    return services.directory().isOnline(peer)
+        || ((targets.contextId() != 0 || confirmedState != null)
+            && services.offlinePeers().checkStatus(peer) != OfflinePeers.Status.UNREACHABLE);
+  }
+
+  /** Returns the failure of a shard that never had a candidate. */
+  public Failure createNoCopyFailure() {
+    return SearchFailures.createNoCopy(
+        targets.preference().isExclusive()
+            ? "no active copy of the shard matches [preference]"
+            : "the shard has no active copy");
+  }
+
+  private void endConfirmation(@Nullable ClusterState latest, Runnable listener) {
+    if (!confirmationEnded) {
+      confirmationEnded = true;
+      confirmedState = latest;
+      listener.run();
+    }
+  }
+
+  /** Returns the untried in-sync copies on offline nodes that have {@code status}. */
+  private List<CopyDirectory.Copy> listOfflineCopies(
+      SearchTargets.Shard shard, List<SearchPeer> triedPeers, OfflinePeers.Status status) {
+    return services.directory().listOfflineCopies(shard.getId(), confirmedState).stream()
+        .filter(
+            copy ->
+                isEligible(copy, triedPeers)
+                    && services.offlinePeers().checkStatus(copy.peer()) == status)
+        .toList();
+  }
+
+  private boolean isEligible(CopyDirectory.Copy copy, List<SearchPeer> triedPeers) {
+    return !triedPeers.contains(copy.peer())
+        && (!targets.preference().isExclusive() || isPreferred(copy));
+  }
+
+  private boolean isPreferred(CopyDirectory.Copy copy) {
+    return targets
+        .preference()
+        .matchesNode(copy.peer().getNode(), copy.peer().isLocal(), copy.primary());
+  }
+
+  private List<SearchPeer> selectBestPeers(
+      List<CopyDirectory.Copy> copies, List<SearchPeer> triedPeers, long nowNanos) {
+    List<SearchPeer> peers = new ArrayList<>(2);
+    int bestPenalty = Integer.MAX_VALUE;
+    for (CopyDirectory.Copy copy : copies) {
+      if (!isEligible(copy, triedPeers)) {
+        continue;
+      }
+      int penalty = computePenalty(copy, nowNanos);
+      if (penalty < bestPenalty) {
+        bestPenalty = penalty;
+        peers.clear();
+      }
+      if (penalty == bestPenalty) {
+        peers.add(copy.peer());
+      }
+    }
+    return peers;
+  }
+
+  /** Each criterion outweighs the sum of all later ones. */
+  private int computePenalty(CopyDirectory.Copy copy, long nowNanos) {
+    SearchPeer peer = copy.peer();
+    boolean avoided =
+        peer == avoidedPeer
+            || peer.checkAvoided(nowNanos, services.hedgePolicy().getSilenceNanos());
+    return (peer == preferredPeer ? 0 : 8)
+        + (avoided ? 4 : 0)
+        + (isPreferred(copy) ? 0 : 2)
+        + (peer.getTrafficShare(nowNanos) <= trafficFraction ? 1 : 0);
+  }
+}

@@ -1,0 +1,21 @@
+package wulan.coordinator.search.scatter;
+
+import java.util.List;
+import wulan.coordinator.search.protocol.SearchMessages.QueryResult;
+import wulan.coordinator.search.protocol.SearchMessages.ShardsOperation;
+import wulan.coordinator.search.protocol.SearchMessages.ShardsResult;
+import wulan.coordinator.search.routing.SearchPeer;
+import wulan.coordinator.search.routing.SearchTargets;
+import wulan.runtime.memory.ResponseBudget;
+
+/** The {@code result} of {@code operation} on one node, reduced over {@code shards}. */
+public record NodePart(
+    SearchPeer peer,
+    List<SearchTargets.Shard> shards,
+    ShardsOperation operation,
+    ShardsResult result) {
+  /** Returns the bytes that the part holds in the {@link ResponseBudget} of its round. */
+  public long estimateBytes() {
+    return result instanceof QueryResult query ? query.resultBytes() : 0;
+  }
+}
