@@ -1,6 +1,6 @@
 # A corrupt WAL group without records makes sole copies red
 
-This bug is open.
+This bug was open in 0.3.0, and is [fixed](../store/missing-file-counted-as-new.md).
 
 **Finder.** An independent test of the fix for [revived groups](revived-wal-group.md), which added such groups.
 

@@ -1,6 +1,6 @@
 # One start with an unwritable empty WAL marks a disk as old
 
-This bug is open.
+This bug was open in 0.3.0, and is [fixed](../store/wal-identity-in-a-separate-file.md).
 
 **Finder.** An independent test of the [WAL history](start-without-the-wal.md).
 

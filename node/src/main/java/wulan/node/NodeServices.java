@@ -156,7 +156,7 @@ public final class NodeServices {
       replication = null;
       shardSearches = null;
       NodeReport report = new NodeReport(0, 0, runtime.getDisk().getUsage());
-      cluster.startService(() -> report);
+      cluster.startService(0, () -> report);
     } else {
       replication =
           new ReplicationService(
@@ -181,7 +181,7 @@ public final class NodeServices {
               searchCounter,
               () -> stats.get().recoveryBytesSent() + stats.get().recoveryBytesReceived(),
               replication::recordSearchLatency);
-      cluster.startService(replication::createNodeReport);
+      cluster.startService(replication.getLogId(), replication::createNodeReport);
     }
     documents = new DocumentCoordinator(runtime, view, masterClient, dependencies.maxInFlightBytes);
     adminClient =

@@ -88,6 +88,11 @@ public final class ReplicationService {
     return copies;
   }
 
+  /** See {@link WriteAheadLog#getLogId}. */
+  public long getLogId() {
+    return wal.getLogId();
+  }
+
   /**
    * Returns the heartbeat report; before any write, with the WAL end found on disk. Data loop only,
    * once that runs.

@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.disk.Disk;
@@ -32,9 +31,6 @@ final class DiscardedWalGroupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A process on a full disk appends no group that records the discard.",
-      withExceptions = AssertionError.class)
   void unacknowledgedWriteStaysDiscardedAfterAProcessOnAFullDisk() throws IOException {
     assertWriteStaysDiscarded(true);
   }

@@ -111,6 +111,25 @@ final class FileRetentionTest {
     }
   }
 
+  @Test
+  void retainedLogSurvivesAFailedInspectionOfItsMissingStore() throws IOException {
+    removeRetainedStore();
+    first.startNode();
+    first.stores.failOperationAfter(0);
+    fixture.addCopy(first, null);
+    fixture.runForMillis(10_000);
+    if (fixture.getCopy(first) == null) {
+      fixture.addCopy(first, null);
+    }
+    fixture.runForMillis(10_000);
+    first.crashNode();
+    moveStore("unmounted", "stores");
+
+    first.startNode();
+
+    assertFirstIsRetainedAndCanBeChosen();
+  }
+
   /** The refusal of {@code accept-data-loss} for a node without operations uses these stats. */
   @Test
   void retainedLogWithoutItsStoreReportsNoOperation() throws IOException {

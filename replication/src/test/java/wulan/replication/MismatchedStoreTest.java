@@ -60,6 +60,23 @@ final class MismatchedStoreTest {
   }
 
   @Test
+  void createsNoStoreInPlaceOfAMissingOneUntilAnOperatorAcceptsTheLoss() throws IOException {
+    second.crashNode();
+    fixture.putDocument("a", "sold");
+    first.crashNode();
+    openStores().deleteFile(SHARD.toString());
+    first.startNode();
+    fixture.runForMillis(20_000);
+    assertThat(fixture.findPrimary()).isNull();
+    assertThat(openStores().listFiles()).doesNotContain(SHARD.toString());
+
+    fixture.acceptDataLoss(first);
+
+    fixture.putDocument("b", "new");
+    assertThat(fixture.getDocument("b")).isEqualTo("new");
+  }
+
+  @Test
   void operatorCanAcceptTheOlderStore() throws IOException {
     second.crashNode();
     fixture.putDocument("a", "sold");

@@ -72,6 +72,7 @@ final class RecoveryTest {
 
     fixture.assertConverges(List.of(first, second));
     assertThat(fixture.getStats(second).recovery().copiedBytes()).isGreaterThan(1_000_000);
+    fixture.runForMillis(1000); // The service computes its stats once a second.
     assertThat(first.service.getStats().walSegmentCount())
         .isLessThanOrEqualTo(DataNode.OPTIONS.retainedSegmentCount());
   }

@@ -86,7 +86,9 @@ class WalRetentionTest {
       single.putDocument("a", "x".repeat(40_000));
     }
     Disk directory = node.machine.getDisk().getRoot().openDirectory("wal");
-    String oldestSegment = Collections.min(directory.listFiles());
+    String oldestSegment =
+        Collections.min(
+            directory.listFiles().stream().filter(name -> name.startsWith("segment-")).toList());
     node.stores.failOpening(ShardFixture.SHARD);
     node.getStore()
         .setFault(new ShardStore.Fault("Too many open files", ShardStore.Fault.Kind.TRANSIENT));

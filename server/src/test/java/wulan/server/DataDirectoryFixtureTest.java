@@ -6,13 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Json;
 import wulan.server.formats.FixtureCluster;
 
@@ -112,13 +112,16 @@ class DataDirectoryFixtureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Release 0.2.0 left no WAL record of a restored commit, so the shard seems new.",
-      withExceptions = AssertionError.class)
   void detectsTheMissingStoreOfARestoredIndexAtTheFirstStart() throws IOException {
     Files.move(extractRestoredIndex().resolve("shards"), directory.resolve("unmounted"));
 
     assertThat(getRestoredListingStatus()).isEqualTo(503);
+
+    // The refusal has created no store, so the directory is still empty.
+    Path shardsDirectory = directory.resolve("node-0/shards");
+    Files.move(
+        directory.resolve("unmounted"), shardsDirectory, StandardCopyOption.REPLACE_EXISTING);
+    assertThat(getRestoredListingStatus()).isEqualTo(200);
   }
 
   @ParameterizedTest

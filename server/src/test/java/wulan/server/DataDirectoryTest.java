@@ -13,6 +13,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.runtime.codec.FormatVersions;
+import wulan.server.runtime.DataDirectory;
 import wulan.server.runtime.FileDisk;
 
 /** The data directories that a node refuses to open. */
@@ -37,6 +38,15 @@ class DataDirectoryTest {
 
     Files.copy(Files.move(path, parent.resolve("original")), path);
     assertThat(new FileDisk(path).readDirectoryId()).isNotEqualTo(originalId);
+  }
+
+  /** A cyclic link makes each access fail, as an I/O error does. */
+  @Test
+  void takesNoNewIdentityIfTheNodeFileIsUnreadable() throws IOException {
+    Files.createSymbolicLink(directory.resolve("node"), Path.of("node"));
+
+    assertThatThrownBy(() -> DataDirectory.openDirectory(directory).close())
+        .hasMessageContaining("symbolic links");
   }
 
   @Test

@@ -2,8 +2,10 @@ package wulan.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.Simulation;
@@ -13,13 +15,13 @@ import wulan.state.ClusterState;
 import wulan.state.index.CreateIndexRequest;
 import wulan.state.settings.Settings;
 
-/** The only copy of a new shard is assigned to a process that has died. */
+/** The copies of a new shard are assigned to processes that die before they create a store. */
 class NewShardScenarioTest {
   private CheckedCluster checked;
 
   @Test
   void shardThatWasNeverWrittenStartsAfterItsNodeReturnsWithAnOldDisk() {
-    startCluster();
+    startCluster(1);
     SimulatedNode node = checked.cluster.listDataNodes().getFirst();
     SimulatedDisk image = node.getMachine().getDisk().copyDisk();
     node.getMachine().killProcess();
@@ -40,8 +42,33 @@ class NewShardScenarioTest {
         .isNotNull();
   }
 
-  private void startCluster() {
-    checked = new CheckedCluster(new Simulation(1), ClusterShape.createShape(1, 1));
+  /** Both copies are in sync, and neither is unconfirmed, but the missing stores hide no write. */
+  @Test
+  void shardStartsAfterAllItsNodesFailBeforeTheyCreateAStore() {
+    startCluster(2);
+    List<SimulatedNode> nodes = checked.cluster.listDataNodes();
+    nodes.forEach(node -> node.getMachine().setPoolStalled(NodeRuntime.Pool.BACKGROUND, true));
+    CreateIndexRequest request = checked.admin.describeIndex("listings", 1, 1, Settings.EMPTY);
+    checked.admin.createIndex(
+        checked.cluster.listMasters().getFirst().getProcess(), request, _ -> {});
+    checked.simulation.runFor(Nanos.ofSeconds(1));
+    ShardId shardId = new ShardId(request.uuid(), 0);
+    assertThat(checked.checker.getLatestState().getShard(shardId).copies())
+        .hasSize(2)
+        .allMatch(copy -> copy.isInSync() && !copy.unconfirmed());
+
+    for (SimulatedNode node : nodes) {
+      node.getMachine().losePower();
+      node.getMachine().setPoolStalled(NodeRuntime.Pool.BACKGROUND, false);
+    }
+    checked.simulation.runFor(Nanos.ofSeconds(60));
+
+    ClusterState state = checked.checker.getLatestState();
+    assertThat(state.getShard(shardId).listActiveCopies(state)).hasSize(2);
+  }
+
+  private void startCluster(int dataNodeCount) {
+    checked = new CheckedCluster(new Simulation(1), ClusterShape.createShape(dataNodeCount, 1));
     checked.supervisor.superviseNodes();
     checked.waitUntilGreen(_ -> true);
   }

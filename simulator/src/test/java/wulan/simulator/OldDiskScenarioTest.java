@@ -3,6 +3,8 @@ package wulan.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,8 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
@@ -330,6 +334,35 @@ class OldDiskScenarioTest {
   }
 
   /** Restarts the only in-sync copy on {@code image}, and then on its current disk. */
+  @Test
+  void onlyCopyServesAfterItsSegmentsAreCopiedIntoANewWalDirectory() throws IOException {
+    createShard(0);
+    writeDocument();
+    stopNodes(primary);
+    Disk originalWal = copyDisk(primary).getRoot().openDirectory("wal");
+    Disk wal = primary.getMachine().getDisk().getRoot().openDirectory("wal");
+    for (String name : wal.listFiles()) {
+      wal.deleteFile(name);
+    }
+    wal.syncDirectory();
+    checked.checker.allowDiskRollback(primary.listIdentities().getLast().id());
+    startNode(primary);
+    assertShardWaits("old");
+
+    stopNodes(primary);
+    for (String name : originalWal.listFiles()) {
+      if (name.startsWith("segment-")) {
+        DiskFile source = originalWal.openFile(name);
+        DiskFile target = wal.openFile(name);
+        target.writeBytes(0, ByteBuffer.wrap(source.readBytes(0, (int) source.getSize())));
+        target.syncFile();
+      }
+    }
+    startNode(primary);
+
+    assertPromoted(primary, false);
+  }
+
   private void assertImageIsRefused(SimulatedDisk image) {
     stopNodes(primary);
     SimulatedDisk currentDisk = copyDisk(primary);

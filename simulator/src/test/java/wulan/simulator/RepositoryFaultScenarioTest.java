@@ -79,6 +79,25 @@ class RepositoryFaultScenarioTest {
     assertRestored("restored");
   }
 
+  /** Without that record, a later start would replace a missing store by an empty one. */
+  @Test
+  void reportsNoRestoredShardBeforeItsWalRecordIsDurable() {
+    startCluster(1);
+    BackupRun run = startHeldRestore("restored");
+    List<SimulatedNode> nodes = checked.cluster.listDataNodes();
+    holdTransfers(true);
+    setAllocation("all");
+
+    nodes.forEach(node -> node.getMachine().setPoolStalled(NodeRuntime.Pool.SYNC, true));
+    holdTransfers(false);
+    checked.simulation.runFor(Nanos.ofMillis(400));
+    assertThat(getState().backups().getOutcomes(run.id())).isEmpty();
+
+    nodes.forEach(node -> node.getMachine().setPoolStalled(NodeRuntime.Pool.SYNC, false));
+    waitUntilIdle();
+    assertRestored("restored");
+  }
+
   @Test
   void finishesASnapshotAfterARemount() throws IOException {
     startUnmountedSnapshot();
@@ -292,6 +311,12 @@ class RepositoryFaultScenarioTest {
     fullNode.getMachine().setPoolStalled(NodeRuntime.Pool.BACKGROUND, false);
 
     waitUntilIdle();
+    assertThat(getState().getIndex("restored").shards())
+        .allMatch(shard -> shard.findActivePrimary(getState()) != null)
+        .noneMatch(shard -> shard.findCopy(fullNode.getProcess().getIdentity().id()) != null);
+
+    // Deleting the stores that the source index has left needs space for a WAL record.
+    disk.setCapacity(2 * disk.getUsedBytes());
     assertRestored("restored");
   }
 

@@ -1,11 +1,18 @@
 package wulan.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.DiskFile;
 
@@ -14,6 +21,7 @@ import wulan.runtime.disk.DiskFile;
  * of the next segment writes no file system metadata. Every method blocks and is thread-safe.
  */
 final class SegmentFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
   private static final String SEGMENT_PREFIX = "segment-";
   private static final String SPARE_NAME = "spare";
 
@@ -43,6 +51,47 @@ final class SegmentFiles {
 
   NavigableMap<Long, DiskFile> getSegments() {
     return segments;
+  }
+
+  /**
+   * Keeps the segments of the log with the lowest ID, and returns that ID, or nothing if no segment
+   * has a valid group. A directory has several logs if an operator has copied the original one into
+   * its replacement. The segments of the others are renamed, and never read or deleted.
+   */
+  OptionalLong selectOldestLog() throws IOException {
+    Map<Long, Long> logIdsBySegment = new TreeMap<>();
+    for (Map.Entry<Long, DiskFile> entry : segments.entrySet()) {
+      findLogId(entry.getKey(), entry.getValue())
+          .ifPresent(logId -> logIdsBySegment.put(entry.getKey(), logId));
+    }
+    if (logIdsBySegment.isEmpty()) {
+      return OptionalLong.empty();
+    }
+    long oldestLogId = Collections.min(logIdsBySegment.values());
+    for (Map.Entry<Long, Long> entry : logIdsBySegment.entrySet()) {
+      if (entry.getValue() != oldestLogId) {
+        String name = formatName(entry.getKey());
+        String newName = "replaced-" + Long.toHexString(entry.getValue()) + "-" + name;
+        LOG.warn(
+            "wal/{} belongs to a later log than the segments that were copied into wal; it is renamed to {} and not replayed",
+            name,
+            newName);
+        requireNonNull(segments.remove(entry.getKey())).close();
+        disk.renameFile(name, newName);
+        disk.syncDirectory();
+      }
+    }
+    return OptionalLong.of(oldestLogId);
+  }
+
+  private static OptionalLong findLogId(long segment, DiskFile file) throws IOException {
+    for (long offset = 0, size = file.getSize(); offset < size; offset += Group.BLOCK_BYTES) {
+      Group group = Group.findGroup(file, Positions.encodePosition(segment, offset));
+      if (group != null) {
+        return OptionalLong.of(group.logId);
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /**
@@ -115,7 +164,7 @@ final class SegmentFiles {
     disk.renameFile(UNFINISHED_SPARE_NAME, SPARE_NAME);
   }
 
-  boolean hasSpare() throws IOException {
+  private boolean hasSpare() throws IOException {
     return hasFile(SPARE_NAME);
   }
 

@@ -1,14 +1,12 @@
 package wulan.wal;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,11 +15,13 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
-import wulan.runtime.codec.UnsupportedFormatException;
+import wulan.runtime.codec.Feature;
+import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.DiskFile;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.Scheduler;
+import wulan.wal.EndFile.ReplayedEnd;
 
 /**
  * A node's append-only log of opaque records, with group commit. It belongs to the data loop,
@@ -30,6 +30,9 @@ import wulan.runtime.task.Scheduler;
  */
 public final class WriteAheadLog {
   public static final int DEFAULT_SEGMENT_BYTES = 16 << 20;
+
+  /** The ID of a node's first log, and of one that began in an earlier format version. */
+  public static final long NO_LOG_ID = 0;
 
   private static final Logger LOG = LoggerFactory.getLogger(WriteAheadLog.class);
   private static final int MAX_DELAYED_BYTES = 128 << 10;
@@ -65,6 +68,8 @@ public final class WriteAheadLog {
   private final BlockingExecutor backgroundExecutor;
   private final int segmentBytes;
   private final SegmentFiles files;
+  private final EndFile endFile;
+  private final ReplayedEnd replayedEnd;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
   /** Where the group after the one being written starts, and where its predecessor ends. */
@@ -79,10 +84,6 @@ public final class WriteAheadLog {
   private boolean sealDue;
   private long sealTimerNanos;
   private long firstRetainedSegment;
-
-  /** Whether a spare has been allocated for the first segment of this process. */
-  private boolean firstSpareAllocated;
-
   private boolean frozen;
   private boolean recycling;
   private boolean recyclingRequested;
@@ -91,6 +92,9 @@ public final class WriteAheadLog {
   private volatile long syncStartNanos;
   private volatile boolean writeFailing;
 
+  /** Whether {@link #recordReplayedEnd} has failed, so that the background task repeats it. */
+  private volatile boolean endPending;
+
   /** Opens the log in the {@code wal} directory and replays it to {@code visitor}. Blocks. */
   public WriteAheadLog(NodeRuntime runtime, int segmentBytes, Visitor visitor) throws IOException {
     this.runtime = runtime;
@@ -98,16 +102,54 @@ public final class WriteAheadLog {
     this.syncExecutor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
     this.segmentBytes = segmentBytes;
-    this.files = new SegmentFiles(runtime.getDisk().openDirectory("wal"), segmentBytes);
+    Disk directory = runtime.getDisk().openDirectory("wal");
+    files = new SegmentFiles(directory, segmentBytes);
+    endFile = new EndFile(directory);
+    long logId = identifyLog();
     NavigableMap<Long, DiskFile> segments = files.getSegments();
-    sealedEndPosition = replaySegments(segments, visitor);
+    ReplayedEnd storedEnd = endFile.findEnd();
+    sealedEndPosition =
+        new SegmentReplay(
+                segments,
+                logId,
+                storedEnd != null && storedEnd.logId() == logId ? storedEnd : null,
+                visitor)
+            .replaySegments();
     durablePosition = sealedEndPosition;
-    // A new segment for each run, so that a torn group is never partly overwritten.
-    nextGroupPosition =
-        Positions.encodePosition(segments.isEmpty() ? 1 : segments.lastKey() + 1, 0);
+    // A new segment for each process, so that a torn group is never partly overwritten.
+    long lastSegment =
+        Math.max(
+            segments.isEmpty() ? 0 : segments.lastKey(), Positions.getSegment(durablePosition));
+    nextGroupPosition = Positions.encodePosition(lastSegment + 1, 0);
+    replayedEnd = new ReplayedEnd(logId, lastSegment + 1, durablePosition);
     firstRetainedSegment = segments.isEmpty() ? 1 : segments.firstKey();
-    firstSpareAllocated = files.hasSpare();
     scheduler.executeTask(this::recycleSegments);
+  }
+
+  /**
+   * A log without a segment is new. Its ID starts with the boot count, so later logs have higher
+   * IDs.
+   */
+  private long identifyLog() throws IOException {
+    OptionalLong storedId = files.selectOldestLog();
+    if (storedId.isPresent()) {
+      return storedId.getAsLong();
+    } else if (!files.getSegments().isEmpty()) {
+      ReplayedEnd storedEnd = endFile.findEnd();
+      return storedEnd == null ? NO_LOG_ID : storedEnd.logId();
+    } else if (!Feature.WAL_LOG_IDS.isEnabled(runtime.getFormat().getVersion())) {
+      return NO_LOG_ID;
+    }
+    return (runtime.getFormat().getBootRecord().bootCount() << Integer.SIZE)
+        | Integer.toUnsignedLong((int) runtime.getIdentity().bootId());
+  }
+
+  /**
+   * Returns the ID that every group of this log has. It differs for a log that began in an empty
+   * directory, whose positions are not comparable with those of the previous log. Thread-safe.
+   */
+  public long getLogId() {
+    return replayedEnd.logId();
   }
 
   /**
@@ -116,7 +158,7 @@ public final class WriteAheadLog {
    */
   public long appendRecord(ByteBuffer record, long syncDelayNanos) {
     if (openGroup == null) {
-      openGroup = new Group(nextGroupPosition, sealedEndPosition, writtenGroup);
+      openGroup = new Group(getLogId(), nextGroupPosition, sealedEndPosition, writtenGroup);
       writtenGroup = null;
     }
     lastRecordPosition = openGroup.addRecord(record);
@@ -141,17 +183,19 @@ public final class WriteAheadLog {
   }
 
   /**
-   * Appends a group without records, unless the log has no segment or this process has appended a
-   * group. Once that is durable, no later process replays what this one took for a torn tail. It
-   * has no effect without a spare, because a write to a full disk would stall {@link
-   * #awaitDurable}.
+   * Durably records the end of the replay, so that no later process replays a group that this one
+   * has discarded as a torn tail. Call it at startup, before the replayed state is used. Blocks.
    */
-  public void recordReplayedEnd() {
-    if (lastRecordPosition == 0 && firstSpareAllocated && !files.getSegments().isEmpty()) {
-      openGroup = new Group(nextGroupPosition, sealedEndPosition, null);
-      lastRecordPosition = nextGroupPosition;
-      sealDue = true;
-      scheduler.executeTask(this::sealOpenGroup);
+  public void recordReplayedEnd() throws IOException {
+    try {
+      endFile.storeEnd(replayedEnd);
+    } catch (IOException exception) {
+      if (!files.getSegments().isEmpty()) {
+        throw new IOException("cannot write wal/end: " + exception.getMessage(), exception);
+      }
+      // A log without a segment has discarded nothing, and can be on an unwritable mount point.
+      LOG.warn("cannot write wal/end: {}", exception.toString());
+      endPending = true;
     }
   }
 
@@ -249,103 +293,6 @@ public final class WriteAheadLog {
     files.close();
   }
 
-  /**
-   * Groups are written one fsync at a time and name their predecessor's end. So an invalid group at
-   * the end is a torn tail, and a valid group that follows a gap proves corruption.
-   */
-  private static long replaySegments(NavigableMap<Long, DiskFile> segments, Visitor visitor)
-      throws IOException {
-    Group lastGroup = null;
-    IOException readFailure = null;
-    long unreadablePosition = -1;
-    for (Map.Entry<Long, DiskFile> entry : segments.entrySet()) {
-      long segmentEnd = Positions.encodePosition(entry.getKey(), entry.getValue().getSize());
-      long position = Positions.encodePosition(entry.getKey(), 0);
-      segmentEnd =
-          Math.min(segmentEnd, findContinuedPosition(segments.tailMap(entry.getKey(), false)));
-      while (position + Group.BLOCK_BYTES <= segmentEnd) {
-        Group group = null;
-        try {
-          group = Group.readGroup(entry.getValue(), position);
-        } catch (UnsupportedFormatException exception) {
-          throw exception;
-        } catch (IOException exception) {
-          unreadablePosition = position;
-          readFailure =
-              new IOException(
-                  "cannot read offset %d of wal/%s: %s"
-                      .formatted(
-                          Positions.getOffset(position),
-                          SegmentFiles.formatName(entry.getKey()),
-                          exception.getMessage()),
-                  exception);
-        }
-        if (group == null) {
-          position += Group.BLOCK_BYTES;
-          continue;
-        }
-        long intactEnd =
-            lastGroup != null
-                ? lastGroup.getEndPosition()
-                : Positions.encodePosition(segments.firstKey(), 0);
-        if (group.previousEnd > intactEnd) {
-          visitor.onCorruption(intactEnd, group.previousEnd);
-        } else if (lastGroup != null && group.previousEnd < intactEnd) {
-          visitor.onCorruption(group.previousEnd, intactEnd);
-        }
-        group.visitRecords(visitor::onRecord);
-        lastGroup = group;
-        position = group.getEndPosition();
-      }
-      for (Group group = findGroup(entry.getValue(), position);
-          group != null;
-          group = findGroup(entry.getValue(), group.getEndPosition())) {
-        group.visitRecords((_, record) -> visitor.onDiscardedRecord(record));
-      }
-    }
-    if (readFailure != null) {
-      if (lastGroup == null || unreadablePosition > lastGroup.position) {
-        throw readFailure; // It can hide the end of the log, which would look like a torn write.
-      }
-      visitor.onReadFailure(readFailure);
-    }
-    if (lastGroup == null) {
-      return 0;
-    }
-    // After a kill or a failed fsync, the last group may be only in the page cache, even marked
-    // clean.
-    DiskFile lastFile = requireNonNull(segments.get(Positions.getSegment(lastGroup.position)));
-    lastGroup.writeTo(lastFile);
-    lastFile.syncFile();
-    return lastGroup.getEndPosition();
-  }
-
-  /**
-   * Returns the position that {@code laterSegments} continue, or {@link Long#MAX_VALUE} if none
-   * names one. An earlier process has discarded what follows it as a torn tail, even if that is
-   * valid now.
-   */
-  private static long findContinuedPosition(NavigableMap<Long, DiskFile> laterSegments) {
-    for (Map.Entry<Long, DiskFile> entry : laterSegments.entrySet()) {
-      Group group = findGroup(entry.getValue(), Positions.encodePosition(entry.getKey(), 0));
-      if (group != null) {
-        return group.previousEnd;
-      }
-    }
-    return Long.MAX_VALUE;
-  }
-
-  /** Returns null also after a failed read, which the replay reports if it needs that position. */
-  private static @Nullable Group findGroup(DiskFile file, long position) {
-    try {
-      return Positions.getOffset(position) + Group.BLOCK_BYTES <= file.getSize()
-          ? Group.readGroup(file, position)
-          : null;
-    } catch (IOException _) {
-      return null;
-    }
-  }
-
   private void sealOpenGroup() {
     Group group = openGroup;
     if (group == null || writingGroup != null || !sealDue) {
@@ -436,13 +383,15 @@ public final class WriteAheadLog {
     backgroundExecutor.submitTask(
         () -> {
           files.recycleSegments(retainedSegment);
+          if (endPending) {
+            // Allocates the file before a later start needs it on a full disk.
+            endFile.storeEnd(replayedEnd);
+            endPending = false;
+          }
           return Unit.INSTANCE;
         },
         Callback.createCallback(
-            _ -> {
-              firstSpareAllocated = true;
-              finishRecycling();
-            },
+            _ -> finishRecycling(),
             failure -> {
               LOG.warn("cannot prepare the next WAL segment: {}", failure.getMessage());
               finishRecycling();

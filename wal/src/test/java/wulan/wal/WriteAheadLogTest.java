@@ -6,16 +6,22 @@ import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Nanos;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.disk.CorruptDataException;
 import wulan.runtime.disk.Disk;
+import wulan.runtime.disk.DiskFile;
+import wulan.simulation.SimulatedDisk;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
 
@@ -157,29 +163,23 @@ class WriteAheadLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/replication/corrupt-empty-wal-group.md",
-      withExceptions = AssertionError.class)
-  void zeroedGroupWithoutRecordsIsNotReportedAsCorruption() throws IOException {
-    appendDurably(openLog(), new byte[] {1});
-    simulation.runFor(TIMEOUT_NANOS);
+  void idleRestartsAppendNoGroupThatCouldBecomeCorrupt() throws IOException {
+    appendDurably(startLog(), new byte[] {1});
     for (int restartCount = 0; restartCount < 2; restartCount++) {
-      machine.killProcess();
-      openLog().recordReplayedEnd();
       simulation.runFor(TIMEOUT_NANOS);
+      machine.killProcess();
+      startLog();
     }
-    machine.killProcess();
-    Disk directory = machine.getDisk().getRoot().openDirectory("wal");
-    directory.openFile("segment-0000000002").writeBytes(0, ByteBuffer.allocate(Group.BLOCK_BYTES));
+    simulation.runFor(TIMEOUT_NANOS);
 
-    openLog();
-
-    assertThat(corruptionCount).isZero();
+    assertThat(openDirectory().listFiles())
+        .filteredOn(name -> name.startsWith("segment-"))
+        .containsExactly("segment-0000000001");
   }
 
   @Test
   void idleRestartsOnAFullDiskLeaveNoPendingWrite() throws IOException {
-    appendDurably(openLog(), new byte[] {1});
+    appendDurably(startLog(), new byte[] {1});
     simulation.runFor(TIMEOUT_NANOS);
     machine.getDisk().setFull(true);
     for (int restartCount = 1; restartCount <= 3; restartCount++) {
@@ -197,18 +197,183 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void recordsTheReplayedEndOnceAMissingSpareIsAllocated() throws IOException {
+  void groupThatWasDiscardedOnAFullDiskAfterAPowerLossIsNotReplayed() throws IOException {
+    for (int seed = 0; seed < 20; seed++) {
+      simulation = new Simulation(seed);
+      machine = simulation.addMachine("node");
+      WriteAheadLog log = startLog();
+      long first = appendDurably(log, new byte[] {1});
+      long last = appendDurably(log, new byte[] {2});
+      machine.losePower();
+      machine.getDisk().setFull(true);
+      invertByte(last);
+      startLog();
+      machine.losePower();
+      invertByte(last);
+
+      startLog();
+
+      assertThat(replayed).as("seed %d", seed).containsOnlyKeys(first);
+    }
+  }
+
+  @Test
+  void reportsCorruptionOfALastGroupThatAnIdleProcessHasReplayed() throws IOException {
+    long position = appendDurably(startLog(), new byte[] {1});
+    machine.killProcess();
+    startLog();
+    machine.killProcess();
+    invertByte(position);
+
+    appendDurably(startLog(), new byte[] {2});
+    assertThat(corruptionCount).isEqualTo(1);
+
+    machine.killProcess();
+    startLog();
+    assertThat(corruptionCount).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replaysEveryRecordIfTheEndFileIsDamaged(boolean unreadable) throws IOException {
+    long position = appendDurably(startLog(), new byte[] {1});
+    machine.killProcess();
+    DiskFile endFile = openDirectory().openFile("end");
+    if (unreadable) {
+      SimulatedDisk.setUnreadable(endFile, true);
+    } else {
+      SimulatedDisk.corruptByte(endFile, 8);
+    }
+
+    startLog();
+
+    assertThat(replayed).containsOnlyKeys(position);
+    assertThat(new EndFile(openDirectory()).findEnd().nextSegment()).isEqualTo(2);
+  }
+
+  /** Release 0.3.0 neither reads nor writes {@code wal/end}. */
+  @Test
+  void keepsWhatARolledBackProcessHasReplayedAndAppended() throws IOException {
+    long first = appendDurably(startLog(), new byte[] {1});
+    machine.killProcess();
+    invertByte(first);
+    startLog();
+    machine.killProcess();
+    invertByte(first);
+    openDirectory().renameFile("end", "hidden");
+    long second = appendDurably(openLog(), new byte[] {2});
+    machine.killProcess();
+    openDirectory().renameFile("hidden", "end");
+
+    startLog();
+
+    assertThat(replayed).containsOnlyKeys(first, second);
+    assertThat(corruptionCount).isZero();
+  }
+
+  @Test
+  void refusesToStartIfTheEndOfItsSegmentsCannotBeRecorded() throws IOException {
     appendDurably(openLog(), new byte[] {1});
+    machine.killProcess();
+    machine.getDisk().setFull(true);
+
+    assertThatThrownBy(this::startLog).hasMessageContaining("cannot write wal/end");
+  }
+
+  @Test
+  void allocatesTheEndFileOfANewLogOnceTheDiskHasSpace() throws IOException {
+    finalizeUpgrade();
+    machine.getDisk().setFull(true);
+    WriteAheadLog log = startLog();
+    simulation.runFor(TIMEOUT_NANOS);
+    machine.getDisk().setFull(false);
+    long position = appendDurably(log, new byte[] {1});
     simulation.runFor(TIMEOUT_NANOS);
     machine.killProcess();
-    machine.getDisk().getRoot().openDirectory("wal").deleteFile("spare");
+    machine.getDisk().setFull(true);
+
+    startLog();
+
+    assertThat(replayed).containsOnlyKeys(position);
+  }
+
+  @Test
+  void givesNoIdToALogThatAnEarlierReleaseMustRead() throws IOException {
+    assertThat(startLog().getLogId()).isEqualTo(WriteAheadLog.NO_LOG_ID);
+  }
+
+  /** With {@code releasedCount}, the original's names overlap all, some or none of the new ones. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 4})
+  void replaysOnlyTheOriginalLogAfterItIsCopiedIntoItsReplacement(int releasedCount)
+      throws IOException {
+    List<Long> positions = appendSegments(startLog(), 5);
+    machine.killProcess();
+    Map<String, byte[]> originalFiles = removeFiles();
+    finalizeUpgrade();
+    WriteAheadLog replacement = startLog();
+    appendSegments(replacement, 2);
+    machine.killProcess();
+    assertThat(startLog().getLogId()).isEqualTo(replacement.getLogId()).isPositive();
+    assertThat(replayed).hasSize(2);
+    machine.killProcess();
+    for (long segment = releasedCount + 1L; segment <= 5; segment++) {
+      String name = SegmentFiles.formatName(segment);
+      DiskFile file = openDirectory().openFile(name);
+      file.truncateFile(0);
+      file.writeBytes(0, ByteBuffer.wrap(originalFiles.get(name)));
+    }
+
+    WriteAheadLog log = startLog();
+
+    assertThat(log.getLogId()).isEqualTo(WriteAheadLog.NO_LOG_ID);
+    assertThat(replayed.keySet()).containsExactlyElementsOf(positions.subList(releasedCount, 5));
+    assertThat(corruptionCount).isZero();
+    assertThat(openDirectory().listFiles())
+        .filteredOn(name -> name.startsWith("replaced-"))
+        .hasSize(Math.min(2, releasedCount));
+  }
+
+  /** Opens the log as a node does. */
+  private WriteAheadLog startLog() throws IOException {
     WriteAheadLog log = openLog();
-    simulation.runFor(TIMEOUT_NANOS);
-
     log.recordReplayedEnd();
-    simulation.runFor(TIMEOUT_NANOS);
+    return log;
+  }
 
-    assertThat(Positions.getSegment(log.getDurablePosition())).isEqualTo(2);
+  private void finalizeUpgrade() throws IOException {
+    machine.startProcess().getFormat().raiseVersion(1, FormatVersions.getLatest());
+    machine.killProcess();
+  }
+
+  /** Fills each of {@code count} segments with one record, and returns their positions. */
+  private List<Long> appendSegments(WriteAheadLog log, int count) {
+    List<Long> positions = new ArrayList<>();
+    while (positions.size() < count) {
+      positions.add(appendDurably(log, new byte[SEGMENT_BYTES]));
+    }
+    return positions;
+  }
+
+  /** Empties the log's directory, and returns the content of each file. */
+  private Map<String, byte[]> removeFiles() throws IOException {
+    Map<String, byte[]> contents = new TreeMap<>();
+    for (String name : openDirectory().listFiles()) {
+      DiskFile file = openDirectory().openFile(name);
+      contents.put(name, file.readBytes(0, (int) file.getSize()));
+      openDirectory().deleteFile(name);
+    }
+    return contents;
+  }
+
+  private void invertByte(long position) throws IOException {
+    SimulatedDisk.corruptByte(
+        openDirectory().openFile(SegmentFiles.formatName(Positions.getSegment(position))),
+        Positions.getOffset(position));
+  }
+
+  private Disk openDirectory() throws IOException {
+    return machine.getDisk().getRoot().openDirectory("wal");
   }
 
   @Test

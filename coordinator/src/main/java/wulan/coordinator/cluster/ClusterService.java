@@ -87,12 +87,14 @@ public final class ClusterService {
   /**
    * Starts to join. {@code reportSupplier} is called once inline, for the WAL position found on
    * disk, and then on the data loop twice a heartbeat. Blocks.
+   *
+   * @param logId the ID in the groups of the WAL, or 0 if they have none or the node has no WAL
    */
-  public void startService(Supplier<NodeReport> reportSupplier) {
+  public void startService(long logId, Supplier<NodeReport> reportSupplier) {
     DelayMonitor monitor = new DelayMonitor(runtime, view, reportSupplier);
     delayNanos = monitor::getDelayNanos;
     try {
-      membership.recordBoot(monitor.createReport().walPosition(), dataNode);
+      membership.recordBoot(logId, monitor.createReport().walPosition(), dataNode);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

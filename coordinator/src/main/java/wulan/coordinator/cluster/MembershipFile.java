@@ -49,14 +49,18 @@ final class MembershipFile {
     runtime.getFormat().bindCluster(content.clusterUuid());
   }
 
-  /** Durably adds the current boot, whose WAL starts at {@code walPosition}. Blocks; at startup. */
-  void recordBoot(long walPosition, boolean dataNode) throws IOException {
+  /**
+   * Durably adds the current boot, whose WAL {@code logId} starts at {@code walPosition}. Blocks;
+   * at startup.
+   */
+  void recordBoot(long logId, long walPosition, boolean dataNode) throws IOException {
     List<BootSummary> earlierBoots = new ArrayList<>(content.endedBoots());
     content
         .bootIds()
         .forEach(bootId -> earlierBoots.add(new BootSummary(bootId, Long.MAX_VALUE, 0)));
     List<BootSummary> boots =
-        new ArrayList<>(new WalHistoryFile(runtime, dataNode).recordWal(earlierBoots, walPosition));
+        new ArrayList<>(
+            new WalHistoryFile(runtime, dataNode).recordWal(earlierBoots, logId, walPosition));
     if (boots.size() > MAX_BOOT_COUNT) {
       boots.remove(RETAINED_BOOT_COUNT + 1);
     }

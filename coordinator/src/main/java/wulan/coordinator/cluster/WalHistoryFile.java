@@ -15,8 +15,10 @@ import wulan.runtime.disk.RecordFile;
 import wulan.state.node.BootSummary;
 
 /**
- * Remembers to which WAL each earlier process wrote, once a node has started with more than one, as
- * after a missing mount. A position counts only in its own WAL. Every method blocks; at startup.
+ * Remembers to which WAL each earlier process wrote, because a node can start with more than one,
+ * as after a missing mount. A position counts only in its own WAL. The ID of a WAL is in its
+ * groups; in a WAL that began before format version 4, it is in the file {@code wal/id}. Every
+ * method blocks; at startup.
  */
 final class WalHistoryFile {
   private static final Logger LOG = LoggerFactory.getLogger(WalHistoryFile.class);
@@ -70,14 +72,20 @@ final class WalHistoryFile {
   /**
    * Durably records the current WAL, which ends at {@code walPosition}, and returns how far it has
    * the writes of each of {@code earlierBoots}.
+   *
+   * @param logId the ID in the groups of the WAL, or 0 if they have none
    */
-  List<BootSummary> recordWal(List<BootSummary> earlierBoots, long walPosition) throws IOException {
+  List<BootSummary> recordWal(List<BootSummary> earlierBoots, long logId, long walPosition)
+      throws IOException {
+    if (logId != 0) {
+      return limitPositions(earlierBoots, logId, walPosition);
+    }
     boolean mayBeReplaced = walPosition == 0 && !earlierBoots.isEmpty();
     try {
       return limitPositions(
           earlierBoots, dataNode ? identifyWal(mayBeReplaced) : NO_WAL_ID, walPosition);
     } catch (IOException exception) {
-      if (walPosition > 0 || fileExists) {
+      if (walPosition > 0) {
         throw exception;
       }
       // A node that has never written to its WAL must restart on a full disk too.
@@ -131,16 +139,16 @@ final class WalHistoryFile {
           new BootSummary(
               bootId, boot.walId == walId ? boot.walPosition : 0, summary.shutdownToken()));
     }
-    if (changed || fileExists) {
-      try {
-        file.writeRecord(new Content(walId, boots, runtime.getIdentity().bootId()));
-        file.reserveNextWrite();
-      } catch (IOException exception) {
-        if (changed || fileCorrupt) {
-          throw exception;
-        }
-        LOG.warn("cannot record that this start has the same WAL: {}", exception.toString());
+    try {
+      // Also without a change, so that the space is reserved before a start on a full disk needs
+      // it.
+      file.writeRecord(new Content(walId, boots, runtime.getIdentity().bootId()));
+      file.reserveNextWrite();
+    } catch (IOException exception) {
+      if (changed || fileCorrupt) {
+        throw exception;
       }
+      LOG.warn("cannot record that this start has the same WAL: {}", exception.toString());
     }
     return summaries;
   }

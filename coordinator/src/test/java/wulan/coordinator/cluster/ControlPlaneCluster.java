@@ -138,6 +138,7 @@ final class ControlPlaneCluster {
       service = new ClusterService(runtime, info, clusterName, listedMasters);
       service.getClusterView().addListener(ControlPlaneCluster.this::checkAppliedState);
       service.startService(
+          0,
           () ->
               new NodeReport(
                   walPosition, pendingSyncNanos, new Disk.Usage(100, 50), 0, 0, unreachablePeers));

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.RecordFile;
 import wulan.simulation.SimulatedDisk;
@@ -77,18 +76,21 @@ final class MembershipFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/replication/unwritable-empty-wal.md",
-      withExceptions = AssertionError.class)
   void reportsThePositionAfterOneStartWithAnUnwritableEmptyWal() throws IOException {
-    replaceWal("original", "empty");
     machine.getDisk().setFull(true);
-    recordBoot(0);
+    recordBoot(7, 0, true);
     machine.getDisk().setFull(false);
 
-    replaceWal("empty", "original");
-
     assertThat(recordBoot(8192).getFirst()).isEqualTo(8192L);
+  }
+
+  @Test
+  void identifiesAWalByTheIdInItsGroups() throws IOException {
+    recordBoot(4096);
+    assertThat(recordBoot(7, 0, true)).containsExactly(0L, 0L);
+    assertThat(recordBoot(7, 20_480, true)).containsExactly(0L, 0L, 20_480L);
+
+    assertThat(recordBoot(8192)).containsExactly(4096L, 8192L, 0L, 0L);
   }
 
   @Test
@@ -175,8 +177,12 @@ final class MembershipFileTest {
 
   /** Returns the reported positions of the earlier processes. */
   private List<Long> recordBoot(long walPosition, boolean dataNode) throws IOException {
+    return recordBoot(0, walPosition, dataNode);
+  }
+
+  private List<Long> recordBoot(long logId, long walPosition, boolean dataNode) throws IOException {
     MembershipFile membership = new MembershipFile(machine.startProcess());
-    membership.recordBoot(walPosition, dataNode);
+    membership.recordBoot(logId, walPosition, dataNode);
     machine.killProcess();
     return membership.listEndedBoots().stream().map(BootSummary::walPosition).toList();
   }

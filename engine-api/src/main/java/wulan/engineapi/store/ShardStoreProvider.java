@@ -36,8 +36,8 @@ public interface ShardStoreProvider {
   List<ShardId> listShards() throws IOException;
 
   /**
-   * Opens the last commit, visible to searches, or creates an empty store if there is none. Throws
-   * {@link wulan.runtime.disk.CorruptDataException} if its files are damaged.
+   * Opens the last commit, visible to searches, or durably creates an empty store if there is none.
+   * Throws {@link wulan.runtime.disk.CorruptDataException} if its files are damaged.
    */
   ShardStore openStore(ShardId shardId, IndexMetadata index) throws IOException;
 

@@ -182,11 +182,8 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public @Nullable StoreSummary describeStore(ShardId shardId) throws IOException {
     ShardDirectory shardDirectory = resolveClosedShard(shardId);
-    Path path =
-        Files.exists(shardDirectory.getInstalledPath())
-            ? shardDirectory.getInstalledPath()
-            : shardDirectory.getIndexPath();
-    if (!Files.exists(path)) {
+    Path path = shardDirectory.findStorePath();
+    if (path == null) {
       return null;
     }
     try {

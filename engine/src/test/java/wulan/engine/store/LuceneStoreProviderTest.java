@@ -7,6 +7,7 @@ import static wulan.engine.store.TestIndices.SHARD_ID;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,6 +55,15 @@ class LuceneStoreProviderTest {
   void closeProviders() throws IOException {
     provider.close();
     target.close();
+  }
+
+  /** A cyclic link makes each access fail, as an I/O error does. */
+  @Test
+  void describesNoUnreadableStoreAsMissing() throws IOException {
+    String name = "%016x-%d".formatted(SHARD_ID.index().value(), SHARD_ID.number());
+    Files.createSymbolicLink(directory.resolve("target").resolve(name), Path.of(name));
+
+    assertThatThrownBy(() -> target.describeStore(SHARD_ID)).isInstanceOf(IOException.class);
   }
 
   @Test

@@ -36,6 +36,12 @@ public interface BackupAccess {
   @Nullable Cancellable holdClosedStore(ShardId shardId);
 
   /**
+   * Runs {@code action} once the release of each held store is durable in the WAL. A later process
+   * then knows that the shard has a store.
+   */
+  void awaitDurableLog(Runnable action);
+
+  /**
    * Reserves {@code bytes} below the flood-stage watermark against other downloads and file copies,
    * or fails if they are not available.
    */

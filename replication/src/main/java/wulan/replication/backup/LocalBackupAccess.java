@@ -70,6 +70,11 @@ public record LocalBackupAccess(ReplicationContext context, LocalCopies copies)
   }
 
   @Override
+  public void awaitDurableLog(Runnable action) {
+    context.nodeLog.getWal().awaitDurable(action);
+  }
+
+  @Override
   public void reserveSpace(long bytes, Callback<Unit> callback) {
     context.backgroundExecutor.submitTask(
         context.disk::getUsage,

@@ -24,7 +24,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
   private final SortedMap<ShardId, LogIndex> indexes = new TreeMap<>();
   private final long nowNanos;
   private final int requestTableSize;
-  private final List<CorruptRangeFile.Range> corruptRanges = new ArrayList<>();
+  private final List<BootListFile.Range> corruptRanges = new ArrayList<>();
 
   /** The entries of each rewrite whose last batch has not been replayed. */
   private final Map<ShardId, LogIndex> partialRewrites = new TreeMap<>();
@@ -39,7 +39,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
     this.nowNanos = nowNanos;
   }
 
-  List<CorruptRangeFile.Range> getCorruptRanges() {
+  List<BootListFile.Range> getCorruptRanges() {
     return corruptRanges;
   }
 
@@ -91,7 +91,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
   @Override
   public void onCorruption(long start, long end) {
     LOG.error("the WAL is corrupt from position {} to {}", start, end);
-    corruptRanges.add(new CorruptRangeFile.Range(start, end));
+    corruptRanges.add(new BootListFile.Range(start, end));
     indexes.values().forEach(LogIndex::recordCorruption);
   }
 
@@ -110,7 +110,7 @@ final class LogReplay implements WriteAheadLog.Visitor {
       LOG.error(
           "the WAL starts at segment {}, and has no record of a release of the preceding one",
           Positions.getSegment(startPosition));
-      corruptRanges.add(new CorruptRangeFile.Range(releasedPosition, startPosition));
+      corruptRanges.add(new BootListFile.Range(releasedPosition, startPosition));
     }
   }
 

@@ -30,8 +30,7 @@ public final class NodeLog {
   private final Map<ShardId, ShardLog> logs = new TreeMap<>();
   private BinaryWriter writer = new BinaryWriter();
   private final Set<ShardId> replayedShards;
-  private final List<Long> bootIdsAfterCorruption;
-  private final long currentBootId;
+  private final List<Long> intactBootIds;
   private final int segmentBytes;
   private long cachedBytes;
   private boolean releasing;
@@ -47,12 +46,9 @@ public final class NodeLog {
     wal = new WriteAheadLog(runtime, segmentBytes, replay);
     replay.checkStartPosition(wal.getStartPosition());
     replay.checkReadFailure(stores);
-    currentBootId = runtime.getIdentity().bootId();
+    wal.recordReplayedEnd();
     replayedShards = new TreeSet<>(replay.getIndexes().keySet());
-    bootIdsAfterCorruption =
-        replay.getCorruptRanges().isEmpty()
-            ? List.of()
-            : CorruptRangeFile.recordBoot(runtime, replay.getCorruptRanges());
+    intactBootIds = BootListFile.recordBoot(runtime, replay.getCorruptRanges());
   }
 
   /**
@@ -60,9 +56,7 @@ public final class NodeLog {
    * never written.
    */
   public boolean isUnwrittenSince(ShardId shardId, long bootId) {
-    return !replayedShards.contains(shardId)
-        && bootIdsAfterCorruption.contains(bootId)
-        && bootId != currentBootId;
+    return !replayedShards.contains(shardId) && intactBootIds.contains(bootId);
   }
 
   public WriteAheadLog getWal() {
@@ -141,10 +135,6 @@ public final class NodeLog {
       writer = new BinaryWriter();
     }
     return position;
-  }
-
-  boolean canRewriteInBatches() {
-    return format.getVersion() >= WalRecord.RewriteBatch.FORMAT_VERSION;
   }
 
   void addCachedBytes(long bytes) {

@@ -342,7 +342,6 @@ public final class ShardLog {
 
   /**
    * The entries move together once the last record is durable, so that positions stay ascending.
-   * Before format version 3, that record must hold all of them.
    */
   private void continueRewrite(List<LogEntry> entries, long maxBytes, BlockingExecutor executor) {
     long nextSeqNo = rewrittenPositions.getEnd() + entries.size();
@@ -353,8 +352,7 @@ public final class ShardLog {
     } else if (byteCount > maxBytes) {
       oversizedAfterSeqNo = rewrittenPositions.getStart() - 1;
       rewriting = false;
-    } else if (nodeLog.canRewriteInBatches()
-        && byteCount > nodeLog.getRewriteBatchBytes()
+    } else if (byteCount > nodeLog.getRewriteBatchBytes()
         && (batch.size() < entries.size() || !isCached(nextSeqNo))) {
       appendRewritten(batch, false);
       awaitDurable(() -> continueRewrite(new ArrayList<>(), maxBytes, executor));

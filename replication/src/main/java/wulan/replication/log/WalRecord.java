@@ -19,16 +19,14 @@ sealed interface WalRecord {
    * @param previousPosition the position of the preceding batch, or -1 for the first
    */
   @TypeId(20731)
-  @Since(RewriteBatch.FORMAT_VERSION)
+  @Since(3)
   record RewriteBatch(
       ShardId shardId,
       long commitPoint,
       long previousPosition,
       boolean last,
       List<LogEntry> entries)
-      implements WalRecord {
-    static final int FORMAT_VERSION = 3;
-  }
+      implements WalRecord {}
 
   /** Discards the entries after {@code lastSeqNo}. */
   @TypeId(34025)

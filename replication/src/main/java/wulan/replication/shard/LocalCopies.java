@@ -93,7 +93,6 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     context.throttle.applySettings(state);
     context.pacer.applySettings(state);
     context.diskMonitor.updateFloodStage();
-    recordReplayedEnd();
     listCopies().forEach(LocalCopy::reconcileState);
   }
 
@@ -103,7 +102,6 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
       return;
     }
     tickCount++;
-    recordReplayedEnd();
     listCopies().forEach(LocalCopy::handleTick);
     if (tickCount % REPORT_TICKS == 0) {
       sendReports();
@@ -112,13 +110,6 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
     context.throttle.handleTick();
     context.fileCopies.admitWaiting();
     capacityReporter.handleTick();
-  }
-
-  /** On a full disk, the write would stall every copy that waits for an fsync of the WAL. */
-  private void recordReplayedEnd() {
-    if (!context.diskMonitor.isAtFloodStage()) {
-      context.nodeLog.getWal().recordReplayedEnd();
-    }
   }
 
   @Override

@@ -396,6 +396,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
         // No request waits for a copy that is still recovering, so it opens at low priority.
         lifecycle.openStore(
             index,
+            requiresStore(copy),
             copy.isInSync() && !isVerified(copy) && !hasActivePeer(),
             copy.isInSync() ? context.backgroundExecutor : context.copyExecutor);
       }
@@ -418,14 +419,25 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
   }
 
   /**
+   * Returns whether an earlier process can have stored operations of {@code copy}, so that a
+   * missing store is a failure and not an empty shard.
+   */
+  private boolean requiresStore(ShardCopy copy) {
+    return copy.isInSync()
+        && !copy.isInSyncSince(context.identity.bootId())
+        && !copy.unconfirmed()
+        && !context.nodeLog.isUnwrittenSince(shardId, copy.getInSyncBootId());
+  }
+
+  /**
    * Returns whether opening the store for a recovery could discard unflushed entries of an earlier
-   * history, which the primary can lack.
+   * history, which the primary can lack. Only a successful inspection or opening rules that out.
    */
   private boolean mustPreserveLog(ShardCopy copy, StoreLifecycle.@Nullable Files files) {
     return !copy.isInSync()
         && (files == null
-            ? !lifecycle.hasOpenedStore() && !failures.isFailing()
-            : files.mismatched())
+            ? !lifecycle.hasOpenedStore()
+            : files.mismatched() || !files.commitReadable())
         && log.getLastSeqNo() > log.getFlushedSeqNo()
         && !routing.isInOneHistory(log.getLastTerm(), routing.primaryTerm());
   }

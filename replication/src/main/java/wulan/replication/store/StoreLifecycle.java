@@ -2,7 +2,7 @@ package wulan.replication.store;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,6 +86,8 @@ public final class StoreLifecycle {
   }
 
   public record CommitPosition(long seqNo, TermHistory terms) {
+    static final CommitPosition EMPTY = new CommitPosition(-1, TermHistory.EMPTY);
+
     static CommitPosition readPosition(ShardStore.Commit commit) throws IOException {
       return new CommitPosition(commit.seqNo(), TermHistory.fromMetadata(commit.metadata()));
     }
@@ -169,20 +171,31 @@ public final class StoreLifecycle {
   /**
    * Opens the store, and joins the log to its commit.
    *
+   * @param requiresStore whether to refuse a missing store instead of creating an empty one
    * @param preservesLog whether to refuse a store that an intact log does not continue. Joining
    *     them discards the entries, which the right store needs if it returns.
    */
-  public void openStore(IndexMetadata index, boolean preservesLog, BlockingExecutor executor) {
+  public void openStore(
+      IndexMetadata index, boolean requiresStore, boolean preservesLog, BlockingExecutor executor) {
     leaveClosed(new Opening());
     boolean hasActivePeer = listener.hasActivePeer();
-    executor.submitTask(
+    executor.<Optional<OpenedStore>>submitTask(
         StoreFailures.classifyFailures(
-            () -> readCommit(context.stores.openStore(shardId, index), hasActivePeer)),
+            () ->
+                requiresStore && context.stores.describeStore(shardId) == null
+                    ? Optional.empty()
+                    : Optional.of(
+                        readCommit(context.stores.openStore(shardId, index), hasActivePeer))),
         Callback.createCallback(
-            opened -> {
+            result -> {
+              if (result.isEmpty()) {
+                refuseCommit(CommitPosition.EMPTY, "its directory is missing or empty");
+                return;
+              }
+              OpenedStore opened = result.get();
               CommitPosition commit = opened.position;
               if (preservesLog && isMismatched(commit)) {
-                closeDetached(opened.store, () -> refuseCommit(commit));
+                closeDetached(opened.store, () -> refuseCommit(commit, describeMismatch(commit)));
                 return;
               }
               mismatchedCommit = null;
@@ -191,11 +204,7 @@ public final class StoreLifecycle {
               }
               startDriver(opened, index);
             },
-            failure -> {
-              mismatchedCommit = null;
-              failures.setUnopenable(failures.showsDamage(failure, context.scheduler.getNanos()));
-              failTransition(failure);
-            }));
+            this::failAccess));
   }
 
   /** Leaves the files of the closed store to a restore, until the result is cancelled. */
@@ -213,22 +222,24 @@ public final class StoreLifecycle {
   public void inspectStore(boolean preservesLog) {
     leaveClosed(new Inspecting());
     boolean damaged = failures.isUnopenable();
-    runInBackground(
-        () -> describeFiles(damaged),
-        inspected -> {
-          mismatchedCommit = null;
-          if (inspected.position != null) {
-            if (preservesLog
-                && log.getLastSeqNo() > log.getFlushedSeqNo()
-                && isMismatched(inspected.position)) {
-              mismatchedCommit = inspected.position;
-              enterClosed(new Files(true, inspected.files.sizeBytes, true));
-              return;
-            }
-            log.attachCommit(inspected.position.seqNo, inspected.position.terms);
-          }
-          enterClosed(inspected.files);
-        });
+    context.backgroundExecutor.submitTask(
+        StoreFailures.classifyFailures(() -> describeFiles(damaged)),
+        Callback.createCallback(
+            inspected -> {
+              mismatchedCommit = null;
+              if (inspected.position != null) {
+                if (preservesLog
+                    && log.getLastSeqNo() > log.getFlushedSeqNo()
+                    && isMismatched(inspected.position)) {
+                  mismatchedCommit = inspected.position;
+                  enterClosed(new Files(true, inspected.files.sizeBytes, true));
+                  return;
+                }
+                log.attachCommit(inspected.position.seqNo, inspected.position.terms);
+              }
+              enterClosed(inspected.files);
+            },
+            this::failAccess));
   }
 
   /**
@@ -255,17 +266,20 @@ public final class StoreLifecycle {
     leaveClosed(new Deleting());
     Runnable deleteFiles =
         () ->
-            runInBackground(
-                () -> {
-                  context.stores.deleteStore(shardId);
-                  return Unit.INSTANCE;
-                },
-                _ -> {
-                  failures.clearFailure();
-                  mismatchedCommit = null;
-                  state = new Closed(null);
-                  onDeleted.run();
-                });
+            context.backgroundExecutor.submitTask(
+                StoreFailures.classifyFailures(
+                    () -> {
+                      context.stores.deleteStore(shardId);
+                      return Unit.INSTANCE;
+                    }),
+                Callback.createCallback(
+                    _ -> {
+                      failures.clearFailure();
+                      mismatchedCommit = null;
+                      state = new Closed(null);
+                      onDeleted.run();
+                    },
+                    this::failTransition));
     if (indexDeleted) {
       log.resetLog(() -> {});
       deleteFiles.run();
@@ -346,7 +360,7 @@ public final class StoreLifecycle {
     try {
       StoreSummary summary = context.stores.describeStore(shardId);
       return summary == null
-          ? new InspectedStore(new Files(true, 0), new CommitPosition(-1, TermHistory.EMPTY))
+          ? new InspectedStore(new Files(true, 0), CommitPosition.EMPTY)
           : new InspectedStore(
               new Files(true, summary.sizeBytes()), CommitPosition.readPosition(summary.commit()));
     } catch (CorruptDataException | ReadFailedException exception) {
@@ -361,17 +375,26 @@ public final class StoreLifecycle {
     return !log.isDamaged() && !log.continuesCommit(commit.seqNo, commit.terms);
   }
 
-  private void refuseCommit(CommitPosition commit) {
+  private String describeMismatch(CommitPosition commit) {
+    return "its directory ends at seqNo %d of term %d, and the WAL continues another commit, at seqNo %d"
+        .formatted(commit.seqNo, commit.terms.getTerm(commit.seqNo), log.getFlushedSeqNo());
+  }
+
+  private void refuseCommit(CommitPosition commit, String reason) {
     mismatchedCommit = commit;
     failures.setUnopenable(false);
     failTransition(
         new WulanException(
             500,
             WulanException.IO_FAILURE,
-            ("its directory ends at seqNo %d of term %d, and the WAL continues another commit, at seqNo %d;"
-                    + " stop the node and restore or mount the current directory")
-                .formatted(
-                    commit.seqNo, commit.terms.getTerm(commit.seqNo), log.getFlushedSeqNo())));
+            reason + "; stop the node and restore or mount the current directory"));
+  }
+
+  /** Ends an opening or an inspection that could not read the store. */
+  private void failAccess(WulanException failure) {
+    mismatchedCommit = null;
+    failures.setUnopenable(failures.showsDamage(failure, context.scheduler.getNanos()));
+    failTransition(failure);
   }
 
   private void startDriver(OpenedStore opened, IndexMetadata index) {
@@ -449,12 +472,6 @@ public final class StoreLifecycle {
       }
       case RecoveryTarget.StoreFailed(WulanException cause) -> failTransition(cause);
     }
-  }
-
-  private <T> void runInBackground(BlockingExecutor.Task<T> task, Consumer<T> onSuccess) {
-    context.backgroundExecutor.submitTask(
-        StoreFailures.classifyFailures(task),
-        Callback.createCallback(onSuccess, this::failTransition));
   }
 
   private void failTransition(WulanException failure) {

@@ -62,7 +62,6 @@ class LogRewriteTest {
 
   private void openLog() throws IOException {
     NodeRuntime runtime = machine.startProcess();
-    runtime.getFormat().raiseVersion(1, WalRecord.RewriteBatch.FORMAT_VERSION);
     executor =
         runtime.getExecutor(
             NodeRuntime.Pool.BACKGROUND, runtime.getLane(Lane.Kind.DATA).scheduler());

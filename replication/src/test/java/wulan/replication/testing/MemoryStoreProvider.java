@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,10 +115,11 @@ public class MemoryStoreProvider implements ShardStoreProvider {
     if (shardId.equals(unopenableShard)) {
       throw new IOException("Too many open files");
     }
-    Content content =
-        Objects.requireNonNullElse(
-            getCommitFile(shardId).readRecord(),
-            MemoryStore.createEmptyContent("padding-" + machine.getAddress().host()));
+    Content content = getCommitFile(shardId).readRecord();
+    if (content == null) {
+      content = MemoryStore.createEmptyContent("padding-" + machine.getAddress().host());
+      writeContent(shardId, content);
+    }
     MemoryStore store = new MemoryStore(this, shardId, index, content);
     openStores.put(shardId, store);
     return store;

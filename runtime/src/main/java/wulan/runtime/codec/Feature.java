@@ -20,6 +20,8 @@ public enum Feature {
    * write first asks its primary for a commit point.
    */
   REQUEST_TIMES(4),
+  /** A WAL that begins in an empty directory has an ID in each of its groups. */
+  WAL_LOG_IDS(4),
   ;
 
   private final int firstVersion;

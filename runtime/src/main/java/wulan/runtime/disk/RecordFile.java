@@ -88,17 +88,22 @@ public final class RecordFile<T> {
   }
 
   /**
-   * Allocates the space of the next write, so that it succeeds on a full disk. That write keeps the
-   * space of the replaced value for the following one. A failure is not an error.
+   * Durably allocates the space of the next write, so that it succeeds on a full disk. That write
+   * keeps the space of the replaced value for the following one. A failure is not an error.
    */
   public void reserveNextWrite() {
     try (DiskFile current = disk.openFile(name);
         DiskFile next = disk.openFile(name + TEMPORARY_SUFFIX)) {
       int length = (int) current.getSize();
-      next.writeBytes(0, ByteBuffer.allocate(length));
-      // In steps, so that a full disk keeps as much of the growth as fits.
-      for (int growth = 0; growth < RESERVED_GROWTH_BYTES; growth += RESERVATION_STEP_BYTES) {
-        next.writeBytes((long) length + growth, ByteBuffer.allocate(RESERVATION_STEP_BYTES));
+      try {
+        next.writeBytes(0, ByteBuffer.allocate(length));
+        // In steps, so that a full disk keeps as much of the growth as fits.
+        for (int growth = 0; growth < RESERVED_GROWTH_BYTES; growth += RESERVATION_STEP_BYTES) {
+          next.writeBytes((long) length + growth, ByteBuffer.allocate(RESERVATION_STEP_BYTES));
+        }
+      } finally {
+        next.syncFile();
+        disk.syncDirectory();
       }
     } catch (IOException exception) {
       LOG.debug("cannot reserve the next version of file {}", name, exception);

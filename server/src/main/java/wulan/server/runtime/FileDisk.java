@@ -53,11 +53,12 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements
     return new FileDisk(directory, created);
   }
 
+  /** It includes a file whose attributes are unreadable, so that no caller takes it for absent. */
   @Override
   public List<String> listFiles() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths
-          .filter(Files::isRegularFile)
+          .filter(path -> !Files.isDirectory(path))
           .map(path -> path.getFileName().toString())
           .sorted()
           .toList();

@@ -326,7 +326,9 @@ public final class ShardTransfers {
       ShardOutcome outcome = current.findOutcome();
       if (outcome != null) {
         long elapsedMillis = Math.max(0, scheduler.getWallMillis() - startMillis);
-        endAttempt(() -> reportOutcome(outcome.withTimes(startMillis, elapsedMillis)));
+        Runnable report = () -> reportOutcome(outcome.withTimes(startMillis, elapsedMillis));
+        endAttempt(
+            run instanceof BackupRun.Restore ? () -> copies.awaitDurableLog(report) : report);
         return;
       }
       callRepository(

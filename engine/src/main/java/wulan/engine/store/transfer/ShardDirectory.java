@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.regex.Pattern;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.StoreDirectory;
 
 /**
@@ -35,13 +38,21 @@ public record ShardDirectory(Path root) {
     return root.resolve("installed");
   }
 
+  /** Returns the directory of the current store, or null if there is none. */
+  public @Nullable Path findStorePath() throws IOException {
+    if (isPresent(getInstalledPath())) {
+      return getInstalledPath();
+    }
+    return isPresent(getIndexPath()) ? getIndexPath() : null;
+  }
+
   /** Durably creates the store's directory and completes an interrupted installation. */
   public void prepareIndex() throws IOException {
-    if (Files.exists(getInstalledPath())) {
+    if (isPresent(getInstalledPath())) {
       IOUtils.rm(getIndexPath());
       Files.move(getInstalledPath(), getIndexPath(), StandardCopyOption.ATOMIC_MOVE);
       StoreDirectory.syncDirectory(root);
-    } else if (!Files.exists(getIndexPath())) {
+    } else if (!isPresent(getIndexPath())) {
       Files.createDirectories(getIndexPath());
       StoreDirectory.syncDirectory(root);
       StoreDirectory.syncDirectory(requireNonNull(root.getParent()));
@@ -74,7 +85,7 @@ public record ShardDirectory(Path root) {
   public void deleteAll() throws IOException {
     Path deleted = root.resolveSibling(root.getFileName() + DELETED_SUFFIX);
     IOUtils.rm(deleted);
-    if (Files.exists(root)) {
+    if (isPresent(root)) {
       Files.move(root, deleted, StandardCopyOption.ATOMIC_MOVE);
       StoreDirectory.syncDirectory(requireNonNull(root.getParent()));
       IOUtils.rm(deleted);
@@ -84,5 +95,15 @@ public record ShardDirectory(Path root) {
   /** Returns whether {@code path} is the remainder of an interrupted {@link #deleteAll}. */
   public static boolean isDeleted(Path path) {
     return path.toString().endsWith(DELETED_SUFFIX);
+  }
+
+  /** Unlike {@link Files#exists}, it throws after an I/O error, which does not prove absence. */
+  private static boolean isPresent(Path path) throws IOException {
+    try {
+      Files.readAttributes(path, BasicFileAttributes.class);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 }
