@@ -1,5 +1,6 @@
 package wulan.engine.aggregation;
 
+import wulan.engine.document.Similarities;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -24,7 +25,7 @@ public final class SegmentFilter {
     if (plan == null) {
       plan =
           new QueryPlan(
-              query, false, null, _ -> requireNonNull(boundSegment).searcherFactory().get());
+              query, false, null, Similarities.DEFAULT, _ -> requireNonNull(boundSegment).searcherFactory().get());
     }
     if (isNewShard) {
       plan.bindShard(segment.shard());

@@ -1,5 +1,6 @@
 package wulan.engine.analysis;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -49,6 +50,16 @@ public record AnalysisSettings(
         IndexSettings.MAX_NGRAM_DIFFERENCE.getValue(settings),
         IndexSettings.MAX_SHINGLE_DIFFERENCE.getValue(settings),
         analysisVersion);
+  }
+
+  /** Returns {@code references} to token filters, each followed by those of its branches. */
+  List<JsonNode> includeBranches(List<JsonNode> references) {
+    List<JsonNode> all = new ArrayList<>();
+    for (JsonNode reference : references) {
+      all.add(reference);
+      Multiplexer.listBranches(resolveDefinition("filter", reference)).forEach(all::addAll);
+    }
+    return all;
   }
 
   /** Returns the definition of a component given inline, by a configured name or by a type name. */

@@ -48,6 +48,11 @@ final class CharFilters {
                 options.getPattern(null), options.getString("replacement", ""), true)
             ::createCharFilter;
       }
+      case "icu_normalizer" -> {
+        options.requireVersion(4, "type [" + type + "]");
+        triggerCharacters.set(0, Character.MAX_VALUE + 1);
+        yield IcuComponents.createCharFilter(options);
+      }
       default -> throw options.createError("unknown type [" + type + "]");
     };
   }

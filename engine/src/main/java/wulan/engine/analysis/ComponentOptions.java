@@ -33,6 +33,36 @@ final class ComponentOptions {
     return definition.has(key);
   }
 
+  /** As {@link #hasOption}, for an option that analysis version 4 has added. */
+  boolean hasNewOption(String key) {
+    if (hasOption(key)) {
+      requireVersion(4, "option [" + key + "]");
+    }
+    return hasOption(key);
+  }
+
+  boolean hasVersion(int version) {
+    return analysisVersion >= version;
+  }
+
+  /** Throws a 400 for {@code subject} in an index that a release without it can have to read. */
+  void requireVersion(int version, String subject) {
+    if (!hasVersion(version)) {
+      throw createError(
+          "%s needs analysis version %d, but the index has version %d; finalize any upgrade, and then create a new index"
+              .formatted(subject, version, analysisVersion));
+    }
+  }
+
+  /** Returns one of {@code choices}, in lower case. The first is the default. */
+  String getChoice(String key, String... choices) {
+    String value = getString(key, choices[0]).toLowerCase(Locale.ROOT);
+    if (!List.of(choices).contains(value)) {
+      throw createError("option [" + key + "] must be one of " + List.of(choices) + ", but was [" + value + "]");
+    }
+    return value;
+  }
+
   String getString(String key, String defaultValue) {
     unreadKeys.remove(key);
     if (definition.path(key).isContainerNode()) {
@@ -139,6 +169,7 @@ final class ComponentOptions {
       if (word.length() > 2 && word.startsWith("_") && word.endsWith("_")) {
         Language language = Language.findByName(word.substring(1, word.length() - 1));
         if (language != null) {
+          requireVersion(language.firstVersion, "the stop word list [" + word + "]");
           words.addAll(language.getStopWords());
         } else if (!word.equals("_none_")) {
           throw createError("unsupported stop word list [" + word + "]");

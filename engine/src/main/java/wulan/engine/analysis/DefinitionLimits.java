@@ -39,7 +39,7 @@ public final class DefinitionLimits {
     DefinitionLimits limits = new DefinitionLimits(settings);
     for (Map.Entry<String, JsonNode> kind : settings.definitions().properties()) {
       for (Map.Entry<String, JsonNode> entry : kind.getValue().properties()) {
-        limits.addComponent(kind.getKey(), TextNode.valueOf(entry.getKey()));
+        limits.addStages(kind.getKey(), List.of(TextNode.valueOf(entry.getKey())));
         for (String stageKind : COMPONENT_KINDS) {
           limits.addStages(
               stageKind,
@@ -63,7 +63,8 @@ public final class DefinitionLimits {
     return limits.totalSize;
   }
 
-  private void addStages(String kind, List<JsonNode> references) {
+  private void addStages(String kind, List<JsonNode> stages) {
+    List<JsonNode> references = kind.equals("filter") ? settings.includeBranches(stages) : stages;
     if (references.size() > MAX_STAGE_COUNT) {
       throw WulanException.createIllegalArgument(
           "[%s] can list at most %d components, but listed %d"

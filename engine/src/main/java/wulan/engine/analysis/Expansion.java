@@ -21,9 +21,17 @@ final class Expansion {
       AnalysisSettings settings, JsonNode tokenizer, List<JsonNode> tokenFilters) {
     double product = estimateComponentFactor(settings.resolveDefinition("tokenizer", tokenizer));
     for (JsonNode filter : tokenFilters) {
-      product *= estimateComponentFactor(settings.resolveDefinition("filter", filter));
+      product *= estimateFilterFactor(settings, settings.resolveDefinition("filter", filter));
     }
     return (int) Math.min(product, MAX_FACTOR);
+  }
+
+  private static double estimateFilterFactor(AnalysisSettings settings, JsonNode definition) {
+    double sum = estimateComponentFactor(definition);
+    for (List<JsonNode> branch : Multiplexer.listBranches(definition)) {
+      sum += branch.stream().mapToDouble(filter -> estimateComponentFactor(settings.resolveDefinition("filter", filter))).reduce(1, (first, second) -> first * second);
+    }
+    return sum;
   }
 
   private static double estimateComponentFactor(JsonNode definition) {
@@ -36,12 +44,14 @@ final class Expansion {
       case "ngram" -> gramCount * maxGram;
       case "asciifolding" -> 1 + originalCount;
       case "keyword_repeat" -> 2;
+      case "cjk_bigram", "common_grams" -> 3;
       case "shingle" -> Math.pow(definition.path("max_shingle_size").asInt(2), 2);
       case "path_hierarchy" -> PATH_HIERARCHY_FACTOR;
       case "synonym",
           "synonym_graph",
           "word_delimiter",
           "word_delimiter_graph",
+          "dictionary_decompounder", "icu_transform", "phonetic",
           "pattern_capture" ->
           RULE_BASED_FACTOR;
       default -> 1;

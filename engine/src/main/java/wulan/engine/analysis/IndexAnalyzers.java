@@ -1,5 +1,8 @@
 package wulan.engine.analysis;
 
+import java.util.function.Consumer;
+import wulan.runtime.Problems;
+import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -46,31 +49,23 @@ public final class IndexAnalyzers {
         hasPatterns && settings.analysisVersion() < 3
             ? StepBudget.Origin.STORED_WITHOUT_LIMIT
             : StepBudget.Origin.STORED;
-    definitions.path("analyzer").fieldNames().forEachRemaining(this::getAnalyzer);
-    definitions.path("normalizer").fieldNames().forEachRemaining(this::getNormalizer);
-    definitions
-        .path("tokenizer")
-        .fieldNames()
-        .forEachRemaining(
-            name ->
-                createChain(name, List.of(), TextNode.valueOf(name), List.of()).analyzer().close());
-    JsonNode whitespace = Json.createObject().put("type", "whitespace");
-    definitions
-        .path("char_filter")
-        .fieldNames()
-        .forEachRemaining(
-            name ->
-                createChain(name, toReferences(List.of(name)), whitespace, List.of())
-                    .analyzer()
-                    .close());
-    definitions
-        .path("filter")
-        .fieldNames()
-        .forEachRemaining(
-            name ->
-                createChain(name, List.of(), whitespace, toReferences(List.of(name)))
-                    .analyzer()
-                    .close());
+    checkDefinitions();
+  }
+
+  /** Throws one 400 that names every invalid definition. */
+  private void checkDefinitions() {
+    JsonNode whitespace = createInline("whitespace");
+    Problems problems = new Problems();
+    checkEach(problems, "analyzer", this::getAnalyzer);
+    checkEach(problems, "normalizer", this::getNormalizer);
+    checkEach(problems, "tokenizer", name -> createChain(name, List.of(), TextNode.valueOf(name), List.of()).analyzer().close());
+    checkEach(problems, "char_filter", name -> createChain(name, toReferences(List.of(name)), whitespace, List.of()).analyzer().close());
+    checkEach(problems, "filter", name -> createChain(name, List.of(), whitespace, toReferences(List.of(name))).analyzer().close());
+    problems.throwIfAny();
+  }
+
+  private void checkEach(Problems problems, String kind, Consumer<String> check) {
+    settings.definitions().path(kind).fieldNames().forEachRemaining(name -> problems.runCheck(() -> check.accept(name)));
   }
 
   public AnalysisSettings getSettings() {
@@ -153,6 +148,19 @@ public final class IndexAnalyzers {
                   definition,
                   options,
                   type.equals("stop") ? "_english_" : "_none_");
+          case "fingerprint" -> {
+            options.requireVersion(4, "type [" + type + "]");
+            List<JsonNode> filters = new ArrayList<>(List.of(createInline("lowercase"), createInline("asciifolding")));
+            if (options.hasOption("stopwords")) {
+              filters.add(copyOptions(definition, options, "stop", "stopwords"));
+            }
+            filters.add(copyOptions(definition, options, type, "separator", "max_output_size"));
+            yield createChain(name, List.of(), createInline("standard"), filters);
+          }
+          case "icu_analyzer" -> {
+            ObjectNode normalizer = createInline("icu_normalizer").put("name", options.getString("method", "nfkc_cf")).put("mode", options.getString("mode", "compose"));
+            yield createChain(name, List.of(normalizer), createInline("icu_tokenizer"), List.of(createInline("icu_folding")));
+          }
           case "whitespace", "keyword" ->
               createChain(name, List.of(), copyOptions(definition, options, type), List.of());
           default -> {
@@ -163,17 +171,18 @@ public final class IndexAnalyzers {
                       ? "Unknown analyzer type [" + type + "] for [" + name + "]"
                       : "failed to find analyzer [" + name + "]");
             }
+            options.requireVersion(language.firstVersion, "type [" + type + "]");
             Analyzer languageAnalyzer =
                 language.createAnalyzer(
                     options.getStopWords("stopwords", language.getStopWords(), false),
-                    new CharArraySet(options.getWords("stem_exclusion"), false));
+                    new CharArraySet(language.hasStemExclusions() ? options.getWords("stem_exclusion") : List.of(), false));
             if (settings.analysisVersion() >= 3) {
               languageAnalyzer = FinalSurrogateReader.wrapAnalyzer(languageAnalyzer);
             }
             yield new NamedAnalyzer(
                 name,
                 languageAnalyzer,
-                new WordTermSource(languageAnalyzer, false),
+                language.analyzesWordByWord() ? new WordTermSource(languageAnalyzer, false) : TermSource.wrapAnalyzer(languageAnalyzer),
                 false,
                 _ -> true,
                 1,
@@ -205,7 +214,7 @@ public final class IndexAnalyzers {
       String defaultStopWords) {
     List<JsonNode> filters = new ArrayList<>();
     if (lowercase) {
-      filters.add(Json.createObject().put("type", "lowercase"));
+      filters.add(createInline("lowercase"));
     }
     if (options.hasOption("stopwords") || !defaultStopWords.equals("_none_")) {
       filters.add(copyOptions(definition, options, "stop", "stopwords"));
@@ -213,10 +222,14 @@ public final class IndexAnalyzers {
     return createChain(name, List.of(), tokenizer, filters);
   }
 
+  private static ObjectNode createInline(String type) {
+    return Json.createObject().put("type", type);
+  }
+
   /** Returns an inline component of {@code type} that takes over {@code keys} from an analyzer. */
   private static JsonNode copyOptions(
       JsonNode definition, ComponentOptions options, String type, String... keys) {
-    ObjectNode component = Json.createObject().put("type", type);
+    ObjectNode component = createInline(type);
     for (String key : keys) {
       if (options.hasOption(key)) {
         options.getElements(key);
@@ -233,7 +246,7 @@ public final class IndexAnalyzers {
         throw WulanException.createIllegalArgument("normalizer [" + name + "] not found");
       }
       return createNormalizerChain(
-          name, List.of(), List.of(Json.createObject().put("type", "lowercase")));
+          name, List.of(), List.of(createInline("lowercase")));
     }
     ComponentOptions options =
         new ComponentOptions("normalizer [" + name + "]", definition, settings.analysisVersion());
@@ -252,7 +265,7 @@ public final class IndexAnalyzers {
   NamedAnalyzer createNormalizerChain(
       String name, List<JsonNode> charFilters, List<JsonNode> tokenFilters) {
     NamedAnalyzer normalizer =
-        createChain(name, charFilters, Json.createObject().put("type", "keyword"), tokenFilters);
+        createChain(name, charFilters, createInline("keyword"), tokenFilters);
     ChainAnalyzer chain = (ChainAnalyzer) normalizer.analyzer();
     Stream.concat(chain.getCharFilters().stream(), chain.getTokenFilters().stream())
         .filter(stage -> !stage.normalizing())
@@ -308,22 +321,12 @@ public final class IndexAnalyzers {
         JsonNode reference = tokenFilters.get(i);
         ChainAnalyzer precedingChain = chain.withTokenFilters(tokenStages);
         Supplier<ChainAnalyzer.Stage<TokenStream>> factory =
-            () ->
-                createComponent(
-                    "filter",
-                    reference,
-                    (type, options) ->
-                        new ChainAnalyzer.Stage<>(
-                            getComponentName(reference),
-                            // A pattern can fail, and its steps are counted over the whole text.
-                            options.hasOption("keywords_pattern") ? "pattern_keyword_marker" : type,
-                            TokenFilters.createTokenFilter(type, options, settings, precedingChain),
-                            TokenFilters.NORMALIZING_TYPES.contains(type)));
+() -> createTokenStage(reference, precedingChain);
         ChainAnalyzer.Stage<TokenStream> stage =
             SynonymStages.getStage(
                 settings, charFilters, tokenizer, tokenFilters.subList(0, i + 1), factory);
         alwaysIndexable &=
-            stage.normalizing() || TokenFilters.OFFSET_PRESERVING_TYPES.contains(stage.type());
+            TokenFilters.NORMALIZING_TYPES.contains(stage.type()) || TokenFilters.OFFSET_PRESERVING_TYPES.contains(stage.type());
         tokenStages.add(stage);
       }
       ChainAnalyzer analyzer = chain.withTokenFilters(tokenStages);
@@ -342,6 +345,31 @@ public final class IndexAnalyzers {
       throw WulanException.createIllegalArgument(
           "failed to build [" + name + "]: " + exception.getMessage());
     }
+  }
+
+  private ChainAnalyzer.Stage<TokenStream> createTokenStage(JsonNode reference, ChainAnalyzer precedingChain) {
+    return createComponent("filter", reference, (type, options) -> new ChainAnalyzer.Stage<>(
+        getComponentName(reference),
+        TokenFilters.getStageType(type, options),
+        type.equals(Multiplexer.TYPE) ? createMultiplexer(reference, options, precedingChain) : TokenFilters.createTokenFilter(type, options, settings, precedingChain),
+        TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform")));
+  }
+
+  private UnaryOperator<TokenStream> createMultiplexer(JsonNode reference, ComponentOptions options, ChainAnalyzer precedingChain) {
+    options.requireVersion(4, "type [" + Multiplexer.TYPE + "]");
+    options.getRequiredElements("filters");
+    List<List<UnaryOperator<TokenStream>>> branches = new ArrayList<>();
+    for (List<JsonNode> branch : Multiplexer.listBranches(settings.resolveDefinition("filter", reference))) {
+      List<UnaryOperator<TokenStream>> filters = new ArrayList<>();
+      for (JsonNode filter : branch) {
+        if (settings.resolveDefinition("filter", filter).path("type").asText().equals(Multiplexer.TYPE)) {
+          throw options.createError("option [filters] cannot name the multiplexer [" + filter.asText() + "]");
+        }
+        filters.add(createTokenStage(filter, precedingChain).wrapper());
+      }
+      branches.add(filters);
+    }
+    return Multiplexer.createFilter(branches, options.getBoolean("preserve_original", true));
   }
 
   private static TermSource createTermSource(

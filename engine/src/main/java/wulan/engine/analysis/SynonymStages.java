@@ -45,7 +45,7 @@ final class SynonymStages {
         List.of(
             resolveComponents(settings, "char_filter", charFilters),
             resolveComponents(settings, "tokenizer", List.of(tokenizer)),
-            resolveComponents(settings, "filter", tokenFilters));
+            resolveComponents(settings, "filter", settings.includeBranches(tokenFilters)));
     return STAGES.get(
         new Key(
             components,

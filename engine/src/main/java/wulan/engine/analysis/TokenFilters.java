@@ -1,5 +1,10 @@
 package wulan.engine.analysis;
 
+import org.apache.lucene.search.suggest.analyzing.SuggestStopFilter;
+import org.apache.lucene.analysis.reverse.ReverseStringFilter;
+import org.apache.lucene.analysis.LowerCaseFilter;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,9 +42,7 @@ import wulan.state.index.IndexSettings;
 final class TokenFilters {
   /** The types that also apply to normalizers, and to the terms of prefixes and patterns. */
   static final Set<String> NORMALIZING_TYPES =
-      Set.of(
-          "lowercase",
-          "uppercase",
+Stream.concat(LanguageFilters.NORMALIZATIONS.keySet().stream(), Stream.of("lowercase", "language_lowercase", "icu_normalizer", "icu_folding", "uppercase",
           "asciifolding",
           "trim",
           "truncate",
@@ -47,7 +50,7 @@ final class TokenFilters {
           "cjk_width",
           "elision",
           "arabic_normalization",
-          "german_normalization");
+          "german_normalization")).collect(Collectors.toUnmodifiableSet());
 
   /** The other types that keep offsets and positions, and never lengthen a term much. */
   static final Set<String> OFFSET_PRESERVING_TYPES =
@@ -71,7 +74,6 @@ final class TokenFilters {
 
   private static final Map<String, String> LUCENE_NAMES =
       Map.ofEntries(
-          Map.entry("lowercase", "lowercase"),
           Map.entry("uppercase", "uppercase"),
           Map.entry("trim", "trim"),
           Map.entry("decimal_digit", "decimalDigit"),
@@ -90,13 +92,14 @@ final class TokenFilters {
   private TokenFilters() {}
 
   /** {@code precedingChain} is the analyzer so far, with which synonym rules are analyzed. */
-  @SuppressWarnings("deprecation") // The types synonym and word_delimiter name deprecated filters.
+  @SuppressWarnings("deprecation") // The type synonym names a deprecated filter.
   static UnaryOperator<TokenStream> createTokenFilter(
       String type,
       ComponentOptions options,
       AnalysisSettings settings,
       ChainAnalyzer precedingChain) {
     return switch (type) {
+      case "lowercase" -> options.hasNewOption("language") ? LanguageFilters.createLowerCaseFilter(options) : LowerCaseFilter::new;
       case "asciifolding" -> {
         boolean preserveOriginal = options.getBoolean("preserve_original", false);
         yield input -> new ASCIIFoldingFilter(input, preserveOriginal);
@@ -107,7 +110,8 @@ final class TokenFilters {
                 "stopwords",
                 Language.ENGLISH.getStopWords(),
                 options.getBoolean("ignore_case", false));
-        yield input -> new StopFilter(input, words);
+        boolean removesTrailing = !options.hasNewOption("remove_trailing") || options.getBoolean("remove_trailing", true);
+        yield input -> removesTrailing ? new StopFilter(input, words) : new SuggestStopFilter(input, words);
       }
       case "stemmer" ->
           Stemmers.createStemmer(
@@ -144,10 +148,12 @@ final class TokenFilters {
         int maximum = options.getInt("max_gram", 2);
         boolean preserveOriginal = options.getBoolean("preserve_original", false);
         if (type.equals("edge_ngram")) {
-          if (!options.getString("side", "front").equals("front")) {
-            throw options.createError("option [side] supports only [front]");
+          UnaryOperator<TokenStream> prefixes = input -> new EdgeNGramTokenFilter(input, minimum, maximum, preserveOriginal);
+          if (options.getChoice("side", "front", "back").equals("front")) {
+            yield prefixes;
           }
-          yield input -> new EdgeNGramTokenFilter(input, minimum, maximum, preserveOriginal);
+          options.requireVersion(4, "[side] with the value [back]");
+          yield input -> new ReverseStringFilter(prefixes.apply(new ReverseStringFilter(input)));
         }
         options.checkDifference(
             minimum,
@@ -157,21 +163,7 @@ final class TokenFilters {
         yield input -> new NGramTokenFilter(input, minimum, maximum, preserveOriginal);
       }
       case "shingle" -> createShingleFilter(options, settings);
-      case "word_delimiter", "word_delimiter_graph" -> {
-        int flags = parseDelimiterFlags(options);
-        CharArraySet protectedWords = new CharArraySet(options.getWords("protected_words"), false);
-        if (type.equals("word_delimiter")) {
-          yield input -> new WordDelimiterFilter(input, flags, protectedWords);
-        }
-        boolean adjustOffsets = options.getBoolean("adjust_offsets", true);
-        yield input ->
-            new WordDelimiterGraphFilter(
-                input,
-                adjustOffsets,
-                WordDelimiterIterator.DEFAULT_WORD_DELIM_TABLE,
-                flags,
-                protectedWords);
-      }
+      case "word_delimiter", "word_delimiter_graph" -> WordDelimiters.createFilter(type.endsWith("graph"), options);
       case "fingerprint" ->
           loadFactory(
               "fingerprint",
@@ -242,12 +234,31 @@ final class TokenFilters {
       }
       default -> {
         String luceneName = LUCENE_NAMES.get(type);
-        if (luceneName == null) {
+        if (luceneName != null) {
+          yield loadFactory(luceneName, Map.of());
+        }
+        UnaryOperator<TokenStream> filter = type.startsWith("icu_") ? IcuComponents.findFilter(type, options) : LanguageFilters.findFilter(type, options);
+        if (filter == null) {
           throw options.createError("unknown type [" + type + "]");
         }
-        yield loadFactory(luceneName, Map.of());
+        options.requireVersion(4, "type [" + type + "]");
+        yield filter;
       }
     };
+  }
+
+  /**
+   * Returns {@code type}, or another name if an option changes a property that the sets of types
+   * describe.
+   */
+  static String getStageType(String type, ComponentOptions options) {
+    if (options.hasOption("keywords_pattern")) {
+      // A pattern can fail, and its steps are counted over the whole text.
+      return "pattern_keyword_marker";
+    } else if (type.equals("stop") && !options.getBoolean("remove_trailing", true)) {
+      return "suggest_stop";
+    }
+    return type.equals("lowercase") && options.hasOption("language") ? "language_lowercase" : type;
   }
 
   static UnaryOperator<TokenStream> loadFactory(String luceneName, Map<String, String> arguments) {
@@ -279,34 +290,6 @@ final class TokenFilters {
             options.getString("token_separator", " "),
             "fillerToken",
             options.getString("filler_token", "_")));
-  }
-
-  private static int parseDelimiterFlags(ComponentOptions options) {
-    return (options.getBoolean("generate_word_parts", true)
-            ? WordDelimiterGraphFilter.GENERATE_WORD_PARTS
-            : 0)
-        | (options.getBoolean("generate_number_parts", true)
-            ? WordDelimiterGraphFilter.GENERATE_NUMBER_PARTS
-            : 0)
-        | (options.getBoolean("catenate_words", false)
-            ? WordDelimiterGraphFilter.CATENATE_WORDS
-            : 0)
-        | (options.getBoolean("catenate_numbers", false)
-            ? WordDelimiterGraphFilter.CATENATE_NUMBERS
-            : 0)
-        | (options.getBoolean("catenate_all", false) ? WordDelimiterGraphFilter.CATENATE_ALL : 0)
-        | (options.getBoolean("split_on_case_change", true)
-            ? WordDelimiterGraphFilter.SPLIT_ON_CASE_CHANGE
-            : 0)
-        | (options.getBoolean("preserve_original", false)
-            ? WordDelimiterGraphFilter.PRESERVE_ORIGINAL
-            : 0)
-        | (options.getBoolean("split_on_numerics", true)
-            ? WordDelimiterGraphFilter.SPLIT_ON_NUMERICS
-            : 0)
-        | (options.getBoolean("stem_english_possessive", true)
-            ? WordDelimiterGraphFilter.STEM_ENGLISH_POSSESSIVE
-            : 0);
   }
 
   /** Drops each token whose term has already occurred in the stream. */

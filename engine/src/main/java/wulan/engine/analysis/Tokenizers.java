@@ -1,5 +1,14 @@
 package wulan.engine.analysis;
 
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.apache.lucene.util.automaton.RegExp;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.analysis.pattern.SimplePatternSplitTokenizer;
+import org.apache.lucene.analysis.pattern.SimplePatternTokenizer;
+import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
+import org.apache.lucene.analysis.th.ThaiTokenizer;
+import org.apache.lucene.analysis.TokenStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.List;
@@ -40,13 +49,26 @@ final class Tokenizers {
       case "whitespace" -> createLimited(type, "maxTokenLen", options);
       // IndexAnalyzers adds the filter of the lowercase tokenizer.
       case "letter", "lowercase" -> LetterTokenizer::new;
-      case "keyword" -> KeywordTokenizer::new;
+      case "keyword" -> {
+        readBufferSize(options);
+        yield KeywordTokenizer::new;
+      }
+      case "thai", "icu_tokenizer" -> {
+        options.requireVersion(4, "type [" + type + "]");
+        yield type.equals("thai") ? ThaiTokenizer::new : ICUTokenizer::new;
+      }
+      case "simple_pattern", "simple_pattern_split" -> {
+        options.requireVersion(4, "type [" + type + "]");
+        Automaton automaton = compileSimplePattern(options);
+        yield type.equals("simple_pattern") ? () -> new SimplePatternTokenizer(automaton) : () -> new SimplePatternSplitTokenizer(automaton);
+      }
       case "pattern" -> {
         BoundedPattern pattern = options.getPattern("\\W+");
         int group = options.getInt("group", -1);
         yield () -> new BoundedPatternTokenizer(pattern, group);
       }
       case "path_hierarchy" -> {
+        readBufferSize(options);
         String delimiter = options.getString("delimiter", "/");
         yield loadFactory(
             "pathHierarchy",
@@ -63,12 +85,33 @@ final class Tokenizers {
       case "char_group" -> {
         IntPredicate separators =
             parseCharacterClasses(options.getRequiredCharacters("tokenize_on_chars"), options);
-        yield () -> CharTokenizer.fromSeparatorCharPredicate(separators);
+        int maxLength = options.hasNewOption("max_token_length") ? options.getInt("max_token_length", 0) : DEFAULT_MAX_TOKEN_LENGTH;
+        yield () -> new CharTokenizer(TokenStream.DEFAULT_TOKEN_ATTRIBUTE_FACTORY, maxLength) {
+          @Override
+          protected boolean isTokenChar(int codePoint) {
+            return !separators.test(codePoint);
+          }
+        };
       }
       case "ngram", "edge_ngram" ->
           createNgramTokenizer(type.equals("edge_ngram"), options, settings);
       default -> throw options.createError("unknown type [" + type + "]");
     };
+  }
+
+  /** The initial size of a buffer is a hint that cannot change a token. */
+  private static void readBufferSize(ComponentOptions options) {
+    if (options.hasNewOption("buffer_size")) {
+      options.getInt("buffer_size", 0);
+    }
+  }
+
+  private static Automaton compileSimplePattern(ComponentOptions options) {
+    try {
+      return Operations.determinize(new RegExp(options.getString("pattern", "")).toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+    } catch (TooComplexToDeterminizeException exception) {
+      throw options.createError("option [pattern] is too complex: " + exception.getMessage());
+    }
   }
 
   private static Supplier<Tokenizer> createLimited(

@@ -5,11 +5,9 @@ import wulan.engine.index.Impacts;
 
 /**
  * BM25 for one field of one shard. Every floating-point operation is the one that Lucene's {@code
- * BM25Similarity} performs with its default parameters, so scores are equal bit for bit.
+ * BM25Similarity} performs, so scores are equal bit for bit.
  */
 public final class FieldStatistics {
-  private static final float K1 = 1.2f;
-  private static final float B = 0.75f;
   private static final float[] LENGTH_BY_NORM = new float[256];
 
   static {
@@ -20,6 +18,7 @@ public final class FieldStatistics {
 
   private final String field;
   private final long docCount;
+  private final long termCount;
   private final float[] inverseNorms = new float[LENGTH_BY_NORM.length];
 
   /**
@@ -27,13 +26,25 @@ public final class FieldStatistics {
    * field.
    */
   public FieldStatistics(String field, long docCount, long termCount) {
+    this(field, docCount, termCount, FieldSimilarity.BM25);
+  }
+
+  private FieldStatistics(String field, long docCount, long termCount, FieldSimilarity similarity) {
     this.field = field;
+    this.termCount = termCount;
     this.docCount = docCount;
     // Score bounds must be numbers even if only deleted documents have the field.
     float averageLength = docCount == 0 ? 1 : (float) (termCount / (double) docCount);
+    float k1 = similarity.k1();
+    float b = similarity.b();
     for (int norm = 0; norm < inverseNorms.length; norm++) {
-      inverseNorms[norm] = 1f / (K1 * ((1 - B) + B * LENGTH_BY_NORM[norm] / averageLength));
+      inverseNorms[norm] = 1f / (k1 * ((1 - b) + b * LENGTH_BY_NORM[norm] / averageLength));
     }
+  }
+
+  /** Returns these statistics, which have the default parameters, for {@code similarity}. */
+  public FieldStatistics withSimilarity(FieldSimilarity similarity) {
+    return similarity.equals(FieldSimilarity.BM25) ? this : new FieldStatistics(field, docCount, termCount, similarity);
   }
 
   String getField() {

@@ -41,6 +41,7 @@ public final class IndexSchema {
   private final Mapping mapping;
   private final Settings settings;
   private final IndexAnalyzers analyzers;
+  private final Similarities similarities;
   private final SchemaField root;
   private final Map<String, SchemaField> fields = new HashMap<>();
   private final boolean nestedFields;
@@ -69,8 +70,13 @@ public final class IndexSchema {
     maxNestedObjectCount = IndexSettings.MAX_NESTED_OBJECT_COUNT.getValue(settings);
     maxFieldCount = Math.max(fields.size(), IndexSettings.MAX_FIELD_COUNT.getValue(settings));
     costTable = new SourceCostTable(root, fields);
+    similarities = new Similarities(mapping, settings);
     indexSort = IndexSorts.createSort(mapping, settings);
   }
+
+  public Similarities getSimilarities() {
+ return similarities;
+ }
 
   public Mapping getMapping() {
     return mapping;

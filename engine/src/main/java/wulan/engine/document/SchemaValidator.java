@@ -50,6 +50,10 @@ public final class SchemaValidator implements IndexValidator {
     // Cached schemas of all indices of a request would be reachable at once.
     IndexSchema schema = schemas.createSchema(index);
     latestAnalyzers = schema.getAnalyzers();
+    if (index.analysisVersion() < 4 && !schema.getSimilarities().areDefault()) {
+      throw WulanException.createIllegalArgument(
+          "a similarity other than the default BM25 needs analysis version 4, but the index has version " + index.analysisVersion() + "; finalize any upgrade, and then create a new index");
+    }
     schema.findFields("*").forEach(SchemaValidator::checkField);
   }
 

@@ -1,5 +1,6 @@
 package wulan.engine.plan;
 
+import wulan.engine.document.Similarities;
 import java.util.function.Function;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ final class PlanContext {
   /** The statistics to score with, or null for each shard's own. */
   final @Nullable ScoreStatistics globalStatistics;
 
+  final Similarities similarities;
+
   SearchShard shard;
   SearchSegment segment;
 
@@ -37,7 +40,8 @@ final class PlanContext {
 
   PlanContext(
       @Nullable ScoreStatistics globalStatistics,
-      Function<ShardSnapshot, IndexSearcher> searcherFactory) {
+      Similarities similarities, Function<ShardSnapshot, IndexSearcher> searcherFactory) {
+ this.similarities = similarities;
     this.globalStatistics = globalStatistics;
     this.searcherFactory = searcherFactory;
   }

@@ -1,5 +1,6 @@
 package wulan.engine.plan;
 
+import wulan.engine.document.Similarities;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -85,9 +86,9 @@ public final class QueryPlan {
       Query query,
       boolean scored,
       @Nullable ScoreStatistics globalStatistics,
-      Function<ShardSnapshot, IndexSearcher> searcherFactory)
+      Similarities similarities, Function<ShardSnapshot, IndexSearcher> searcherFactory)
       throws IOException {
-    context = new PlanContext(globalStatistics, searcherFactory);
+    context = new PlanContext(globalStatistics, similarities, searcherFactory);
     if (!scored) {
       addFilter(query);
     }

@@ -1,5 +1,6 @@
 package wulan.engine.plan;
 
+import wulan.engine.column.FieldSimilarity;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -277,7 +278,8 @@ final class TermScorer extends ScoringMatcher.Leaf {
     for (GroupTerm part : term.listTerms()) {
       idfSum += statistics.computeWeight(findDocFreq(context, part), 1);
     }
-    return new TermWeight(statistics, boost * (float) idfSum);
+    FieldSimilarity similarity = context.similarities.getSimilarity(field);
+    return new TermWeight(statistics.withSimilarity(similarity), similarity.constant() ? boost : boost * (float) idfSum);
   }
 
   private long findDocFreq(PlanContext context, GroupTerm part) {

@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.engine.document.Similarities;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ final class AliasConfinement {
   AliasConfinement(Query filter) throws IOException {
     filterPlan =
         new QueryPlan(
-            filter, false, null, snapshot -> new StatisticsSearcher(snapshot.getReader(), null));
+            filter, false, null, Similarities.DEFAULT, snapshot -> new StatisticsSearcher(snapshot.getReader(), null, Similarities.DEFAULT));
   }
 
   /** Returns {@code snapshot} with only the filter's matches and their nested documents live. */

@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.engine.document.Similarities;
 import java.io.IOException;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -15,9 +16,9 @@ import wulan.engineapi.search.ShardSearchRequest;
  * @param postFilter what hits must match as well, or null
  */
 record CompiledSearch(
-    ShardSearchRequest job, HitRanker ranker, Query query, @Nullable Query postFilter) {
+    ShardSearchRequest job, Similarities similarities, HitRanker ranker, Query query, @Nullable Query postFilter) {
   QueryPlan createPlan(Query plannedQuery, boolean scored) throws IOException {
-    return new QueryPlan(plannedQuery, scored, job.statistics(), this::createSearcher);
+    return new QueryPlan(plannedQuery, scored, job.statistics(), similarities, this::createSearcher);
   }
 
   @Nullable QueryPlan createPostFilterPlan() throws IOException {
@@ -25,6 +26,6 @@ record CompiledSearch(
   }
 
   IndexSearcher createSearcher(ShardSnapshot snapshot) {
-    return new StatisticsSearcher(snapshot.getReader(), job.statistics());
+    return new StatisticsSearcher(snapshot.getReader(), job.statistics(), similarities);
   }
 }

@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.engine.document.Similarities;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -26,6 +27,7 @@ final class IndexFetch {
   }
 
   private final ShardSearchRequest job;
+  private final Similarities similarities;
   private final HitFetcher fetcher;
   private final ClauseFetcher clauses;
 
@@ -38,6 +40,7 @@ final class IndexFetch {
     IndexSchema schema = schemas.getSchema(shard.index());
     QueryCompiler compiler = new QueryCompiler(shard.index(), schema, job.nowMillis());
     this.job = job;
+ similarities = compiler.getSchema().getSimilarities();
     this.fetcher =
         new HitFetcher(new HitRanker(body.hits(), compiler), body.query(), compiler, null);
     this.explainer =
@@ -70,6 +73,7 @@ final class IndexFetch {
     SearchBody body = job.body();
     FetchOptions options = ranker.getRequest().fetch();
     this.job = job;
+ similarities = compiler.getSchema().getSimilarities();
     this.fetcher = new HitFetcher(ranker, body.query(), compiler, nestedPath);
     this.explainer = options.explain() ? explainer : null;
     this.clauses =
@@ -89,7 +93,7 @@ final class IndexFetch {
     if (clauses.isEmpty() && explainer == null) {
       return fetcher.fetchHit(snapshot, hit);
     }
-    IndexSearcher searcher = new StatisticsSearcher(snapshot.getReader(), job.statistics());
+    IndexSearcher searcher = new StatisticsSearcher(snapshot.getReader(), job.statistics(), similarities);
     ObjectNode extras = Json.createObject();
     clauses.addExtras(snapshot, searcher, hit, extras);
     if (explainer != null) {

@@ -112,7 +112,7 @@ final class IndexSearch {
   PartialResult searchShards(
       List<Shard> shards, Function<CompiledSearch, SearchExecutor> executorFactory)
       throws IOException {
-    CompiledSearch search = new CompiledSearch(job, ranker, query, postFilter);
+    CompiledSearch search = new CompiledSearch(job, schema.getSimilarities(), ranker, query, postFilter);
     AggregationPasses passes = new AggregationPasses(body.aggregations());
     AtomicReference<PartialResult> lastResult = new AtomicReference<>();
     List<AggregationResult> aggregations =
@@ -205,7 +205,7 @@ final class IndexSearch {
 
   StatisticsSearcher createSearcher(Shard shard) {
     return new StatisticsSearcher(
-        LuceneNodeSearcher.getSnapshot(shard).getReader(), job.statistics());
+        LuceneNodeSearcher.getSnapshot(shard).getReader(), job.statistics(), schema.getSimilarities());
   }
 
   /** Excludes nested documents and those that the alias hides. */

@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.engine.document.Similarities;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -64,7 +65,7 @@ public record SourceMatcher(IndexSchemas schemas) implements FilterCompiler {
       index.addDocument(document, schema.getIndexAnalyzer());
     }
     SegmentReader reader = new SegmentReader(index.createView(), null, block.size());
-    IndexSearcher searcher = new StatisticsSearcher(reader, null);
+    IndexSearcher searcher = new StatisticsSearcher(reader, null, Similarities.DEFAULT);
     Scorer scorer =
         searcher
             .createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1)

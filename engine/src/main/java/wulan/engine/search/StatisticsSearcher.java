@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.engine.document.Similarities;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -31,8 +32,9 @@ final class StatisticsSearcher extends IndexSearcher
   private final @Nullable ScoreStatistics globalStatistics;
   private @Nullable ScoreStatistics recordedStatistics;
 
-  StatisticsSearcher(IndexReader reader, @Nullable ScoreStatistics globalStatistics) {
+  StatisticsSearcher(IndexReader reader, @Nullable ScoreStatistics globalStatistics, Similarities similarities) {
     super(reader);
+ setSimilarity(similarities);
     this.globalStatistics = globalStatistics;
     setQueryCache(null);
   }

@@ -1,5 +1,7 @@
 package wulan.engine.document;
 
+import static wulan.engine.document.TestSchemas.assertRefusal;
+import wulan.api.query.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.engine.document.TestSchemas.SCHEMAS;
 import static wulan.engine.document.TestSchemas.createIndex;
@@ -36,6 +38,23 @@ class AnalysisVersionTest {
              'analysis.analyzer.a.tokenizer':'standard', 'analysis.analyzer.a.filter':'f,porter_stem'}"""
                 .formatted(type, option, words));
     assertTerms(index, "toyota honda merries 5", expectedTerms, earlierTerms);
+  }
+
+  /** A node of release 0.3.0 can have to open an index of version 3. */
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "'analysis.analyzer.a.type':'czech'", "'analysis.analyzer.a.type':'icu_analyzer'", "'analysis.tokenizer.t.type':'thai'",
+    "'analysis.filter.f.type':'phonetic'", "'analysis.filter.f.type':'stop','analysis.filter.f.stopwords':'_thai_'",
+    "'analysis.filter.f.type':'stemmer','analysis.filter.f.language':'czech'",
+    "'analysis.filter.f.type':'multiplexer','analysis.filter.f.filters':'lowercase'",
+    "'analysis.filter.f.type':'word_delimiter','analysis.filter.f.type_table':'- => ALPHA'", "'similarity.default.type':'boolean'"})
+  void refusesALaterComponentInAnIndexOfVersion3(String settings) {
+    IndexMetadata index = createIndex("{}", "{" + settings + "}");
+    IndexMetadata earlier = new IndexMetadata(index.uuid(), index.name(), 1, 0, index.settings(), index.mapping(), index.aliases(), 3);
+    SchemaValidator validator = new SchemaValidator(SCHEMAS, _ -> Query.MATCH_ALL);
+
+    validator.validateIndex(index);
+    assertRefusal(() -> validator.validateIndex(earlier), "needs analysis version 4");
   }
 
   @ParameterizedTest

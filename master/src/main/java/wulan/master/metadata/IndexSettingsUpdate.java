@@ -83,6 +83,10 @@ final class IndexSettingsUpdate {
                 ? metadata.settings().getList(analyzerPrefix + kind)
                 : metadata.settings().getCommaSeparatedList(analyzerPrefix + kind)) {
           prefixes.add(formatPrefix(kind, name));
+          // The branches of a multiplexer name further filters.
+          for (String branch : metadata.settings().getList(formatPrefix(kind, name) + "filters")) {
+            Settings.splitList(branch).forEach(filter -> prefixes.add(formatPrefix(kind, filter)));
+          }
         }
       }
     }

@@ -1,5 +1,7 @@
 package wulan.master.metadata;
 
+import java.util.Objects;
+import wulan.runtime.Problems;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -118,9 +120,10 @@ public final class MetadataComponent implements MasterComponent {
   /** Returns the index that {@code request} defines, or throws a 400. */
   private IndexMetadata buildMetadata(ClusterState state, CreateIndexRequest request) {
     String name = request.name();
-    Settings settings = Settings.EMPTY.applyChanges(request.settings());
-    IndexSettings.REGISTRY.validateStoredSettings(settings);
-    IndexSettings.checkRequiredCopyCount(settings);
+    // The valid parts are checked further, so that one error names all that is unsupported.
+    Problems problems = new Problems();
+    Settings settings = IndexSettings.REGISTRY.selectValidSettings(Settings.EMPTY.applyChanges(request.settings()), problems);
+    Mapping mapping = problems.computeValue(() -> Mapping.EMPTY.mergePatch(request.mapping()));
     if (settings.getString(IndexSettings.CREATION_DATE.key()) == null) {
       settings =
           settings.withSetting(
@@ -138,11 +141,13 @@ public final class MetadataComponent implements MasterComponent {
             IndexSettings.SHARD_COUNT.getValue(settings),
             IndexSettings.REPLICA_COUNT.getValue(settings),
             settings,
-            Mapping.EMPTY.mergePatch(request.mapping()),
+            Objects.requireNonNullElse(mapping, Mapping.EMPTY),
             aliases,
             // Every node must know the version, and a rollback must remain possible.
             Math.min(state.getEncodingVersion(), IndexMetadata.LATEST_ANALYSIS_VERSION));
-    IndexValidation.validateChange(validator, null, metadata);
+    problems.runCheck(() -> IndexSettings.checkRequiredCopyCount(metadata.settings()));
+    problems.runCheck(() -> IndexValidation.validateChange(validator, null, metadata));
+    problems.throwIfAny();
     return metadata;
   }
 

@@ -27,7 +27,8 @@ class RecordedRequestsTest {
         "administration",
         "core",
         "values",
-        "edge-cases"
+        "edge-cases",
+"definitions"
       })
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 2)) {

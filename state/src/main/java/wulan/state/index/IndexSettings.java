@@ -70,6 +70,7 @@ public final class IndexSettings {
   // Mapping and analysis.
   public static final Setting<JsonNode> ANALYSIS =
       REGISTRY.registerSetting(ofGroup("index.analysis."));
+  public static final Setting<JsonNode> SIMILARITY = REGISTRY.registerSetting(ofGroup("index.similarity.").asStatic());
   public static final Setting<Integer> MAX_FIELD_COUNT =
       REGISTRY.registerSetting(ofInt("index.mapping.total_fields.limit", 1000, 0));
   public static final Setting<Integer> MAX_MAPPING_DEPTH =
@@ -126,16 +127,34 @@ public final class IndexSettings {
 
   // Index definitions often spell these out. Only the value that describes this server is accepted.
   static {
-    REGISTRY.registerSetting(ofChoice("index.translog.durability", "request", "request"));
     REGISTRY.registerSetting(ofChoice("index.replication.type", "DOCUMENT", "DOCUMENT"));
     REGISTRY.registerSetting(ofChoice("index.routing_partition_size", "1", "1"));
     REGISTRY.registerSetting(ofChoice("index.blocks.read_only_allow_delete", "false", "false"));
-    REGISTRY.registerSetting(ofChoice("index.codec", "default", "default"));
     REGISTRY.registerSetting(ofChoice("index.auto_expand_replicas", "false", "false"));
   }
 
   // Tuning of mechanisms that this server does not have. No value can change a result.
   static {
+    // Every acknowledged write is durable, also with async.
+    REGISTRY.registerSetting(ofChoice("index.translog.durability", "request", "request", "async"));
+    REGISTRY.registerSetting(ofChoice("index.codec", "default", "default", "lz4", "best_compression", "zlib", "zstd", "zstd_no_dict", "lucene_default"));
+    REGISTRY.registerSetting(ofInt("index.codec.compression_level", 3, 1, 6));
+    REGISTRY.registerSetting(ofInt("index.merge.scheduler.max_thread_count", 1, 1));
+    REGISTRY.registerSetting(ofInt("index.merge.scheduler.max_merge_count", 6, 1));
+    REGISTRY.registerSetting(ofBoolean("index.merge.scheduler.auto_throttle", true));
+    REGISTRY.registerSetting(ofInt("index.merge.policy.max_merge_at_once", 30, 2));
+    REGISTRY.registerSetting(Setting.ofBytes("index.merge.policy.floor_segment", "16mb"));
+    REGISTRY.registerSetting(Setting.ofBytes("index.merge.policy.max_merged_segment", "5gb"));
+    REGISTRY.registerSetting(ofDecimal("index.merge.policy.segments_per_tier", "10.0"));
+    REGISTRY.registerSetting(ofDecimal("index.merge.policy.deletes_pct_allowed", "20.0"));
+    REGISTRY.registerSetting(ofDecimal("index.merge.policy.expunge_deletes_allowed", "10.0"));
+    REGISTRY.registerSetting(ofChoice("index.store.type", "fs", "fs", "hybridfs", "mmapfs", "niofs"));
+    REGISTRY.registerSetting(ofList("index.store.preload", ""));
+    REGISTRY.registerSetting(ofNanos("index.search.idle.after", "30s"));
+    REGISTRY.registerSetting(ofInt("index.priority", 1, 0));
+    REGISTRY.registerSetting(ofBoolean("index.load_fixed_bitset_filters_eagerly", true));
+    REGISTRY.registerSetting(ofChoice("index.soft_deletes.enabled", "true", "true"));
+    REGISTRY.registerSetting(ofNanos("index.soft_deletes.retention_lease.period", "12h"));
     REGISTRY.registerSetting(ofBoolean("index.requests.cache.enable", true));
     REGISTRY.registerSetting(ofBoolean("index.queries.cache.enabled", true));
     REGISTRY.registerSetting(ofNanos("index.translog.sync_interval", "5s"));
@@ -155,6 +174,15 @@ public final class IndexSettings {
           "invalid %s[%d]: cannot be greater than number of shard copies [%d]"
               .formatted(REQUIRED_COPY_COUNT.key(), requiredCount, copyCount));
     }
+  }
+
+  private static Setting<String> ofDecimal(String key, String defaultText) {
+    return Setting.ofScalar(key, defaultText, text -> {
+      if (!text.matches("\\d+(\\.\\d+)?")) {
+        throw Setting.createParseFailure(key, text, "a number >= 0");
+      }
+      return text;
+    });
   }
 
   private static Setting<OptionalInt> ofCountOrAll(String key, int defaultValue) {

@@ -1,5 +1,6 @@
 package wulan.state.mapping;
 
+import wulan.runtime.Problems;
 import static wulan.state.mapping.MappingErrors.createParsingError;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,6 +25,7 @@ final class MappingMerger {
   /** Whether the patch only adds fields, and leaves the definitions of {@link #base} unchanged. */
   private final boolean dynamic;
 
+  private final Problems problems = new Problems();
   private final long nextVersion;
   private final SortedMap<String, FieldMapping> fields;
 
@@ -48,6 +50,7 @@ final class MappingMerger {
     }
     FieldMapping root = mergeParameters("", FieldType.OBJECT, false, base.root(), patch);
     mergeChildren("", patch.path("properties"), false);
+    problems.throwIfAny();
     if (root.equals(base.root()) && fields.equals(base.fields())) {
       return base;
     }
@@ -90,7 +93,11 @@ final class MappingMerger {
         path = FieldNames.joinPath(path, segment);
         mergeField(path, Json.createObject(), false);
       }
-      mergeField(FieldNames.joinPath(path, segments.getLast()), child.getValue(), multiFields);
+      String fieldPath = FieldNames.joinPath(path, segments.getLast());
+      problems.runCheck(() -> mergeField(fieldPath, child.getValue(), multiFields));
+      if (dynamic) {
+        problems.throwIfAny();
+      }
     }
   }
 

@@ -61,7 +61,7 @@ record MappingParameter(String name, Update update, Parser parser) {
   private static final MappingParameter GLOBAL_ORDINALS =
       new MappingParameter("eager_global_ordinals", Update.UNVERSIONED, parseFlag(false));
   private static final MappingParameter SIMILARITY =
-      new MappingParameter("similarity", Update.FIXED, parseChoice("", "BM25"));
+      new MappingParameter("similarity", Update.FIXED, MappingParameter::parseString);
 
   private static final List<MappingParameter> ROOT_PARAMETERS =
       List.of(

@@ -1,5 +1,6 @@
 package wulan.state.settings;
 
+import wulan.runtime.Problems;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -42,7 +43,7 @@ public final class SettingRegistry {
         "unknown setting [" + key + "]; docs/settings.md lists the supported settings");
   }
 
-  /** Throws a 400 for the first unknown key or invalid value. A null value is a removal. */
+  /** Throws a 400 that names each unknown key and invalid value. A null value is a removal. */
   public void validateSettings(Settings settings) {
     validateStoredSettings(settings);
     validateDurations(settings);
@@ -54,7 +55,8 @@ public final class SettingRegistry {
         .values()
         .forEach(
             (key, value) -> {
-              if (value.isTextual() && getSetting(key).duration()) {
+              Setting<?> setting = settingsByKey.get(key);
+ if (value.isTextual() && setting != null && setting.duration()) {
                 Units.parseNanos(key, value.asText());
               }
             });
@@ -62,16 +64,24 @@ public final class SettingRegistry {
 
   /** As {@link #validateSettings}, for settings that can come from a stored template. */
   public void validateStoredSettings(Settings settings) {
-    settings
-        .values()
-        .forEach(
-            (key, value) -> {
-              if (!value.isNull()) {
-                requireNonNull(getSetting(key).parser().apply(value));
-              } else if (!Wildcards.isPattern(key)) {
-                getSetting(key);
-              }
-            });
+    Problems problems = new Problems();
+    selectValidSettings(settings, problems);
+    problems.throwIfAny();
+  }
+
+  /** Returns the valid ones of {@code settings}, and adds the others to {@code problems}. */
+  public Settings selectValidSettings(Settings settings, Problems problems) {
+    SortedMap<String, JsonNode> valid = new TreeMap<>(settings.values());
+    valid.entrySet().removeIf(entry -> !problems.runCheck(() -> validateValue(entry.getKey(), entry.getValue())));
+    return new Settings(valid);
+  }
+
+  private void validateValue(String key, JsonNode value) {
+    if (!value.isNull()) {
+      requireNonNull(getSetting(key).parser().apply(value));
+    } else if (!Wildcards.isPattern(key)) {
+      getSetting(key);
+    }
   }
 
   /** Returns the default of each setting that {@code settings} does not set. */
