@@ -218,7 +218,7 @@ class AdminApiTest {
       PUT    | /bad                        | {"settings":{"number_of_shards":0}}         | number_of_shards
       PUT    | /bad                        | {"settings":{"number_of_replicas":[1]}}     | number_of_replicas
       PUT    | /bad                        | {"settings":{"analysis.x":[{}]}}            | index.analysis.x
-      PUT    | /bad                        | {"settings":{"translog.durability":"async"}} | async
+      PUT    | /bad                        | {"settings":{"translog.durability":"never"}} | never
       PUT    | /bad                        | {"aliases":{"bad":{}}}                      | same name
       PUT    | /bad?wait_for_active_shards=3 |                                           | wait_for_active_shards
       PUT    | /existing/_alias/a          | {"filter":{"nonsense":{}}}                  | nonsense

@@ -1,11 +1,11 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.document.Similarities;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.document.Similarities;
 import wulan.engine.plan.QueryPlan;
 
 /** A query that an aggregation evaluates on sets of top-level documents. */
@@ -25,7 +25,11 @@ public final class SegmentFilter {
     if (plan == null) {
       plan =
           new QueryPlan(
-              query, false, null, Similarities.DEFAULT, _ -> requireNonNull(boundSegment).searcherFactory().get());
+              query,
+              false,
+              null,
+              Similarities.DEFAULT,
+              _ -> requireNonNull(boundSegment).searcherFactory().get());
     }
     if (isNewShard) {
       plan.bindShard(segment.shard());

@@ -1,8 +1,8 @@
 package wulan.engine.analysis;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.List;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;

@@ -22,7 +22,8 @@ final class ChainAnalyzer extends Analyzer {
    */
   record Stage<T>(String name, String type, UnaryOperator<T> wrapper, boolean normalizing) {}
 
-  private static final Set<String> REMOVING_TYPES = Set.of("stop", "suggest_stop", "length", "keep", "keep_types");
+  private static final Set<String> REMOVING_TYPES =
+      Set.of("stop", "suggest_stop", "length", "keep", "keep_types");
 
   /** The types whose output would change if their input had placeholders for removed tokens. */
   private static final Set<String> SEQUENCE_TYPES =

@@ -58,7 +58,8 @@ final class ComponentOptions {
   String getChoice(String key, String... choices) {
     String value = getString(key, choices[0]).toLowerCase(Locale.ROOT);
     if (!List.of(choices).contains(value)) {
-      throw createError("option [" + key + "] must be one of " + List.of(choices) + ", but was [" + value + "]");
+      throw createError(
+          "option [" + key + "] must be one of " + List.of(choices) + ", but was [" + value + "]");
     }
     return value;
   }

@@ -29,7 +29,11 @@ final class Expansion {
   private static double estimateFilterFactor(AnalysisSettings settings, JsonNode definition) {
     double sum = estimateComponentFactor(definition);
     for (List<JsonNode> branch : Multiplexer.listBranches(definition)) {
-      sum += branch.stream().mapToDouble(filter -> estimateComponentFactor(settings.resolveDefinition("filter", filter))).reduce(1, (first, second) -> first * second);
+      sum +=
+          branch.stream()
+              .mapToDouble(
+                  filter -> estimateComponentFactor(settings.resolveDefinition("filter", filter)))
+              .reduce(1, (first, second) -> first * second);
     }
     return sum;
   }
@@ -51,7 +55,9 @@ final class Expansion {
           "synonym_graph",
           "word_delimiter",
           "word_delimiter_graph",
-          "dictionary_decompounder", "icu_transform", "phonetic",
+          "dictionary_decompounder",
+          "icu_transform",
+          "phonetic",
           "pattern_capture" ->
           RULE_BASED_FACTOR;
       default -> 1;

@@ -49,7 +49,8 @@ final class IcuComponents {
                 ? Normalizer2.Mode.COMPOSE
                 : Normalizer2.Mode.DECOMPOSE);
     return reader ->
-        ExpansionLimits.limitOutput(reader, input -> new ICUNormalizer2CharFilter(input, normalizer));
+        ExpansionLimits.limitOutput(
+            reader, input -> new ICUNormalizer2CharFilter(input, normalizer));
   }
 
   private static Normalizer2 createNormalizer(ComponentOptions options, Normalizer2.Mode mode) {

@@ -1,8 +1,5 @@
 package wulan.engine.analysis;
 
-import java.util.function.Consumer;
-import wulan.runtime.Problems;
-import java.util.function.UnaryOperator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -14,13 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.TokenStream;
 import wulan.runtime.Json;
+import wulan.runtime.Problems;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
 
@@ -58,14 +58,33 @@ public final class IndexAnalyzers {
     Problems problems = new Problems();
     checkEach(problems, "analyzer", this::getAnalyzer);
     checkEach(problems, "normalizer", this::getNormalizer);
-    checkEach(problems, "tokenizer", name -> createChain(name, List.of(), TextNode.valueOf(name), List.of()).analyzer().close());
-    checkEach(problems, "char_filter", name -> createChain(name, toReferences(List.of(name)), whitespace, List.of()).analyzer().close());
-    checkEach(problems, "filter", name -> createChain(name, List.of(), whitespace, toReferences(List.of(name))).analyzer().close());
+    checkEach(
+        problems,
+        "tokenizer",
+        name -> createChain(name, List.of(), TextNode.valueOf(name), List.of()).analyzer().close());
+    checkEach(
+        problems,
+        "char_filter",
+        name ->
+            createChain(name, toReferences(List.of(name)), whitespace, List.of())
+                .analyzer()
+                .close());
+    checkEach(
+        problems,
+        "filter",
+        name ->
+            createChain(name, List.of(), whitespace, toReferences(List.of(name)))
+                .analyzer()
+                .close());
     problems.throwIfAny();
   }
 
   private void checkEach(Problems problems, String kind, Consumer<String> check) {
-    settings.definitions().path(kind).fieldNames().forEachRemaining(name -> problems.runCheck(() -> check.accept(name)));
+    settings
+        .definitions()
+        .path(kind)
+        .fieldNames()
+        .forEachRemaining(name -> problems.runCheck(() -> check.accept(name)));
   }
 
   public AnalysisSettings getSettings() {
@@ -150,7 +169,8 @@ public final class IndexAnalyzers {
                   type.equals("stop") ? "_english_" : "_none_");
           case "fingerprint" -> {
             options.requireVersion(4, "type [" + type + "]");
-            List<JsonNode> filters = new ArrayList<>(List.of(createInline("lowercase"), createInline("asciifolding")));
+            List<JsonNode> filters =
+                new ArrayList<>(List.of(createInline("lowercase"), createInline("asciifolding")));
             if (options.hasOption("stopwords")) {
               filters.add(copyOptions(definition, options, "stop", "stopwords"));
             }
@@ -158,8 +178,15 @@ public final class IndexAnalyzers {
             yield createChain(name, List.of(), createInline("standard"), filters);
           }
           case "icu_analyzer" -> {
-            ObjectNode normalizer = createInline("icu_normalizer").put("name", options.getString("method", "nfkc_cf")).put("mode", options.getString("mode", "compose"));
-            yield createChain(name, List.of(normalizer), createInline("icu_tokenizer"), List.of(createInline("icu_folding")));
+            ObjectNode normalizer =
+                createInline("icu_normalizer")
+                    .put("name", options.getString("method", "nfkc_cf"))
+                    .put("mode", options.getString("mode", "compose"));
+            yield createChain(
+                name,
+                List.of(normalizer),
+                createInline("icu_tokenizer"),
+                List.of(createInline("icu_folding")));
           }
           case "whitespace", "keyword" ->
               createChain(name, List.of(), copyOptions(definition, options, type), List.of());
@@ -175,14 +202,20 @@ public final class IndexAnalyzers {
             Analyzer languageAnalyzer =
                 language.createAnalyzer(
                     options.getStopWords("stopwords", language.getStopWords(), false),
-                    new CharArraySet(language.hasStemExclusions() ? options.getWords("stem_exclusion") : List.of(), false));
+                    new CharArraySet(
+                        language.hasStemExclusions()
+                            ? options.getWords("stem_exclusion")
+                            : List.of(),
+                        false));
             if (settings.analysisVersion() >= 3) {
               languageAnalyzer = FinalSurrogateReader.wrapAnalyzer(languageAnalyzer);
             }
             yield new NamedAnalyzer(
                 name,
                 languageAnalyzer,
-                language.analyzesWordByWord() ? new WordTermSource(languageAnalyzer, false) : TermSource.wrapAnalyzer(languageAnalyzer),
+                language.analyzesWordByWord()
+                    ? new WordTermSource(languageAnalyzer, false)
+                    : TermSource.wrapAnalyzer(languageAnalyzer),
                 false,
                 _ -> true,
                 1,
@@ -245,8 +278,7 @@ public final class IndexAnalyzers {
       if (!name.equals("lowercase")) {
         throw WulanException.createIllegalArgument("normalizer [" + name + "] not found");
       }
-      return createNormalizerChain(
-          name, List.of(), List.of(createInline("lowercase")));
+      return createNormalizerChain(name, List.of(), List.of(createInline("lowercase")));
     }
     ComponentOptions options =
         new ComponentOptions("normalizer [" + name + "]", definition, settings.analysisVersion());
@@ -321,12 +353,13 @@ public final class IndexAnalyzers {
         JsonNode reference = tokenFilters.get(i);
         ChainAnalyzer precedingChain = chain.withTokenFilters(tokenStages);
         Supplier<ChainAnalyzer.Stage<TokenStream>> factory =
-() -> createTokenStage(reference, precedingChain);
+            () -> createTokenStage(reference, precedingChain);
         ChainAnalyzer.Stage<TokenStream> stage =
             SynonymStages.getStage(
                 settings, charFilters, tokenizer, tokenFilters.subList(0, i + 1), factory);
         alwaysIndexable &=
-            TokenFilters.NORMALIZING_TYPES.contains(stage.type()) || TokenFilters.OFFSET_PRESERVING_TYPES.contains(stage.type());
+            TokenFilters.NORMALIZING_TYPES.contains(stage.type())
+                || TokenFilters.OFFSET_PRESERVING_TYPES.contains(stage.type());
         tokenStages.add(stage);
       }
       ChainAnalyzer analyzer = chain.withTokenFilters(tokenStages);
@@ -347,23 +380,37 @@ public final class IndexAnalyzers {
     }
   }
 
-  private ChainAnalyzer.Stage<TokenStream> createTokenStage(JsonNode reference, ChainAnalyzer precedingChain) {
-    return createComponent("filter", reference, (type, options) -> new ChainAnalyzer.Stage<>(
-        getComponentName(reference),
-        TokenFilters.getStageType(type, options),
-        type.equals(Multiplexer.TYPE) ? createMultiplexer(reference, options, precedingChain) : TokenFilters.createTokenFilter(type, options, settings, precedingChain),
-        TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform")));
+  private ChainAnalyzer.Stage<TokenStream> createTokenStage(
+      JsonNode reference, ChainAnalyzer precedingChain) {
+    return createComponent(
+        "filter",
+        reference,
+        (type, options) ->
+            new ChainAnalyzer.Stage<>(
+                getComponentName(reference),
+                TokenFilters.getStageType(type, options),
+                type.equals(Multiplexer.TYPE)
+                    ? createMultiplexer(reference, options, precedingChain)
+                    : TokenFilters.createTokenFilter(type, options, settings, precedingChain),
+                TokenFilters.NORMALIZING_TYPES.contains(type) || type.equals("icu_transform")));
   }
 
-  private UnaryOperator<TokenStream> createMultiplexer(JsonNode reference, ComponentOptions options, ChainAnalyzer precedingChain) {
+  private UnaryOperator<TokenStream> createMultiplexer(
+      JsonNode reference, ComponentOptions options, ChainAnalyzer precedingChain) {
     options.requireVersion(4, "type [" + Multiplexer.TYPE + "]");
     options.getRequiredElements("filters");
     List<List<UnaryOperator<TokenStream>>> branches = new ArrayList<>();
-    for (List<JsonNode> branch : Multiplexer.listBranches(settings.resolveDefinition("filter", reference))) {
+    for (List<JsonNode> branch :
+        Multiplexer.listBranches(settings.resolveDefinition("filter", reference))) {
       List<UnaryOperator<TokenStream>> filters = new ArrayList<>();
       for (JsonNode filter : branch) {
-        if (settings.resolveDefinition("filter", filter).path("type").asText().equals(Multiplexer.TYPE)) {
-          throw options.createError("option [filters] cannot name the multiplexer [" + filter.asText() + "]");
+        if (settings
+            .resolveDefinition("filter", filter)
+            .path("type")
+            .asText()
+            .equals(Multiplexer.TYPE)) {
+          throw options.createError(
+              "option [filters] cannot name the multiplexer [" + filter.asText() + "]");
         }
         filters.add(createTokenStage(filter, precedingChain).wrapper());
       }

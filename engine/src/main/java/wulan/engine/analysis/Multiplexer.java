@@ -41,7 +41,8 @@ final class Multiplexer extends TokenFilter {
             ? Settings.splitList(filters.asText())
             : filters.valueStream().map(JsonNode::asText).toList();
     return branches.stream()
-        .map(branch -> Settings.splitList(branch).stream().<JsonNode>map(TextNode::valueOf).toList())
+        .map(
+            branch -> Settings.splitList(branch).stream().<JsonNode>map(TextNode::valueOf).toList())
         .toList();
   }
 

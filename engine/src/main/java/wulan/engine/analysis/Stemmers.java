@@ -14,7 +14,31 @@ import org.apache.lucene.analysis.snowball.SnowballFilter;
 /** Creates the stemming token filters from OpenSearch's language names and rules. */
 final class Stemmers {
   /** The stemmers that analysis version 4 has added. */
-  private static final Map<String, String> LUCENE_NAMES = Map.ofEntries(Map.entry("bengali", "bengaliStem"), Map.entry("brazilian", "brazilianStem"), Map.entry("bulgarian", "bulgarianStem"), Map.entry("czech", "czechStem"), Map.entry("galician", "galicianStem"), Map.entry("german2", "snowballPorter"), Map.entry("greek", "greekStem"), Map.entry("latvian", "latvianStem"), Map.entry("light_finnish", "finnishLightStem"), Map.entry("light_hungarian", "hungarianLightStem"), Map.entry("light_norwegian", "norwegianLightStem"), Map.entry("light_nynorsk", "norwegianLightStem"), Map.entry("light_swedish", "swedishLightStem"), Map.entry("minimal_french", "frenchMinimalStem"), Map.entry("minimal_galician", "galicianMinimalStem"), Map.entry("minimal_german", "germanMinimalStem"), Map.entry("minimal_norwegian", "norwegianMinimalStem"), Map.entry("minimal_nynorsk", "norwegianMinimalStem"), Map.entry("minimal_portuguese", "portugueseMinimalStem"), Map.entry("persian", "persianStem"), Map.entry("portuguese_rslp", "portugueseStem"), Map.entry("sorani", "soraniStem"), Map.entry("telugu", "teluguStem"));
+  private static final Map<String, String> LUCENE_NAMES =
+      Map.ofEntries(
+          Map.entry("bengali", "bengaliStem"),
+          Map.entry("brazilian", "brazilianStem"),
+          Map.entry("bulgarian", "bulgarianStem"),
+          Map.entry("czech", "czechStem"),
+          Map.entry("galician", "galicianStem"),
+          Map.entry("german2", "snowballPorter"),
+          Map.entry("greek", "greekStem"),
+          Map.entry("latvian", "latvianStem"),
+          Map.entry("light_finnish", "finnishLightStem"),
+          Map.entry("light_hungarian", "hungarianLightStem"),
+          Map.entry("light_norwegian", "norwegianLightStem"),
+          Map.entry("light_nynorsk", "norwegianLightStem"),
+          Map.entry("light_swedish", "swedishLightStem"),
+          Map.entry("minimal_french", "frenchMinimalStem"),
+          Map.entry("minimal_galician", "galicianMinimalStem"),
+          Map.entry("minimal_german", "germanMinimalStem"),
+          Map.entry("minimal_norwegian", "norwegianMinimalStem"),
+          Map.entry("minimal_nynorsk", "norwegianMinimalStem"),
+          Map.entry("minimal_portuguese", "portugueseMinimalStem"),
+          Map.entry("persian", "persianStem"),
+          Map.entry("portuguese_rslp", "portugueseStem"),
+          Map.entry("sorani", "soraniStem"),
+          Map.entry("telugu", "teluguStem"));
 
   private Stemmers() {}
 
@@ -43,7 +67,8 @@ final class Stemmers {
         options.requireVersion(4, "the stemmer [" + name + "]");
         yield switch (name) {
           case "german2" -> createSnowballStemmer("german", options);
-          case "light_nynorsk", "minimal_nynorsk" -> loadFactory(luceneName, Map.of("variant", "nn"));
+          case "light_nynorsk", "minimal_nynorsk" ->
+              loadFactory(luceneName, Map.of("variant", "nn"));
           default -> loadFactory(luceneName, Map.of());
         };
       }

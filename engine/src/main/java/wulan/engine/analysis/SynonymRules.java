@@ -24,7 +24,8 @@ final class SynonymRules {
   static final Set<String> TYPES = Set.of("synonym", "synonym_graph");
 
   /** These filters keep each token and add others at its position, which no rule could express. */
-  private static final Set<String> STACKING_TYPES = Set.of(Multiplexer.TYPE, "dictionary_decompounder");
+  private static final Set<String> STACKING_TYPES =
+      Set.of(Multiplexer.TYPE, "dictionary_decompounder");
 
   /** A line such as {@code s(100000001,1,'woods',n,1,0).}, with its synset ID and its term. */
   private static final Pattern WORDNET_ENTRY = Pattern.compile("s\\((\\d++),[^']*+'(.+)'[^']*+");
@@ -41,7 +42,9 @@ final class SynonymRules {
     try (Analyzer ruleAnalyzer =
         precedingChain.withTokenFilters(
             precedingChain.getTokenFilters().stream()
-                .filter(stage -> !TYPES.contains(stage.type()) && !STACKING_TYPES.contains(stage.type()))
+                .filter(
+                    stage ->
+                        !TYPES.contains(stage.type()) && !STACKING_TYPES.contains(stage.type()))
                 .toList())) {
       SynonymRuleParser parser =
           new SynonymRuleParser(

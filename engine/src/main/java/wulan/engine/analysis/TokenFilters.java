@@ -1,10 +1,5 @@
 package wulan.engine.analysis;
 
-import org.apache.lucene.search.suggest.analyzing.SuggestStopFilter;
-import org.apache.lucene.analysis.reverse.ReverseStringFilter;
-import org.apache.lucene.analysis.LowerCaseFilter;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.CharArraySet;
+import org.apache.lucene.analysis.LowerCaseFilter;
 import org.apache.lucene.analysis.StopFilter;
 import org.apache.lucene.analysis.TokenFilter;
 import org.apache.lucene.analysis.TokenFilterFactory;
@@ -25,16 +23,15 @@ import org.apache.lucene.analysis.miscellaneous.LengthFilter;
 import org.apache.lucene.analysis.miscellaneous.LimitTokenCountFilter;
 import org.apache.lucene.analysis.miscellaneous.RemoveDuplicatesTokenFilter;
 import org.apache.lucene.analysis.miscellaneous.SetKeywordMarkerFilter;
-import org.apache.lucene.analysis.miscellaneous.WordDelimiterFilter;
-import org.apache.lucene.analysis.miscellaneous.WordDelimiterGraphFilter;
-import org.apache.lucene.analysis.miscellaneous.WordDelimiterIterator;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenFilter;
 import org.apache.lucene.analysis.ngram.NGramTokenFilter;
+import org.apache.lucene.analysis.reverse.ReverseStringFilter;
 import org.apache.lucene.analysis.synonym.SynonymGraphFilter;
 import org.apache.lucene.analysis.synonym.SynonymMap;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.util.ElisionFilter;
+import org.apache.lucene.search.suggest.analyzing.SuggestStopFilter;
 import wulan.runtime.regex.BoundedPattern;
 import wulan.state.index.IndexSettings;
 
@@ -42,15 +39,23 @@ import wulan.state.index.IndexSettings;
 final class TokenFilters {
   /** The types that also apply to normalizers, and to the terms of prefixes and patterns. */
   static final Set<String> NORMALIZING_TYPES =
-Stream.concat(LanguageFilters.NORMALIZATIONS.keySet().stream(), Stream.of("lowercase", "language_lowercase", "icu_normalizer", "icu_folding", "uppercase",
-          "asciifolding",
-          "trim",
-          "truncate",
-          "decimal_digit",
-          "cjk_width",
-          "elision",
-          "arabic_normalization",
-          "german_normalization")).collect(Collectors.toUnmodifiableSet());
+      Stream.concat(
+              LanguageFilters.NORMALIZATIONS.keySet().stream(),
+              Stream.of(
+                  "lowercase",
+                  "language_lowercase",
+                  "icu_normalizer",
+                  "icu_folding",
+                  "uppercase",
+                  "asciifolding",
+                  "trim",
+                  "truncate",
+                  "decimal_digit",
+                  "cjk_width",
+                  "elision",
+                  "arabic_normalization",
+                  "german_normalization"))
+          .collect(Collectors.toUnmodifiableSet());
 
   /** The other types that keep offsets and positions, and never lengthen a term much. */
   static final Set<String> OFFSET_PRESERVING_TYPES =
@@ -99,7 +104,10 @@ Stream.concat(LanguageFilters.NORMALIZATIONS.keySet().stream(), Stream.of("lower
       AnalysisSettings settings,
       ChainAnalyzer precedingChain) {
     return switch (type) {
-      case "lowercase" -> options.hasNewOption("language") ? LanguageFilters.createLowerCaseFilter(options) : LowerCaseFilter::new;
+      case "lowercase" ->
+          options.hasNewOption("language")
+              ? LanguageFilters.createLowerCaseFilter(options)
+              : LowerCaseFilter::new;
       case "asciifolding" -> {
         boolean preserveOriginal = options.getBoolean("preserve_original", false);
         yield input -> new ASCIIFoldingFilter(input, preserveOriginal);
@@ -110,8 +118,10 @@ Stream.concat(LanguageFilters.NORMALIZATIONS.keySet().stream(), Stream.of("lower
                 "stopwords",
                 Language.ENGLISH.getStopWords(),
                 options.getBoolean("ignore_case", false));
-        boolean removesTrailing = !options.hasNewOption("remove_trailing") || options.getBoolean("remove_trailing", true);
-        yield input -> removesTrailing ? new StopFilter(input, words) : new SuggestStopFilter(input, words);
+        boolean removesTrailing =
+            !options.hasNewOption("remove_trailing") || options.getBoolean("remove_trailing", true);
+        yield input ->
+            removesTrailing ? new StopFilter(input, words) : new SuggestStopFilter(input, words);
       }
       case "stemmer" ->
           Stemmers.createStemmer(
@@ -148,7 +158,8 @@ Stream.concat(LanguageFilters.NORMALIZATIONS.keySet().stream(), Stream.of("lower
         int maximum = options.getInt("max_gram", 2);
         boolean preserveOriginal = options.getBoolean("preserve_original", false);
         if (type.equals("edge_ngram")) {
-          UnaryOperator<TokenStream> prefixes = input -> new EdgeNGramTokenFilter(input, minimum, maximum, preserveOriginal);
+          UnaryOperator<TokenStream> prefixes =
+              input -> new EdgeNGramTokenFilter(input, minimum, maximum, preserveOriginal);
           if (options.getChoice("side", "front", "back").equals("front")) {
             yield prefixes;
           }
@@ -163,7 +174,8 @@ Stream.concat(LanguageFilters.NORMALIZATIONS.keySet().stream(), Stream.of("lower
         yield input -> new NGramTokenFilter(input, minimum, maximum, preserveOriginal);
       }
       case "shingle" -> createShingleFilter(options, settings);
-      case "word_delimiter", "word_delimiter_graph" -> WordDelimiters.createFilter(type.endsWith("graph"), options);
+      case "word_delimiter", "word_delimiter_graph" ->
+          WordDelimiters.createFilter(type.endsWith("graph"), options);
       case "fingerprint" ->
           loadFactory(
               "fingerprint",
@@ -237,7 +249,10 @@ Stream.concat(LanguageFilters.NORMALIZATIONS.keySet().stream(), Stream.of("lower
         if (luceneName != null) {
           yield loadFactory(luceneName, Map.of());
         }
-        UnaryOperator<TokenStream> filter = type.startsWith("icu_") ? IcuComponents.findFilter(type, options) : LanguageFilters.findFilter(type, options);
+        UnaryOperator<TokenStream> filter =
+            type.startsWith("icu_")
+                ? IcuComponents.findFilter(type, options)
+                : LanguageFilters.findFilter(type, options);
         if (filter == null) {
           throw options.createError("unknown type [" + type + "]");
         }

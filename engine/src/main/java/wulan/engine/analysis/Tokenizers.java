@@ -1,14 +1,5 @@
 package wulan.engine.analysis;
 
-import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
-import org.apache.lucene.util.automaton.RegExp;
-import org.apache.lucene.util.automaton.Operations;
-import org.apache.lucene.util.automaton.Automaton;
-import org.apache.lucene.analysis.pattern.SimplePatternSplitTokenizer;
-import org.apache.lucene.analysis.pattern.SimplePatternTokenizer;
-import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
-import org.apache.lucene.analysis.th.ThaiTokenizer;
-import org.apache.lucene.analysis.TokenStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.List;
@@ -17,13 +8,22 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.Tokenizer;
 import org.apache.lucene.analysis.TokenizerFactory;
 import org.apache.lucene.analysis.core.KeywordTokenizer;
 import org.apache.lucene.analysis.core.LetterTokenizer;
+import org.apache.lucene.analysis.icu.segmentation.ICUTokenizer;
 import org.apache.lucene.analysis.ngram.EdgeNGramTokenizer;
 import org.apache.lucene.analysis.ngram.NGramTokenizer;
+import org.apache.lucene.analysis.pattern.SimplePatternSplitTokenizer;
+import org.apache.lucene.analysis.pattern.SimplePatternTokenizer;
+import org.apache.lucene.analysis.th.ThaiTokenizer;
 import org.apache.lucene.analysis.util.CharTokenizer;
+import org.apache.lucene.util.automaton.Automaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.apache.lucene.util.automaton.RegExp;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import wulan.runtime.regex.BoundedPattern;
 import wulan.state.index.IndexSettings;
 
@@ -60,7 +60,9 @@ final class Tokenizers {
       case "simple_pattern", "simple_pattern_split" -> {
         options.requireVersion(4, "type [" + type + "]");
         Automaton automaton = compileSimplePattern(options);
-        yield type.equals("simple_pattern") ? () -> new SimplePatternTokenizer(automaton) : () -> new SimplePatternSplitTokenizer(automaton);
+        yield type.equals("simple_pattern")
+            ? () -> new SimplePatternTokenizer(automaton)
+            : () -> new SimplePatternSplitTokenizer(automaton);
       }
       case "pattern" -> {
         BoundedPattern pattern = options.getPattern("\\W+");
@@ -85,13 +87,17 @@ final class Tokenizers {
       case "char_group" -> {
         IntPredicate separators =
             parseCharacterClasses(options.getRequiredCharacters("tokenize_on_chars"), options);
-        int maxLength = options.hasNewOption("max_token_length") ? options.getInt("max_token_length", 0) : DEFAULT_MAX_TOKEN_LENGTH;
-        yield () -> new CharTokenizer(TokenStream.DEFAULT_TOKEN_ATTRIBUTE_FACTORY, maxLength) {
-          @Override
-          protected boolean isTokenChar(int codePoint) {
-            return !separators.test(codePoint);
-          }
-        };
+        int maxLength =
+            options.hasNewOption("max_token_length")
+                ? options.getInt("max_token_length", 0)
+                : DEFAULT_MAX_TOKEN_LENGTH;
+        yield () ->
+            new CharTokenizer(TokenStream.DEFAULT_TOKEN_ATTRIBUTE_FACTORY, maxLength) {
+              @Override
+              protected boolean isTokenChar(int codePoint) {
+                return !separators.test(codePoint);
+              }
+            };
       }
       case "ngram", "edge_ngram" ->
           createNgramTokenizer(type.equals("edge_ngram"), options, settings);
@@ -108,7 +114,9 @@ final class Tokenizers {
 
   private static Automaton compileSimplePattern(ComponentOptions options) {
     try {
-      return Operations.determinize(new RegExp(options.getString("pattern", "")).toAutomaton(), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+      return Operations.determinize(
+          new RegExp(options.getString("pattern", "")).toAutomaton(),
+          Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
     } catch (TooComplexToDeterminizeException exception) {
       throw options.createError("option [pattern] is too complex: " + exception.getMessage());
     }

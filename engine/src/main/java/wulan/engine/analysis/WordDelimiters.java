@@ -40,7 +40,8 @@ final class WordDelimiters {
     TreeMap<Character, Byte> typesByCharacter = new TreeMap<>();
     for (String rule : options.getRequiredRules("type_table")) {
       int arrow = rule.lastIndexOf("=>");
-      String character = arrow < 0 ? "" : CharFilters.unescapeText(rule.substring(0, arrow).strip());
+      String character =
+          arrow < 0 ? "" : CharFilters.unescapeText(rule.substring(0, arrow).strip());
       if (character.length() != 1) {
         throw options.createError(
             "a rule of [type_table] must be CHARACTER => TYPE, but was [" + rule + "]");

@@ -44,7 +44,9 @@ public final class FieldStatistics {
 
   /** Returns these statistics, which have the default parameters, for {@code similarity}. */
   public FieldStatistics withSimilarity(FieldSimilarity similarity) {
-    return similarity.equals(FieldSimilarity.BM25) ? this : new FieldStatistics(field, docCount, termCount, similarity);
+    return similarity.equals(FieldSimilarity.BM25)
+        ? this
+        : new FieldStatistics(field, docCount, termCount, similarity);
   }
 
   String getField() {

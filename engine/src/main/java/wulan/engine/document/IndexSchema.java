@@ -75,8 +75,8 @@ public final class IndexSchema {
   }
 
   public Similarities getSimilarities() {
- return similarities;
- }
+    return similarities;
+  }
 
   public Mapping getMapping() {
     return mapping;

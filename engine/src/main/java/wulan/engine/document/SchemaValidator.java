@@ -52,7 +52,9 @@ public final class SchemaValidator implements IndexValidator {
     latestAnalyzers = schema.getAnalyzers();
     if (index.analysisVersion() < 4 && !schema.getSimilarities().areDefault()) {
       throw WulanException.createIllegalArgument(
-          "a similarity other than the default BM25 needs analysis version 4, but the index has version " + index.analysisVersion() + "; finalize any upgrade, and then create a new index");
+          "a similarity other than the default BM25 needs analysis version 4, but the index has version "
+              + index.analysisVersion()
+              + "; finalize any upgrade, and then create a new index");
     }
     schema.findFields("*").forEach(SchemaValidator::checkField);
   }

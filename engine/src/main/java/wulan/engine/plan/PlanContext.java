@@ -1,12 +1,12 @@
 package wulan.engine.plan;
 
-import wulan.engine.document.Similarities;
 import java.util.function.Function;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
+import wulan.engine.document.Similarities;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
@@ -40,8 +40,9 @@ final class PlanContext {
 
   PlanContext(
       @Nullable ScoreStatistics globalStatistics,
-      Similarities similarities, Function<ShardSnapshot, IndexSearcher> searcherFactory) {
- this.similarities = similarities;
+      Similarities similarities,
+      Function<ShardSnapshot, IndexSearcher> searcherFactory) {
+    this.similarities = similarities;
     this.globalStatistics = globalStatistics;
     this.searcherFactory = searcherFactory;
   }

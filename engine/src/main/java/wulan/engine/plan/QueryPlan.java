@@ -1,6 +1,5 @@
 package wulan.engine.plan;
 
-import wulan.engine.document.Similarities;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchShard;
+import wulan.engine.document.Similarities;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
@@ -86,7 +86,8 @@ public final class QueryPlan {
       Query query,
       boolean scored,
       @Nullable ScoreStatistics globalStatistics,
-      Similarities similarities, Function<ShardSnapshot, IndexSearcher> searcherFactory)
+      Similarities similarities,
+      Function<ShardSnapshot, IndexSearcher> searcherFactory)
       throws IOException {
     context = new PlanContext(globalStatistics, similarities, searcherFactory);
     if (!scored) {

@@ -1,6 +1,5 @@
 package wulan.engine.plan;
 
-import wulan.engine.column.FieldSimilarity;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import org.apache.lucene.index.TermStates;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.column.FieldSimilarity;
 import wulan.engine.column.FieldStatistics;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.index.Column;
@@ -279,7 +279,9 @@ final class TermScorer extends ScoringMatcher.Leaf {
       idfSum += statistics.computeWeight(findDocFreq(context, part), 1);
     }
     FieldSimilarity similarity = context.similarities.getSimilarity(field);
-    return new TermWeight(statistics.withSimilarity(similarity), similarity.constant() ? boost : boost * (float) idfSum);
+    return new TermWeight(
+        statistics.withSimilarity(similarity),
+        similarity.constant() ? boost : boost * (float) idfSum);
   }
 
   private long findDocFreq(PlanContext context, GroupTerm part) {

@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.engine.document.Similarities;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.util.FixedBitSet;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
+import wulan.engine.document.Similarities;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
 import wulan.engine.plan.QueryPlan;
@@ -26,7 +26,11 @@ final class AliasConfinement {
   AliasConfinement(Query filter) throws IOException {
     filterPlan =
         new QueryPlan(
-            filter, false, null, Similarities.DEFAULT, snapshot -> new StatisticsSearcher(snapshot.getReader(), null, Similarities.DEFAULT));
+            filter,
+            false,
+            null,
+            Similarities.DEFAULT,
+            snapshot -> new StatisticsSearcher(snapshot.getReader(), null, Similarities.DEFAULT));
   }
 
   /** Returns {@code snapshot} with only the filter's matches and their nested documents live. */

@@ -1,10 +1,10 @@
 package wulan.engine.search;
 
-import wulan.engine.document.Similarities;
 import java.io.IOException;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.document.Similarities;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.ShardSearchRequest;
@@ -16,9 +16,14 @@ import wulan.engineapi.search.ShardSearchRequest;
  * @param postFilter what hits must match as well, or null
  */
 record CompiledSearch(
-    ShardSearchRequest job, Similarities similarities, HitRanker ranker, Query query, @Nullable Query postFilter) {
+    ShardSearchRequest job,
+    Similarities similarities,
+    HitRanker ranker,
+    Query query,
+    @Nullable Query postFilter) {
   QueryPlan createPlan(Query plannedQuery, boolean scored) throws IOException {
-    return new QueryPlan(plannedQuery, scored, job.statistics(), similarities, this::createSearcher);
+    return new QueryPlan(
+        plannedQuery, scored, job.statistics(), similarities, this::createSearcher);
   }
 
   @Nullable QueryPlan createPostFilterPlan() throws IOException {

@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.engine.document.Similarities;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import wulan.api.search.Hit;
 import wulan.api.search.SearchBody;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.document.Similarities;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.NodeSearcher.Shard;
@@ -40,7 +40,7 @@ final class IndexFetch {
     IndexSchema schema = schemas.getSchema(shard.index());
     QueryCompiler compiler = new QueryCompiler(shard.index(), schema, job.nowMillis());
     this.job = job;
- similarities = compiler.getSchema().getSimilarities();
+    similarities = compiler.getSchema().getSimilarities();
     this.fetcher =
         new HitFetcher(new HitRanker(body.hits(), compiler), body.query(), compiler, null);
     this.explainer =
@@ -73,7 +73,7 @@ final class IndexFetch {
     SearchBody body = job.body();
     FetchOptions options = ranker.getRequest().fetch();
     this.job = job;
- similarities = compiler.getSchema().getSimilarities();
+    similarities = compiler.getSchema().getSimilarities();
     this.fetcher = new HitFetcher(ranker, body.query(), compiler, nestedPath);
     this.explainer = options.explain() ? explainer : null;
     this.clauses =
@@ -93,7 +93,8 @@ final class IndexFetch {
     if (clauses.isEmpty() && explainer == null) {
       return fetcher.fetchHit(snapshot, hit);
     }
-    IndexSearcher searcher = new StatisticsSearcher(snapshot.getReader(), job.statistics(), similarities);
+    IndexSearcher searcher =
+        new StatisticsSearcher(snapshot.getReader(), job.statistics(), similarities);
     ObjectNode extras = Json.createObject();
     clauses.addExtras(snapshot, searcher, hit, extras);
     if (explainer != null) {

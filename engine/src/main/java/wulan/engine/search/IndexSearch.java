@@ -112,7 +112,8 @@ final class IndexSearch {
   PartialResult searchShards(
       List<Shard> shards, Function<CompiledSearch, SearchExecutor> executorFactory)
       throws IOException {
-    CompiledSearch search = new CompiledSearch(job, schema.getSimilarities(), ranker, query, postFilter);
+    CompiledSearch search =
+        new CompiledSearch(job, schema.getSimilarities(), ranker, query, postFilter);
     AggregationPasses passes = new AggregationPasses(body.aggregations());
     AtomicReference<PartialResult> lastResult = new AtomicReference<>();
     List<AggregationResult> aggregations =
@@ -205,7 +206,9 @@ final class IndexSearch {
 
   StatisticsSearcher createSearcher(Shard shard) {
     return new StatisticsSearcher(
-        LuceneNodeSearcher.getSnapshot(shard).getReader(), job.statistics(), schema.getSimilarities());
+        LuceneNodeSearcher.getSnapshot(shard).getReader(),
+        job.statistics(),
+        schema.getSimilarities());
   }
 
   /** Excludes nested documents and those that the alias hides. */

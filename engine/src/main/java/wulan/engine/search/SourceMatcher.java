@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.engine.document.Similarities;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.apache.lucene.search.Scorer;
 import wulan.api.write.WriteFilter;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.document.Similarities;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;

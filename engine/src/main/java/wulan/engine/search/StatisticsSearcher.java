@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.engine.document.Similarities;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.ColumnQuery;
+import wulan.engine.document.Similarities;
 import wulan.engine.plan.ColumnWeight;
 import wulan.engine.query.BlendedTerm;
 import wulan.engineapi.search.ScoreStatistics;
@@ -32,9 +32,10 @@ final class StatisticsSearcher extends IndexSearcher
   private final @Nullable ScoreStatistics globalStatistics;
   private @Nullable ScoreStatistics recordedStatistics;
 
-  StatisticsSearcher(IndexReader reader, @Nullable ScoreStatistics globalStatistics, Similarities similarities) {
+  StatisticsSearcher(
+      IndexReader reader, @Nullable ScoreStatistics globalStatistics, Similarities similarities) {
     super(reader);
- setSimilarity(similarities);
+    setSimilarity(similarities);
     this.globalStatistics = globalStatistics;
     setQueryCache(null);
   }

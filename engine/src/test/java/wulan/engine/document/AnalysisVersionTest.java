@@ -1,9 +1,8 @@
 package wulan.engine.document;
 
-import static wulan.engine.document.TestSchemas.assertRefusal;
-import wulan.api.query.Query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.engine.document.TestSchemas.SCHEMAS;
+import static wulan.engine.document.TestSchemas.assertRefusal;
 import static wulan.engine.document.TestSchemas.createIndex;
 import static wulan.engine.document.TestSchemas.listIndexedTerms;
 
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.query.Query;
 import wulan.dsl.query.QueryParser;
 import wulan.engine.query.QueryCompiler;
 import wulan.state.index.IndexMetadata;
@@ -42,15 +42,30 @@ class AnalysisVersionTest {
 
   /** A node of release 0.3.0 can have to open an index of version 3. */
   @ParameterizedTest
-  @ValueSource(strings = {
-    "'analysis.analyzer.a.type':'czech'", "'analysis.analyzer.a.type':'icu_analyzer'", "'analysis.tokenizer.t.type':'thai'",
-    "'analysis.filter.f.type':'phonetic'", "'analysis.filter.f.type':'stop','analysis.filter.f.stopwords':'_thai_'",
-    "'analysis.filter.f.type':'stemmer','analysis.filter.f.language':'czech'",
-    "'analysis.filter.f.type':'multiplexer','analysis.filter.f.filters':'lowercase'",
-    "'analysis.filter.f.type':'word_delimiter','analysis.filter.f.type_table':'- => ALPHA'", "'similarity.default.type':'boolean'"})
+  @ValueSource(
+      strings = {
+        "'analysis.analyzer.a.type':'czech'",
+        "'analysis.analyzer.a.type':'icu_analyzer'",
+        "'analysis.tokenizer.t.type':'thai'",
+        "'analysis.filter.f.type':'phonetic'",
+        "'analysis.filter.f.type':'stop','analysis.filter.f.stopwords':'_thai_'",
+        "'analysis.filter.f.type':'stemmer','analysis.filter.f.language':'czech'",
+        "'analysis.filter.f.type':'multiplexer','analysis.filter.f.filters':'lowercase'",
+        "'analysis.filter.f.type':'word_delimiter','analysis.filter.f.type_table':'- => ALPHA'",
+        "'similarity.default.type':'boolean'"
+      })
   void refusesALaterComponentInAnIndexOfVersion3(String settings) {
     IndexMetadata index = createIndex("{}", "{" + settings + "}");
-    IndexMetadata earlier = new IndexMetadata(index.uuid(), index.name(), 1, 0, index.settings(), index.mapping(), index.aliases(), 3);
+    IndexMetadata earlier =
+        new IndexMetadata(
+            index.uuid(),
+            index.name(),
+            1,
+            0,
+            index.settings(),
+            index.mapping(),
+            index.aliases(),
+            3);
     SchemaValidator validator = new SchemaValidator(SCHEMAS, _ -> Query.MATCH_ALL);
 
     validator.validateIndex(index);

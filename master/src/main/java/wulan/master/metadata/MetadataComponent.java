@@ -1,12 +1,11 @@
 package wulan.master.metadata;
 
-import java.util.Objects;
-import wulan.runtime.Problems;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -14,6 +13,7 @@ import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.Problems;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
@@ -122,7 +122,9 @@ public final class MetadataComponent implements MasterComponent {
     String name = request.name();
     // The valid parts are checked further, so that one error names all that is unsupported.
     Problems problems = new Problems();
-    Settings settings = IndexSettings.REGISTRY.selectValidSettings(Settings.EMPTY.applyChanges(request.settings()), problems);
+    Settings settings =
+        IndexSettings.REGISTRY.selectValidSettings(
+            Settings.EMPTY.applyChanges(request.settings()), problems);
     Mapping mapping = problems.computeValue(() -> Mapping.EMPTY.mergePatch(request.mapping()));
     if (settings.getString(IndexSettings.CREATION_DATE.key()) == null) {
       settings =

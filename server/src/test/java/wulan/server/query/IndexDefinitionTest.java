@@ -47,7 +47,8 @@ class IndexDefinitionTest {
       """)
   void analyzesWithPluginComponents(String components, String text, String expectedTerms) {
     JsonNode response =
-        cluster.sendExpecting(200, "POST", "/_analyze", "{" + components + ",'text':'" + text + "'}");
+        cluster.sendExpecting(
+            200, "POST", "/_analyze", "{" + components + ",'text':'" + text + "'}");
 
     assertThat(String.join(" ", response.findValuesAsText("token"))).isEqualTo(expectedTerms);
   }
@@ -81,7 +82,8 @@ class IndexDefinitionTest {
          'mappings': {'properties': {'title': {'type': 'text', 'analyzer': 'a'}}}}""");
 
     JsonNode response =
-        cluster.sendExpecting(400, "PUT", "/multiplexed/_settings", "{'analysis.filter.short.length':4}");
+        cluster.sendExpecting(
+            400, "PUT", "/multiplexed/_settings", "{'analysis.filter.short.length':4}");
 
     assertThat(response.toString()).contains("a mapped field is indexed with it");
   }
@@ -90,7 +92,10 @@ class IndexDefinitionTest {
   void refusesAMultiplexerThatNamesItself() {
     JsonNode response =
         cluster.sendExpecting(
-            400, "PUT", "/cyclic", "{'settings':{'analysis.filter.m':{'type':'multiplexer','filters':['m']}}}");
+            400,
+            "PUT",
+            "/cyclic",
+            "{'settings':{'analysis.filter.m':{'type':'multiplexer','filters':['m']}}}");
 
     assertThat(response.toString()).contains("cannot name the multiplexer [m]");
   }
@@ -109,24 +114,34 @@ class IndexDefinitionTest {
       """)
   void prunesNoCompetitiveHitUnderAnySimilarity(String index, String definition) {
     cluster.sendExpecting(
-        200, "PUT", "/" + index, "{'settings':{'number_of_replicas':0,'similarity.default':{" + definition + "}}}");
+        200,
+        "PUT",
+        "/" + index,
+        "{'settings':{'number_of_replicas':0,'similarity.default':{" + definition + "}}}");
     Random random = new Random(1);
     StringBuilder bulk = new StringBuilder();
     for (int number = 0; number < 8000; number++) {
       bulk.append("{\"index\":{}}\n{\"title\":\"");
-      random.ints(1 + random.nextInt(40), 1, 30).forEach(bound -> bulk.append(" w").append(random.nextInt(bound)));
+      random
+          .ints(1 + random.nextInt(40), 1, 30)
+          .forEach(bound -> bulk.append(" w").append(random.nextInt(bound)));
       bulk.append("\"}\n");
     }
     cluster.sendOk("POST", "/" + index + "/_bulk", bulk.toString());
     cluster.sendOk("POST", "/" + index + "/_forcemerge?max_num_segments=1", null);
 
     for (String words : List.of("w0", "w20", "w1 w9 w27")) {
-      assertThat(listScores(index, words, 10)).isEqualTo(listScores(index, words, 10_000).subList(0, 10));
+      assertThat(listScores(index, words, 10))
+          .isEqualTo(listScores(index, words, 10_000).subList(0, 10));
     }
   }
 
   private static List<String> listScores(String index, String words, int size) {
-    String body = "{'query':{'match':{'title':'%s'}},'size':%d,'_source':false,'track_total_hits':false}".formatted(words, size);
-    return cluster.sendExpecting(200, "POST", "/" + index + "/_search", body).findValuesAsText("_score");
+    String body =
+        "{'query':{'match':{'title':'%s'}},'size':%d,'_source':false,'track_total_hits':false}"
+            .formatted(words, size);
+    return cluster
+        .sendExpecting(200, "POST", "/" + index + "/_search", body)
+        .findValuesAsText("_score");
   }
 }

@@ -70,7 +70,8 @@ public final class IndexSettings {
   // Mapping and analysis.
   public static final Setting<JsonNode> ANALYSIS =
       REGISTRY.registerSetting(ofGroup("index.analysis."));
-  public static final Setting<JsonNode> SIMILARITY = REGISTRY.registerSetting(ofGroup("index.similarity.").asStatic());
+  public static final Setting<JsonNode> SIMILARITY =
+      REGISTRY.registerSetting(ofGroup("index.similarity.").asStatic());
   public static final Setting<Integer> MAX_FIELD_COUNT =
       REGISTRY.registerSetting(ofInt("index.mapping.total_fields.limit", 1000, 0));
   public static final Setting<Integer> MAX_MAPPING_DEPTH =
@@ -137,7 +138,17 @@ public final class IndexSettings {
   static {
     // Every acknowledged write is durable, also with async.
     REGISTRY.registerSetting(ofChoice("index.translog.durability", "request", "request", "async"));
-    REGISTRY.registerSetting(ofChoice("index.codec", "default", "default", "lz4", "best_compression", "zlib", "zstd", "zstd_no_dict", "lucene_default"));
+    REGISTRY.registerSetting(
+        ofChoice(
+            "index.codec",
+            "default",
+            "default",
+            "lz4",
+            "best_compression",
+            "zlib",
+            "zstd",
+            "zstd_no_dict",
+            "lucene_default"));
     REGISTRY.registerSetting(ofInt("index.codec.compression_level", 3, 1, 6));
     REGISTRY.registerSetting(ofInt("index.merge.scheduler.max_thread_count", 1, 1));
     REGISTRY.registerSetting(ofInt("index.merge.scheduler.max_merge_count", 6, 1));
@@ -148,7 +159,8 @@ public final class IndexSettings {
     REGISTRY.registerSetting(ofDecimal("index.merge.policy.segments_per_tier", "10.0"));
     REGISTRY.registerSetting(ofDecimal("index.merge.policy.deletes_pct_allowed", "20.0"));
     REGISTRY.registerSetting(ofDecimal("index.merge.policy.expunge_deletes_allowed", "10.0"));
-    REGISTRY.registerSetting(ofChoice("index.store.type", "fs", "fs", "hybridfs", "mmapfs", "niofs"));
+    REGISTRY.registerSetting(
+        ofChoice("index.store.type", "fs", "fs", "hybridfs", "mmapfs", "niofs"));
     REGISTRY.registerSetting(ofList("index.store.preload", ""));
     REGISTRY.registerSetting(ofNanos("index.search.idle.after", "30s"));
     REGISTRY.registerSetting(ofInt("index.priority", 1, 0));
@@ -177,12 +189,15 @@ public final class IndexSettings {
   }
 
   private static Setting<String> ofDecimal(String key, String defaultText) {
-    return Setting.ofScalar(key, defaultText, text -> {
-      if (!text.matches("\\d+(\\.\\d+)?")) {
-        throw Setting.createParseFailure(key, text, "a number >= 0");
-      }
-      return text;
-    });
+    return Setting.ofScalar(
+        key,
+        defaultText,
+        text -> {
+          if (!text.matches("\\d+(\\.\\d+)?")) {
+            throw Setting.createParseFailure(key, text, "a number >= 0");
+          }
+          return text;
+        });
   }
 
   private static Setting<OptionalInt> ofCountOrAll(String key, int defaultValue) {

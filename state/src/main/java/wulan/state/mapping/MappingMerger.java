@@ -1,6 +1,5 @@
 package wulan.state.mapping;
 
-import wulan.runtime.Problems;
 import static wulan.state.mapping.MappingErrors.createParsingError;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
+import wulan.runtime.Problems;
 import wulan.runtime.WulanException;
 
 /** Merges one patch in OpenSearch's JSON form into a mapping. Single use. */

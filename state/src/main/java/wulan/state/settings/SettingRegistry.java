@@ -1,6 +1,5 @@
 package wulan.state.settings;
 
-import wulan.runtime.Problems;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import wulan.runtime.Invariants;
 import wulan.runtime.Json;
+import wulan.runtime.Problems;
 import wulan.runtime.Units;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -56,7 +56,7 @@ public final class SettingRegistry {
         .forEach(
             (key, value) -> {
               Setting<?> setting = settingsByKey.get(key);
- if (value.isTextual() && setting != null && setting.duration()) {
+              if (value.isTextual() && setting != null && setting.duration()) {
                 Units.parseNanos(key, value.asText());
               }
             });
@@ -72,7 +72,10 @@ public final class SettingRegistry {
   /** Returns the valid ones of {@code settings}, and adds the others to {@code problems}. */
   public Settings selectValidSettings(Settings settings, Problems problems) {
     SortedMap<String, JsonNode> valid = new TreeMap<>(settings.values());
-    valid.entrySet().removeIf(entry -> !problems.runCheck(() -> validateValue(entry.getKey(), entry.getValue())));
+    valid
+        .entrySet()
+        .removeIf(
+            entry -> !problems.runCheck(() -> validateValue(entry.getKey(), entry.getValue())));
     return new Settings(valid);
   }
 
