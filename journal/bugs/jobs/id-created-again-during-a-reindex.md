@@ -11,3 +11,5 @@ order of `JobPosition`, and lets the tombstone of one source refuse the document
 Nor was copying the documents that have changed since the job's start in the last pass: the job does not know which of them it has already copied, so it would write or count them twice.
 
 **Tests.** `ReindexVersionTest.refusesALateEventOfAnIdThatIsCreatedAgainDuringTheCopy` is expected to fail. `acceptsTheReplayOfTheEventsThatTheCopyHasMissed` fails with the markers.
+
+**Since release 0.4.0,** the open part is [fixed](reindex-missed-moved-documents.md).

@@ -13,3 +13,5 @@ tombstones, so the delete of the former routing can also stand for the document'
 
 **Test.** `ReroutedReindexTest.copiesADocumentAfterItsSourceWasReplaced` is expected to fail.
 `copiedDeleteRefusesASourceThatHasOnlyAnEarlierDelete` has the counterexample of the second fix.
+
+**Since release 0.4.0,** the open part is [fixed](../../decisions/version-stamps.md).

@@ -19,3 +19,5 @@ Comparing the origin with any index was rejected: a backup of the destination ha
 
 **Test.** `ReroutedReindexTest.copiesAnUnversionedWriteThatFollowsTheCopiedEvent` and `copiesTheUnversionedWritesThatFollowACopiedEdit`.
 `copiesAnUnversionedDeleteAfterItsSourceWasReplaced` is expected to fail.
+
+**Since release 0.4.0,** the open part is [fixed](../../decisions/version-stamps.md).

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
 import wulan.api.query.Query;
+import wulan.api.write.CopyRules;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
-import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.JobWrite;
 import wulan.engineapi.store.Operation;
 import wulan.jobs.JobMessages.BatchResult;
@@ -21,7 +21,6 @@ import wulan.replication.protocol.ScanRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
-import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
 import wulan.state.job.Job;
@@ -91,8 +90,6 @@ final class BatchWorker {
     private final RunBatch request;
     private final Callback<BatchResult> callback;
     private final DocumentJob.JobStream stream;
-    private final List<JobWrite.Item> items = new ArrayList<>();
-    private int evictionCount;
     private boolean routed;
 
     Batch(DocumentJob job, RunBatch request, Callback<BatchResult> callback) {
@@ -108,6 +105,14 @@ final class BatchWorker {
       if (job.parameters().action() instanceof JobAction.Mirror mirror) {
         copyOperations(
             new ScanRequest.Changes(afterSeqNo, mirror.sourceFilter(), stream.startSeqNo()), true);
+      } else if (request.tombstones() && job.copyRules() != null) {
+        new SecondPassReader(
+                context,
+                job,
+                new CopyItems(job.parameters().action(), job.copyRules(), requireDestination()),
+                request,
+                JobContext.continueWith(callback, batch -> writeItems(batch, null)))
+            .readBatch();
       } else if (request.tombstones()) {
         copyOperations(job.parameters().selectTombstones(job.aliasFilters(), afterSeqNo), true);
       } else {
@@ -129,7 +134,7 @@ final class BatchWorker {
                 List.of(),
                 false));
       } else if (page.matches().isEmpty()) {
-        writeItems(request.after(), page.complete(), null);
+        writeItems(new ItemBatch(List.of(), 0, request.after(), page.complete()), null);
       } else if (job.parameters().action() instanceof JobAction.Copy copy) {
         boolean matchesAll = filter != null && filter.query() instanceof Query.MatchAll;
         copyOperations(
@@ -137,15 +142,26 @@ final class BatchWorker {
                 page.matches(), matchesAll ? null : filter, copy.sourceFilter()),
             page.complete());
       } else {
-        for (ScanRequest.Match match : page.matches()) {
-          items.add(
-              new JobWrite.Item(
-                  stream.shardId().number(),
-                  -1,
-                  JobItems.convertMatch(job.parameters().action(), match)));
-        }
-        writeItems(JobPosition.ofId(page.matches().getLast().id()), page.complete(), filter);
+        List<JobWrite.Item> items = page.matches().stream().map(this::convertMatch).toList();
+        JobPosition end = JobPosition.ofId(page.matches().getLast().id());
+        writeItems(new ItemBatch(items, items.size(), end, page.complete()), filter);
       }
+    }
+
+    /**
+     * Returns the write of a write by query. It names the version that the search saw; if the
+     * document has another by then, the primary evaluates the query on that one.
+     */
+    private JobWrite.Item convertMatch(ScanRequest.Match match) {
+      boolean deletes = job.parameters().action() instanceof JobAction.Delete;
+      return new JobWrite.Item(
+          stream.shardId().number(),
+          -1,
+          new WriteItem(
+              match.id(),
+              match.routing(),
+              deletes ? new WriteItem.Delete() : WriteItem.Update.REWRITE,
+              new WriteItem.IfSeqNo(match.seqNo(), match.primaryTerm())));
     }
 
     private void copyOperations(ScanRequest.Selection selection, boolean lastSelection) {
@@ -157,61 +173,42 @@ final class BatchWorker {
           JobContext.continueWith(
               callback,
               scan -> {
-                IndexMetadata destination = context.requireIndex(requireNonNull(job.destination()));
-                boolean mirrors = selection instanceof ScanRequest.Changes;
-                if (mirrors
+                if (selection instanceof ScanRequest.Changes
                     && scan.droppedSeqNo()
                         > Math.max(request.after().seqNo(), stream.startSeqNo())) {
-                  throw new WulanException(
-                      409,
-                      "illegal_state_exception",
-                      "shard %s has dropped a tombstone that was not copied; raise [index.gc_deletes] and start again"
-                          .formatted(stream.shardId()));
+                  throw ShardCalls.createDroppedTombstoneFailure(stream.shardId());
                 }
+                List<JobWrite.Item> items = new ArrayList<>();
+                int recordCount = 0;
                 for (Operation operation : scan.operations()) {
-                  addOperation(
-                      destination,
-                      operation,
-                      selection instanceof ScanRequest.Documents ? -1 : operation.seqNo());
+                  long seqNo = selection instanceof ScanRequest.Documents ? -1 : operation.seqNo();
+                  recordCount += items.addAll(createItems(operation, seqNo)) ? 1 : 0;
+                  routed |= operation.routing() != null;
                 }
                 writeItems(
-                    request.after().advanceTo(scan.end()), scan.complete() && lastSelection, null);
+                    new ItemBatch(items, recordCount, scan.end(), scan.complete() && lastSelection),
+                    null);
               }));
     }
 
-    private void addOperation(IndexMetadata destination, Operation operation, long seqNo) {
-      WriteItem item =
-          JobItems.convertOperation(job, operation, operation.seqNo() > stream.startSeqNo());
-      if (item == null) {
-        return;
-      }
-      String routing = item.routing();
-      if (routing == null && destination.mapping().isRoutingRequired() && !operation.isDelete()) {
-        throw DocumentCoordinator.createRoutingMissing(destination, item.id());
-      }
-      int shardNumber =
-          DocumentRouting.computeShardNumber(destination, requireNonNullElse(routing, item.id()));
-      items.add(new JobWrite.Item(shardNumber, seqNo, item));
-      // A later operation can have replaced a copied version whose routing leads to another shard.
-      routed |= routing != null;
-      if ((routing != null || request.evictsUnrouted())
-          && operation.seqNo() > stream.startSeqNo()
-          && job.parameters().action() instanceof JobAction.Mirror) {
-        IndexMetadata source = context.requireIndex(stream.shardId().index());
-        boolean splits =
-            source.shardCount() != destination.shardCount()
-                || DocumentRouting.getRoutingShardCount(source)
-                    != DocumentRouting.getRoutingShardCount(destination);
-        for (int number = 0; splits && number < destination.shardCount(); number++) {
-          if (number != shardNumber) {
-            items.add(new JobWrite.Item(number, seqNo, JobItems.createEviction(operation)));
-            evictionCount++;
-          }
-        }
-      }
+    private List<JobWrite.Item> createItems(Operation operation, long seqNo) {
+      CopyRules rules = job.copyRules();
+      return rules == null
+          ? new Format3CopyItems(
+                  job,
+                  request,
+                  context.requireIndex(stream.shardId().index()),
+                  requireDestination())
+              .createItems(operation, seqNo)
+          : new CopyItems(job.parameters().action(), rules, requireDestination())
+              .createItems(List.of(new SourceRecord(stream, operation)), seqNo);
     }
 
-    private void writeItems(JobPosition end, boolean complete, @Nullable WriteFilter filter) {
+    private IndexMetadata requireDestination() {
+      return context.requireIndex(requireNonNull(job.destination()));
+    }
+
+    private void writeItems(ItemBatch batch, @Nullable WriteFilter filter) {
       context
           .documents()
           .writeJobBatch(
@@ -221,7 +218,7 @@ final class BatchWorker {
                   request.jobId(),
                   request.streamIndex(),
                   request.after(),
-                  items,
+                  batch.items(),
                   filter,
                   job.parameters().requiredCopyCount(),
                   request.delays(),
@@ -232,9 +229,9 @@ final class BatchWorker {
                   result ->
                       callback.onSuccess(
                           new BatchResult(
-                              end,
-                              complete,
-                              items.size() - evictionCount,
+                              request.after().advanceTo(batch.end()),
+                              batch.complete(),
+                              batch.recordCount(),
                               result.cursors(),
                               result.failures(),
                               routed))));

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.JobCursor;
 import wulan.api.query.Query;
+import wulan.api.write.CopyRules;
 import wulan.api.write.WriteFilter;
 import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.IndexUuid;
@@ -29,6 +30,8 @@ import wulan.state.shard.ShardRouting;
  * @param nowMillis when the job was planned. Only nodes of release 0.2.0 read it
  * @param historySums {@link #sumHistoryIds} of each index when the job was planned; empty if the
  *     cluster had format version 2
+ * @param copyRules null for a write by query, and for a reindex that was planned in format version
+ *     3
  */
 @TypeId(7360)
 public record DocumentJob(
@@ -39,14 +42,15 @@ public record DocumentJob(
     List<JobStream> streams,
     long totalCount,
     long nowMillis,
-    @Since(value = 3, droppable = true) Map<IndexUuid, Long> historySums)
+    @Since(value = 3, droppable = true) Map<IndexUuid, Long> historySums,
+    @Since(4) @Nullable CopyRules copyRules)
     implements Message {
   /**
    * A part of one source shard, whose documents are written one batch after another. Streams run
    * concurrently, and each shard that one writes to keeps a {@link JobCursor} for it.
    *
    * @param quota how many of the first matches in the order of the sort this shard has
-   * @param startSeqNo for a live reindex, an operation that preceded the job, or -1
+   * @param startSeqNo the last operation that preceded a reindex, or -1
    */
   public record JobStream(ShardId shardId, Query.Slice part, long quota, long startSeqNo) {}
 
@@ -90,6 +94,21 @@ public record DocumentJob(
   boolean readsWholeIndex() {
     return !parameters.excludesDocuments(aliasFilters)
         && streams.getFirst().shardId().index().equals(streams.getLast().shardId().index());
+  }
+
+  /** Returns whether {@code sort} decides which of the matches are written. */
+  boolean selectsFirstMatches() {
+    return parameters.selectsBySort() && totalCount == parameters.maxDocumentCount();
+  }
+
+  /** Returns the first stream of each shard of {@code index} that the job reads. */
+  Map<ShardId, JobStream> findShardStreams(IndexUuid index) {
+    Map<ShardId, JobStream> shardStreams = new LinkedHashMap<>();
+    streams.stream()
+        .takeWhile(stream -> stream.part().sliceIndex() == 0)
+        .filter(stream -> stream.shardId().index().equals(index))
+        .forEach(stream -> shardStreams.put(stream.shardId(), stream));
+    return shardStreams;
   }
 
   List<IndexUuid> listWrittenIndices() {

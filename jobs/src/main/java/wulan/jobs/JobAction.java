@@ -1,10 +1,21 @@
 package wulan.jobs;
 
+import static java.util.Objects.requireNonNullElse;
+
+import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
+import wulan.api.write.CopyRules;
+import wulan.runtime.WulanException;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
-/** What a {@link DocumentJob} does with each document. {@link JobItems} makes the writes. */
+/** What a {@link DocumentJob} does with each document. */
 public sealed interface JobAction {
+  /** Returns the routing in the destination of a record with {@code sourceRouting}. */
+  default @Nullable String convertRouting(@Nullable String sourceRouting) {
+    return sourceRouting;
+  }
+
   /** {@code _delete_by_query}. */
   @TypeId(1)
   record Delete() implements JobAction {}
@@ -18,6 +29,7 @@ public sealed interface JobAction {
    *
    * @param destination an index or alias name
    * @param routing {@code keep}, {@code discard} or {@code =value}
+   * @param deletes {@code dest.deletes}, or null if the request has none
    */
   @TypeId(3)
   record Copy(
@@ -26,10 +38,48 @@ public sealed interface JobAction {
       boolean createOnly,
       VersionType versionType,
       String routing,
-      boolean requireAlias)
+      boolean requireAlias,
+      @Since(4) CopyRules.@Nullable Deletes deletes)
       implements JobAction {
     Copy withRouting(String newRouting) {
-      return new Copy(destination, sourceFilter, createOnly, versionType, newRouting, requireAlias);
+      return new Copy(
+          destination, sourceFilter, createOnly, versionType, newRouting, requireAlias, deletes);
+    }
+
+    @Override
+    public @Nullable String convertRouting(@Nullable String sourceRouting) {
+      return switch (routing) {
+        case "keep" -> sourceRouting;
+        case "discard" -> null;
+        default -> routing.substring(1);
+      };
+    }
+
+    /**
+     * Throws a 400 if the job cannot apply deletes as {@link #deletes} requests.
+     *
+     * @param excludesDocuments see {@link JobParameters#excludesDocuments}
+     */
+    CopyRules createRules(boolean readsOneIndex, boolean isLimited, boolean excludesDocuments) {
+      boolean reroutes = !routing.equals("keep");
+      String obstacle =
+          !readsOneIndex
+              ? "more than one source index"
+              : reroutes
+                  ? "a new routing from [dest.routing] or from the destination's alias"
+                  : createOnly ? "[op_type] [create]" : isLimited ? "[max_docs]" : null;
+      if (deletes == CopyRules.Deletes.APPLY && obstacle != null) {
+        throw WulanException.createValidationError(
+            "[dest.deletes] [apply] cannot be combined with " + obstacle);
+      }
+      boolean reportsDeletes =
+          obstacle == null && !excludesDocuments && versionType != VersionType.INTERNAL;
+      return new CopyRules(
+          createOnly ? CopyRules.Comparison.CREATE : versionType.comparison,
+          requireNonNullElse(
+              deletes, reportsDeletes ? CopyRules.Deletes.REPORT : CopyRules.Deletes.IGNORE),
+          reroutes,
+          readsOneIndex);
     }
   }
 
@@ -41,13 +91,19 @@ public sealed interface JobAction {
   enum VersionType {
     /** Overwrites every document that has no higher external version. */
     @TypeId(0)
-    UNSET,
+    UNSET(CopyRules.Comparison.DEFAULT),
     /** Overwrites every document. */
     @TypeId(1)
-    INTERNAL,
+    INTERNAL(CopyRules.Comparison.OVERWRITE),
     @TypeId(2)
-    EXTERNAL,
+    EXTERNAL(CopyRules.Comparison.EXTERNAL),
     @TypeId(3)
-    EXTERNAL_GTE
+    EXTERNAL_GTE(CopyRules.Comparison.EXTERNAL_GTE);
+
+    private final CopyRules.Comparison comparison;
+
+    VersionType(CopyRules.Comparison comparison) {
+      this.comparison = comparison;
+    }
   }
 }

@@ -23,7 +23,7 @@ final class JobDriver {
   private static final int MAX_DETACHED_FAILURE_COUNT = 10;
 
   private final JobContext context;
-  private final Job.Header header;
+  private final Job record;
   private final DocumentJob job;
   private final StreamScheduler streams;
   private final @Nullable AliasSwapper swapper;
@@ -40,17 +40,19 @@ final class JobDriver {
 
   JobDriver(JobContext context, Job record, DocumentJob job) {
     this.context = context;
-    this.header = record.header();
+    this.record = record;
     this.job = job;
     streams = new StreamScheduler(context, record, job);
-    swapper = header.swap() == null ? null : new AliasSwapper(context, record, streams);
-    long ageMillis = Math.max(0, context.scheduler().getWallMillis() - header.startMillis());
+    swapper = record.header().swap() == null ? null : new AliasSwapper(context, record, streams);
+    long ageMillis =
+        Math.max(0, context.scheduler().getWallMillis() - record.header().startMillis());
     startNanos = context.scheduler().getNanos() - Nanos.ofMillis(ageMillis);
   }
 
   /** Starts or resumes the job, and passes on its outcome unless the driver is stopped first. */
   void startJob(Consumer<JobSummary> onOutcome) {
-    Consumer<@Nullable Failure> finish = cause -> onOutcome.accept(createSummary(cause, true));
+    Consumer<@Nullable Failure> finish =
+        cause -> onOutcome.accept(createSummary(cause != null ? cause : findRevocation(), true));
     Callback<Unit> done =
         Callback.createCallback(
             _ -> refreshIndices(null, finish),
@@ -135,6 +137,11 @@ final class JobDriver {
             failure -> finish.accept(requireNonNullElse(cause, failure.getFailure()))));
   }
 
+  /** Returns why the master has cancelled the job, or null unless its credential was deleted. */
+  private @Nullable Failure findRevocation() {
+    return streams.isCancelled() ? record.findRevocation(context.clusterView().getState()) : null;
+  }
+
   /** A live reindex writes an edited document several times. */
   private long countDone() {
     JobCounts counts = streams.ledger.getTotalCounts();
@@ -162,7 +169,7 @@ final class JobDriver {
         streams.getDelays().throttledMillis(),
         ended ? 0 : Nanos.toMillis(streams.throttle.getDelayNanos()),
         failures.stream()
-            .limit(header.detached() ? MAX_DETACHED_FAILURE_COUNT : Long.MAX_VALUE)
+            .limit(record.header().detached() ? MAX_DETACHED_FAILURE_COUNT : Long.MAX_VALUE)
             .toList(),
         abortCause,
         swapper != null && swapper.hasMovedAlias());

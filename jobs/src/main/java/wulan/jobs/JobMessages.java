@@ -27,7 +27,8 @@ final class JobMessages {
    * @param quota the quota of the stream, less its deletes. Only nodes of release 0.2.0 read it
    * @param tombstones whether a reindex has copied its documents, and continues with tombstones
    * @param evictsUnrouted whether a live reindex can have copied a document with a routing, which
-   *     an operation without one can replace
+   *     an operation without one can replace. Only a job of format version 3 reads it
+   * @param copyLimit the most documents that a batch with {@code tombstones} can copy
    */
   @TypeId(7362)
   record RunBatch(
@@ -39,7 +40,8 @@ final class JobMessages {
       long quota,
       boolean tombstones,
       @Since(value = 3, droppable = true) boolean evictsUnrouted,
-      @Since(value = 3, droppable = true) @Nullable JobDelays delays)
+      @Since(value = 3, droppable = true) @Nullable JobDelays delays,
+      @Since(value = 4, droppable = true) long copyLimit)
       implements Request<BatchResult> {}
 
   /**

@@ -16,6 +16,7 @@ import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
+import wulan.api.write.CopyRules;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchedShard;
 import wulan.coordinator.search.routing.Preference;
@@ -28,6 +29,7 @@ import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexBlock;
@@ -54,6 +56,10 @@ final class JobPlanner {
   private final Map<IndexUuid, Query> aliasFilters = new LinkedHashMap<>();
   private final Map<ShardId, Long> quotas = new HashMap<>();
   private final Map<ShardId, Long> startSeqNos = new HashMap<>();
+
+  /** Read once, so that a finalization does not change the rules within the plan. */
+  private final int formatVersion;
+
   private JobParameters parameters;
   private long matchCount;
 
@@ -67,6 +73,7 @@ final class JobPlanner {
     this.parameters = parameters;
     this.authorization = authorization;
     this.callback = callback;
+    formatVersion = context.clusterView().getState().formatVersion();
   }
 
   void planJob() {
@@ -97,7 +104,50 @@ final class JobPlanner {
     }
     if (parameters.action() instanceof JobAction.Copy copy) {
       findDestination(copy.destination(), null);
+      if (copy.deletes() != null) {
+        Feature.VERSION_STAMPS.checkEnabled(formatVersion, "[dest.deletes]");
+      }
+      createCopyRules();
+      if (Feature.VERSION_STAMPS.isEnabled(formatVersion)) {
+        readStartSeqNos(_ -> refreshSources());
+        return;
+      }
     }
+    refreshSources();
+  }
+
+  /** Every operation up to those numbers is visible to the job's searches and scans. */
+  private void readStartSeqNos(Consumer<Map<ShardId, SummaryRequest.Summary>> nextStep) {
+    ShardCalls.summarizeShards(
+        context,
+        List.copyOf(sources.keySet()),
+        0,
+        continueWith(
+            summaries -> {
+              summaries.forEach(
+                  (shardId, summary) -> startSeqNos.put(shardId, summary.lastSeqNo()));
+              nextStep.accept(summaries);
+            }));
+  }
+
+  /** Returns {@link DocumentJob#copyRules}, or throws a 400 for contradictory parameters. */
+  private @Nullable CopyRules createCopyRules() {
+    if (!Feature.VERSION_STAMPS.isEnabled(formatVersion)) {
+      return null;
+    }
+    return switch (parameters.action()) {
+      case JobAction.Copy copy ->
+          copy.createRules(
+              sources.keySet().stream().map(ShardId::index).distinct().count() <= 1,
+              parameters.isLimited(),
+              parameters.excludesDocuments(aliasFilters));
+      case JobAction.Mirror _ ->
+          new CopyRules(CopyRules.Comparison.MIRROR, CopyRules.Deletes.APPLY, false, true);
+      case JobAction.Delete _, JobAction.Update _ -> null;
+    };
+  }
+
+  private void refreshSources() {
     // A search of these could otherwise miss an acknowledged write.
     List<ShardId> staleShards =
         sources.keySet().stream()
@@ -273,20 +323,12 @@ final class JobPlanner {
     sources.clear();
     aliasFilters.clear();
     sourceShards.forEach(shardId -> sources.put(shardId, source));
-    ShardCalls.summarizeShards(
-        context,
-        sourceShards,
-        0,
-        continueWith(
-            summaries -> {
-              summaries.forEach(
-                  (shardId, summary) -> startSeqNos.put(shardId, summary.lastSeqNo()));
-              matchCount =
-                  summaries.values().stream()
-                      .mapToLong(SummaryRequest.Summary::documentCount)
-                      .sum();
-              completePlan(destination.metadata().uuid(), true);
-            }));
+    readStartSeqNos(
+        summaries -> {
+          matchCount =
+              summaries.values().stream().mapToLong(SummaryRequest.Summary::documentCount).sum();
+          completePlan(destination.metadata().uuid(), true);
+        });
   }
 
   /** The client's credential can have been deleted while the plan waited for shards. */
@@ -326,7 +368,8 @@ final class JobPlanner {
             streams,
             Math.min(matchCount, parameters.maxDocumentCount()),
             context.scheduler().getWallMillis(),
-            DocumentJob.readHistorySums(context.clusterView().getState(), streams, destination)));
+            DocumentJob.readHistorySums(context.clusterView().getState(), streams, destination),
+            createCopyRules()));
   }
 
   /** Throws the block of a written index, or returns false if a swap has just replaced one. */

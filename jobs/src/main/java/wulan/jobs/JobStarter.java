@@ -15,8 +15,11 @@ import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.state.ClusterState;
+import wulan.state.Credential;
 import wulan.state.MasterClient;
 import wulan.state.job.Job;
 import wulan.state.job.JobRequest;
@@ -53,7 +56,7 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
                   parameters, Nanos.toMillis(context.scheduler().getNanos() - startNanos), failure);
           Job job =
               new Job(
-                  createHeader(parameters, null, startMillis, detached),
+                  createHeader(parameters, null, startMillis, detached, null),
                   null,
                   null,
                   0,
@@ -88,7 +91,12 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
                   } else {
                     submitJob(
                         Job.createJob(
-                            createHeader(parameters, definition, startMillis, detached),
+                            createHeader(
+                                parameters,
+                                definition,
+                                startMillis,
+                                detached,
+                                findCredential(authorization)),
                             definition,
                             rate),
                         submitted);
@@ -148,7 +156,8 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
       JobParameters parameters,
       @Nullable DocumentJob definition,
       long startMillis,
-      boolean detached) {
+      boolean detached,
+      Job.@Nullable CredentialId credential) {
     String sources = parameters.scope().toIndexExpression();
     record Names(String action, String description, String target) {}
     Names names =
@@ -183,6 +192,18 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
                 mirror.alias(),
                 definition.streams().getFirst().shardId().index(),
                 requireNonNull(definition.destination()))
-            : null);
+            : null,
+        credential);
+  }
+
+  /** The plan has just checked the client's secret. The master refuses an outdated result. */
+  private Job.@Nullable CredentialId findCredential(RequestAuthorization authorization) {
+    ClusterState state = context.clusterView().getState();
+    String name = authorization.findCredentialName();
+    if (name == null || !Feature.JOB_CREDENTIALS.isEnabled(state.formatVersion())) {
+      return null;
+    }
+    Credential credential = state.credentials().get(name);
+    return new Job.CredentialId(name, credential == null ? "" : credential.secretHash());
   }
 }

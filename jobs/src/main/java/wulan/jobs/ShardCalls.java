@@ -11,6 +11,7 @@ import wulan.replication.protocol.SummaryRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexState;
 
@@ -40,6 +41,15 @@ final class ShardCalls<R> {
     return IntStream.range(0, index == null ? 0 : index.shards().size())
         .mapToObj(number -> new ShardId(uuid, number))
         .toList();
+  }
+
+  /** Returns the failure of a job that has missed a delete in {@code shardId}. */
+  static WulanException createDroppedTombstoneFailure(ShardId shardId) {
+    return new WulanException(
+        409,
+        "illegal_state_exception",
+        "shard %s has dropped a tombstone that was not copied; raise [index.gc_deletes] and start again"
+            .formatted(shardId));
   }
 
   static void summarizeShards(

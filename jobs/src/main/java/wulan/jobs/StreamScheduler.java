@@ -180,9 +180,24 @@ final class StreamScheduler {
     return cancelled || !ledger.listFailures().isEmpty();
   }
 
-  /** {@code max_docs} does not apply to tombstones, which delete nothing in a job with a limit. */
+  /**
+   * {@code max_docs} does not end the pass over the tombstones, which has a {@link
+   * #computeCopyLimit}.
+   */
   private boolean isPassLimited() {
     return job.parameters().isLimited() && pass != Pass.TOMBSTONES;
+  }
+
+  /** A limit needs the exact count of the previous batch. */
+  private boolean runsOneBatch() {
+    return isPassLimited() || (job.parameters().isLimited() && computeCopyLimit() > 0);
+  }
+
+  /** See {@link JobMessages.RunBatch#copyLimit}. No other document replaces a sorted conflict. */
+  private long computeCopyLimit() {
+    JobCounts counts = ledger.getTotalCounts();
+    long usedCount = job.selectsFirstMatches() ? counts.countProcessed() : counts.countWritten();
+    return Math.max(0, job.parameters().maxDocumentCount() - usedCount);
   }
 
   /** A rate that suits the selected documents could take days for the versions of all others. */
@@ -248,8 +263,7 @@ final class StreamScheduler {
   }
 
   private void startBatches() {
-    // A limit needs the exact count of the previous batch.
-    while (!readyStreams.isEmpty() && (runningCount == 0 || !isPassLimited())) {
+    while (!readyStreams.isEmpty() && (runningCount == 0 || !runsOneBatch())) {
       if (isPassThrottled() && throttle.getDelayNanos() > 0) {
         timer = context.scheduler().scheduleTask(throttle.getDelayNanos(), this::advancePass);
         return;
@@ -280,7 +294,7 @@ final class StreamScheduler {
         };
     retrier.<BatchResult>runStep(
         reply -> {
-          if (ledgerStale && isPassLimited()) {
+          if (ledgerStale && runsOneBatch()) {
             loadCursors(JobContext.continueWith(reply, _ -> requestBatch(streamIndex, reply)));
           } else {
             requestBatch(streamIndex, reply);
@@ -325,6 +339,7 @@ final class StreamScheduler {
       return;
     }
     int maxCount = (int) Math.min(job.parameters().batchSize(), remainingCount);
+    long copyLimit = computeCopyLimit();
     int[] attemptCount = {0};
     hasSentBatch = true;
     context
@@ -346,7 +361,8 @@ final class StreamScheduler {
                   quota,
                   tombstones,
                   hasCopiedRouting || hasLostBatch,
-                  getDelays());
+                  getDelays(),
+                  copyLimit);
             },
             Callback.createCallback(
                 callback::onSuccess,

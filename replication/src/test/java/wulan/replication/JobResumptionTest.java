@@ -119,7 +119,16 @@ class JobResumptionTest {
     StateBuilder builder = new StateBuilder(ClusterState.EMPTY);
     Job.Header header =
         new Job.Header(
-            JOB_ID, new NodeId(1), "delete", "", "listings", 0, true, List.of(INDEX.uuid()), null);
+            JOB_ID,
+            new NodeId(1),
+            "delete",
+            "",
+            "listings",
+            0,
+            true,
+            List.of(INDEX.uuid()),
+            null,
+            null);
     builder.applyChange(new StateChange.PutJob(new Job(header, null, null, 1, 1, false, null)));
     return builder.getState();
   }

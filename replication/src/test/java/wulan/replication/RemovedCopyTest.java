@@ -79,7 +79,16 @@ class RemovedCopyTest {
   void jobSummaryAndDrainWaitLikeTheBatchThatTheyProve() {
     Job.Header header =
         new Job.Header(
-            JOB_ID, first.getId(), "delete", "", "listings", 0, true, List.of(SHARD.index()), null);
+            JOB_ID,
+            first.getId(),
+            "delete",
+            "",
+            "listings",
+            0,
+            true,
+            List.of(SHARD.index()),
+            null,
+            null);
     fixture.master.commitBatch(
         builder ->
             builder.applyChange(

@@ -285,6 +285,33 @@ class LiveReindexTest {
   }
 
   @Test
+  void refusesOnlyTheExplicitChangesThatTheSwapWouldUndo() throws Exception {
+    createIndices("defined", 1, "{}");
+    String mapping = "{'properties':{'seller':{'type':'keyword'}}}";
+    String analysis = "{'index.analysis.analyzer.plain.tokenizer':'whitespace'}";
+    cluster.sendExpecting(200, "PUT", "/defined/_mapping", mapping);
+    new ListingFeed(10).loadListings(cluster, "defined");
+    String task = startPausedSwap(cluster, "defined");
+    String change = mapping.replace("seller", "district");
+
+    assertThat(cluster.sendExpecting(409, "PUT", "/defined/_mapping", change).toString())
+        .contains("live reindex");
+    cluster.sendExpecting(409, "PUT", "/defined-1/_settings", analysis);
+    cluster.sendExpecting(409, "PUT", "/defined/_settings", "{'index.query.default_field':'a'}");
+    cluster.sendExpecting(200, "PUT", "/defined/_mapping", mapping);
+    cluster.sendExpecting(200, "PUT", "/defined/_settings", "{'number_of_replicas':0}");
+    cluster.sendExpecting(200, "PUT", "/defined-2/_mapping", change);
+    cluster.sendExpecting(201, "PUT", "/defined/_doc/new", "{'mileage':5}");
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
+    assertThat(countMatches("defined", "{'term':{'mileage':5}}")).isOne();
+    // A request that has resolved the alias before the swap names the old index.
+    cluster.sendExpecting(409, "PUT", "/defined-1/_mapping", change);
+    cluster.sendExpecting(200, "PUT", "/defined/_settings", analysis);
+  }
+
+  @Test
   void refusesInvalidRequests() {
     createIndices("invalid", 1, "{}");
     String body = "{'source':{'index':'%s'},'dest':{'index':'%s'},'swap_alias':'%s'}";

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The external versions and tombstones that {@code _reindex} carries into its destination. */
 class ReindexVersionTest {
@@ -95,7 +94,7 @@ class ReindexVersionTest {
     sendReindex(200, "'origin','query':{'ids':{'values':['older']}}", "'mirror'");
     sendReindex(200, "'origin'", "'mirror','version_type':'internal'");
     assertThat(getStatus("mirror", "older")).isEqualTo("active");
-    JsonNode response = sendReindex(200, "'origin'", "'mirror'");
+    JsonNode response = sendReindex(200, "'origin'", "'mirror','deletes':'apply'");
 
     assertThat(response.path("deleted").asInt()).isOne();
     cluster.sendExpecting(404, "GET", "/mirror/_doc/older", null);
@@ -151,9 +150,6 @@ class ReindexVersionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An ID that is created again during a reindex is neither a match nor a tombstone.",
-      withExceptions = AssertionError.class)
   void refusesALateEventOfAnIdThatIsCreatedAgainDuringTheCopy() throws Exception {
     recreateDuringCopy("recreated");
 
@@ -161,11 +157,11 @@ class ReindexVersionTest {
   }
 
   @Test
-  void acceptsTheReplayOfTheEventsThatTheCopyHasMissed() throws Exception {
+  void copiesTheLastVersionOfAnIdThatIsCreatedAgainDuringTheCopy() throws Exception {
     recreateDuringCopy("replayed");
 
-    sendEvent(201, "replayed-copy", "sold", 11, "active");
-    sendPartialEvent("replayed-copy");
+    sendEvent(409, "replayed-copy", "sold", 11, "active");
+    assertThat(getStatus("replayed-copy", "sold")).isEqualTo("reserved");
   }
 
   private static void recreateDuringCopy(String index) throws Exception {

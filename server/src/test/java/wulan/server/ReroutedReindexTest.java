@@ -1,31 +1,40 @@
 package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of a document whose routings belong to two source shards and one destination shard. */
+@ParameterizedClass
+@ValueSource(ints = {3, 4})
 class ReroutedReindexTest {
+  @Parameter int formatVersion;
+
   private static TestCluster cluster;
 
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new TestCluster(directory, 1);
+  @BeforeParameterizedClassInvocation
+  static void startCluster(int formatVersion, @TempDir Path directory) throws IOException {
+    cluster =
+        formatVersion == 3
+            ? ReindexUpgradeTest.startUnfinalizedCluster(directory)
+            : new TestCluster(directory, 1);
   }
 
-  @AfterAll
+  @AfterParameterizedClassInvocation
   static void stopCluster() throws IOException {
     cluster.close();
   }
@@ -218,10 +227,8 @@ class ReroutedReindexTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The _version of a copy's origin is compared only within its own source shard.",
-      withExceptions = AssertionError.class)
   void copiesAnUnversionedDeleteAfterItsSourceWasReplaced() {
+    assumeTrue(formatVersion > 3, "format version 3 has no stamps");
     String path = copyEditAfterMove("swapped", "");
     cluster.sendExpecting(200, "PUT", "/swapped-3", "{'settings':{'number_of_shards':2}}");
     cluster.sendExpecting(
@@ -249,6 +256,7 @@ class ReroutedReindexTest {
     createIndices("current");
     createIndices("backup");
     sendEvent(201, "PUT", "backup", 0, 1);
+    sendEvent(404, "DELETE", "current", 0, 2);
     sendEvent(404, "DELETE", "current", 1, 4);
     sendReindex(200, "current", "", "");
 
@@ -257,10 +265,8 @@ class ReroutedReindexTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A copied tombstone exempts only the documents of its own source index.",
-      withExceptions = AssertionError.class)
   void copiesADocumentAfterItsSourceWasReplaced() {
+    assumeTrue(formatVersion > 3, "format version 3 has no stamps");
     createIndices("replaced");
     sendEvent(201, "PUT", "replaced", 1, 2);
     sendEvent(404, "DELETE", "replaced", 0, 3);
@@ -306,7 +312,7 @@ class ReroutedReindexTest {
   }
 
   /** Returns the path of a source document whose copy has a higher {@code _version}. */
-  private static String copyEditAfterMove(String alias, String options) {
+  private String copyEditAfterMove(String alias, String options) {
     String path = "/" + alias + "/_doc/1?routing=" + LiveReindexTest.findRouting(1);
     copyEditsAndMove(alias, 6, options);
     cluster.sendExpecting(200, "PUT", path, "{}");
@@ -314,7 +320,7 @@ class ReroutedReindexTest {
     return path;
   }
 
-  private static void copyEditsAndMove(String alias, int editCount, String options) {
+  private void copyEditsAndMove(String alias, int editCount, String options) {
     createIndices(alias);
     sendEvent(201, "PUT", alias, 0, 1);
     for (int i = 0; i < editCount; i++) {
@@ -346,13 +352,17 @@ class ReroutedReindexTest {
         method.equals("PUT") ? "{}" : null);
   }
 
-  private static JsonNode sendReindex(
+  private JsonNode sendReindex(
       int expectedStatus, String alias, String sourceOptions, String destinationOptions) {
+    boolean canDelete = formatVersion > 3 && !destinationOptions.matches(".*(routing|op_type).*");
     return cluster.sendExpecting(
         expectedStatus,
         "POST",
         "/_reindex",
         "{'source':{'index':'%1$s'%2$s},'dest':{'index':'%1$s-2'%3$s}}"
-            .formatted(alias, sourceOptions, destinationOptions));
+            .formatted(
+                alias,
+                sourceOptions,
+                destinationOptions + (canDelete ? ",'deletes':'apply'" : "")));
   }
 }

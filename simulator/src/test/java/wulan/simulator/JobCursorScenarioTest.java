@@ -61,7 +61,7 @@ class JobCursorScenarioTest {
     JobParameters reindex =
         new JobParameters(
             new JobAction.Copy(
-                "copy", SourceFilter.ALL, false, JobAction.VersionType.UNSET, "keep", false),
+                "copy", SourceFilter.ALL, false, JobAction.VersionType.UNSET, "keep", false, null),
             SearchScope.createScope(List.of("source")),
             Query.MATCH_ALL,
             List.of(),

@@ -661,7 +661,7 @@ class JobScenarioTest {
 
   private static JobAction createCopy(String destination) {
     return new JobAction.Copy(
-        destination, SourceFilter.ALL, false, JobAction.VersionType.UNSET, "keep", false);
+        destination, SourceFilter.ALL, false, JobAction.VersionType.UNSET, "keep", false, null);
   }
 
   private List<String> listLiveIds() {

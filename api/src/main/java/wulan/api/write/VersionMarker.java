@@ -10,7 +10,7 @@ import wulan.runtime.ShardId;
  *
  * @param superseded whether {@code externalVersion} itself is refused too, because it is that of a
  *     delete, or a write without a version had followed it
- * @param origin the record of which the marker's document or tombstone is a copy, or null. A marker
+ * @param origin null, unless a job of format version 3 has copied the marker's record. A marker
  *     that exists only for this component has the external version of its record
  */
 public record VersionMarker(long externalVersion, boolean superseded, @Nullable Origin origin) {
@@ -21,6 +21,11 @@ public record VersionMarker(long externalVersion, boolean superseded, @Nullable 
 
   public VersionMarker(long externalVersion, boolean superseded) {
     this(externalVersion, superseded, null);
+  }
+
+  /** Returns the marker that refuses the events which a live record with {@code stamp} refuses. */
+  public static VersionMarker ofStamp(VersionStamp stamp) {
+    return new VersionMarker(stamp.externalVersion(), stamp.editCount() > 0);
   }
 
   /** Returns the highest external version that a tombstone with these components refuses, or -1. */

@@ -1,5 +1,6 @@
 package wulan.api.write;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
@@ -108,8 +109,9 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
   }
 
   /**
-   * Carries the versions of a document or a tombstone from another index. Without an external
-   * version, which is then negative, the write is versioned like an unconditional one.
+   * Carries the versions of a document or a tombstone from another index, in a job that was planned
+   * in format version 3. Without an external version, which is then negative, the write is
+   * versioned like an unconditional one.
    *
    * @param externalWrite whether the last write carried {@code externalVersion}, although {@code
    *     version} is higher
@@ -129,7 +131,7 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    *
    * @param confirmed see {@link JobCursor#confirmed}
    * @param seqNos the source sequence number of each later item; empty if they are ordered by ID
-   * @param source the shard that the stream reads
+   * @param source the shard that the stream reads, for the origins of format version 3
    */
   @TypeId(5)
   public record AdvanceCursor(
@@ -140,6 +142,38 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       @Since(value = 3, droppable = true) @Nullable JobDelays delays,
       @Since(value = 3, droppable = true) @Nullable ShardId source)
       implements Condition {}
+
+  /**
+   * Carries what a source has of one ID for one shard of a reindex's destination: a document,
+   * unless the action is a delete, and the deletes of the ID's routings.
+   *
+   * @param sourceRouting the routing of the document in the source
+   * @param version the {@code _version} of the source's record
+   * @param stamp of the document
+   * @param sourceSeqNo the write of the document, or -1 if that preceded the job
+   * @param clientStamp null unless a live reindex carries {@link VersionHistory.Copy#clientStamp}
+   * @param moved whether the job copies a live document with this ID, possibly to another shard
+   */
+  @TypeId(6)
+  @Since(4)
+  public record Merged(
+      CopyRules rules,
+      @Nullable String sourceRouting,
+      long version,
+      VersionStamp stamp,
+      long sourceSeqNo,
+      List<RoutingDelete> deletes,
+      @Nullable VersionMarker marker,
+      @Nullable VersionStamp clientStamp,
+      boolean moved)
+      implements Condition {}
+
+  /**
+   * A source's delete of an ID under {@code routing}.
+   *
+   * @param sourceSeqNo the operation that holds the delete, or -1 if that preceded the job
+   */
+  public record RoutingDelete(@Nullable String routing, VersionStamp stamp, long sourceSeqNo) {}
 
   /** Which version in the destination makes a {@link Copied} write a conflict. */
   public enum CopyMode {

@@ -229,7 +229,8 @@ class MetadataLimitsTest {
     List<Job> jobs = new ArrayList<>();
     for (int i = 0; i < 5; i++) {
       Job.Header header =
-          new Job.Header(nextId++, client.getId(), "action", "", "", 0, true, List.of(), null);
+          new Job.Header(
+              nextId++, client.getId(), "action", "", "", 0, true, List.of(), null, null);
       jobs.add(Job.createJob(header, new Payload(new byte[4_000_000]), 1));
     }
     jobs.subList(0, 4).forEach(job -> submitRequest(new JobRequest.Start(job)));

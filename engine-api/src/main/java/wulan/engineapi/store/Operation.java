@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.api.write.VersionHistory;
 import wulan.api.write.VersionMarker;
 import wulan.engineapi.source.OmittedValue;
 import wulan.engineapi.source.PartialSource;
@@ -23,6 +24,7 @@ import wulan.runtime.codec.Since;
  * @param externalWrite whether this write carried {@code externalVersion}, although earlier writes
  *     had raised {@code version} above it. See {@link StoredDocument#isExternalWrite}
  * @param marker null unless a job has written this operation
+ * @param history see {@link StoredDocument#getStamp}
  */
 public record Operation(
     long primaryTerm,
@@ -37,7 +39,8 @@ public record Operation(
     @Since(2) long elapsedMillis,
     @Since(2) List<OmittedValue> omittedValues,
     @Since(value = 3, droppable = true) boolean externalWrite,
-    @Since(3) @Nullable VersionMarker marker) {
+    @Since(3) @Nullable VersionMarker marker,
+    @Since(4) @Nullable VersionHistory history) {
   /** The external version of an ID that has only had unversioned writes. */
   public static final long NO_EXTERNAL_VERSION = -1;
 
@@ -68,6 +71,7 @@ public record Operation(
         elapsedMillis,
         List.of(),
         false,
+        null,
         null);
   }
 
@@ -85,9 +89,19 @@ public record Operation(
     return HEADER_BYTES + countKeyLength() + (source == null ? 0 : source.length);
   }
 
-  /** Returns the length of the ID and the routing. The routing of a job's cursors can be large. */
+  /** Returns the length of the ID and all routings. The routing of a job's cursors can be large. */
   public int countKeyLength() {
-    return id.length() + (routing == null ? 0 : routing.length());
+    return id.length()
+        + (routing == null ? 0 : routing.length())
+        + (history == null ? 0 : history.countRoutingLength());
+  }
+
+  /**
+   * Returns whether this live document has replaced a tombstone or a routing after {@code
+   * startSeqNo}.
+   */
+  public boolean isRecreatedAfter(long startSeqNo) {
+    return history != null && history.recreatedSeqNo() > Math.max(0, startSeqNo);
   }
 
   public boolean isPatch() {
@@ -114,43 +128,35 @@ public record Operation(
         elapsedMillis,
         newSource.omittedValues(),
         externalWrite,
-        marker);
+        marker,
+        history);
   }
 
-  /** Returns this operation with {@link #externalWrite} set, which needs format version 3. */
+  /** Returns this operation with other values of the components of format versions 3 and 4. */
+  public Operation withVersionDetails(
+      boolean newExternalWrite,
+      @Nullable VersionMarker newMarker,
+      @Nullable VersionHistory newHistory) {
+    return new Operation(
+        primaryTerm,
+        seqNo,
+        id,
+        routing,
+        version,
+        source,
+        mappingVersion,
+        wallMillis,
+        externalVersion,
+        elapsedMillis,
+        omittedValues,
+        newExternalWrite,
+        newMarker,
+        newHistory);
+  }
+
+  /** Returns this operation with {@link #externalWrite} set. */
   public Operation markExternalWrite() {
-    return new Operation(
-        primaryTerm,
-        seqNo,
-        id,
-        routing,
-        version,
-        source,
-        mappingVersion,
-        wallMillis,
-        externalVersion,
-        elapsedMillis,
-        omittedValues,
-        true,
-        marker);
-  }
-
-  /** Returns this operation with {@code newMarker}, which needs format version 3. */
-  public Operation withMarker(VersionMarker newMarker) {
-    return new Operation(
-        primaryTerm,
-        seqNo,
-        id,
-        routing,
-        version,
-        source,
-        mappingVersion,
-        wallMillis,
-        externalVersion,
-        elapsedMillis,
-        omittedValues,
-        externalWrite,
-        newMarker);
+    return withVersionDetails(true, marker, history);
   }
 
   /** Returns whether a primary that wrote format 1 validated this operation. */

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.api.write.VersionHistory;
 import wulan.api.write.VersionMarker;
+import wulan.api.write.VersionStamp;
 import wulan.runtime.codec.Since;
 
 /**
@@ -26,7 +28,8 @@ public record StoredDocument(
     long elapsedMillis,
     boolean format1,
     @Since(value = 3, droppable = true) boolean externalWrite,
-    @Since(value = 3, droppable = true) @Nullable VersionMarker marker) {
+    @Since(value = 3, droppable = true) @Nullable VersionMarker marker,
+    @Since(value = 4, droppable = true) @Nullable VersionHistory history) {
   /** Creates a document of the current format. */
   public StoredDocument(
       long primaryTerm,
@@ -50,6 +53,7 @@ public record StoredDocument(
         elapsedMillis,
         false,
         false,
+        null,
         null);
   }
 
@@ -66,7 +70,8 @@ public record StoredDocument(
         operation.elapsedMillis(),
         operation.isFormat1(),
         operation.externalWrite(),
-        operation.marker());
+        operation.marker(),
+        operation.history());
   }
 
   /** Returns the operation that wrote this live document, whose source must have been read. */
@@ -84,6 +89,7 @@ public record StoredDocument(
         elapsedMillis,
         List.of(),
         externalWrite,
+        null,
         null);
   }
 
@@ -100,12 +106,50 @@ public record StoredDocument(
         elapsedMillis,
         format1,
         externalWrite,
-        newMarker);
+        newMarker,
+        history);
   }
 
   /** Returns whether no write without an external version has followed the last one with it. */
   public boolean isExternalWrite() {
     return externalWrite || version == externalVersion;
+  }
+
+  /** Without a history, the writes that have followed the last event count as one. */
+  public VersionStamp getStamp() {
+    if (externalVersion < 0) {
+      return VersionStamp.NONE;
+    }
+    return history == null
+        ? new VersionStamp(externalVersion, isExternalWrite() ? 0 : 1, 0)
+        : new VersionStamp(externalVersion, history.editCount(), history.repeatCount());
+  }
+
+  /** Returns whether this tombstone stands for no delete, and only holds a marker or a history. */
+  public boolean isPlaceholder() {
+    return version == 0 && externalVersion < 0;
+  }
+
+  /** Returns the former routings that were deleted at or after {@code expiryMillis}. */
+  public List<VersionHistory.FormerRouting> listFormerRoutings(long expiryMillis) {
+    return history == null || history.formerRoutings().isEmpty()
+        ? List.of()
+        : history.formerRoutings().stream()
+            .filter(former -> former.elapsedMillis() >= expiryMillis)
+            .toList();
+  }
+
+  public VersionHistory.@Nullable Copy findCopy() {
+    return history == null ? null : history.copy();
+  }
+
+  /** Returns the stamp of the last write of a client. Every record of format version 3 is one. */
+  public @Nullable VersionStamp findClientStamp() {
+    VersionHistory.Copy copy = findCopy();
+    if (copy != null) {
+      return copy.clientStamp();
+    }
+    return isPlaceholder() ? null : getStamp();
   }
 
   /** Returns the length of {@code document}'s source, or 0 if either is null. */

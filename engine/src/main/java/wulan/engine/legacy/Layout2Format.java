@@ -143,6 +143,7 @@ public final class Layout2Format {
             0,
             List.of(),
             false,
+            null,
             null),
         head,
         List.of());

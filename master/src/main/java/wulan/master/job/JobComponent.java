@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
+import wulan.runtime.Failure;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -24,6 +25,9 @@ public final class JobComponent implements MasterComponent {
 
   private final MasterContext context;
   private final SwapTransitions swaps;
+
+  /** Whether the batch has started a job, whose credential a later request of it can delete. */
+  private boolean startedJob;
 
   public JobComponent(MasterContext context, IndexValidator validator) {
     this.context = context;
@@ -46,9 +50,10 @@ public final class JobComponent implements MasterComponent {
 
   @Override
   public void reconcileState(StateBuilder builder) {
-    if (builder.getBaseState().jobs().running().isEmpty()) {
+    if (builder.getBaseState().jobs().running().isEmpty() && !startedJob) {
       return;
     }
+    startedJob = false;
     ClusterState state = builder.getState();
     for (Job job : state.jobs().running().values()) {
       NodeIdentity owner = job.owner();
@@ -60,6 +65,11 @@ public final class JobComponent implements MasterComponent {
       }
       swaps.reconcileSwap(builder, job);
     }
+    for (Job job : builder.getState().jobs().running().values()) {
+      if (job.findRevocation(state) != null) {
+        cancelJob(builder, job);
+      }
+    }
   }
 
   private void startJob(StateBuilder builder, NodeIdentity sender, Job job) {
@@ -68,6 +78,10 @@ public final class JobComponent implements MasterComponent {
       return;
     }
     if (job.outcome() == null) {
+      Failure revocation = job.findRevocation(state);
+      if (revocation != null) {
+        throw revocation.toException();
+      }
       if (state.jobs().running().size() >= MAX_RUNNING_COUNT) {
         throw WulanException.createRejection(
             "the cluster already runs " + MAX_RUNNING_COUNT + " jobs");
@@ -80,6 +94,7 @@ public final class JobComponent implements MasterComponent {
                 .formatted(MAX_RUNNING_BYTES, runningBytes, job.estimateBytes()));
       }
       swaps.admitJob(builder, job);
+      startedJob = true;
     }
     builder.applyChange(
         new StateChange.PutJob(
@@ -88,11 +103,7 @@ public final class JobComponent implements MasterComponent {
 
   private void changeJob(StateBuilder builder, Job job, boolean fromOwner, JobRequest request) {
     switch (request) {
-      case JobRequest.Cancel _
-          when !job.cancelled() && !SwapTransitions.hasMovedAlias(builder.getState(), job) -> {
-        builder.applyChange(new StateChange.PutJob(job.withCancellation()));
-        swaps.liftHold(builder, job);
-      }
+      case JobRequest.Cancel _ -> cancelJob(builder, job);
       case JobRequest.Rethrottle(long requestId, _, double rate) ->
           builder.applyOnce(requestId, () -> List.of(new StateChange.PutJob(job.withRate(rate))));
       case JobRequest.Finish finish when finish.startCount() == job.startCount() -> {
@@ -101,9 +112,17 @@ public final class JobComponent implements MasterComponent {
       }
       case JobRequest.HoldWrites _ when fromOwner && !job.cancelled() ->
           swaps.holdWrites(builder, job);
-      case JobRequest.MoveAlias move when fromOwner ->
+      case JobRequest.MoveAlias move
+          when fromOwner && job.findRevocation(builder.getState()) == null ->
           swaps.moveAlias(builder, job, move.heldVersion());
       default -> {} // The sender learns from the state that nothing has changed.
+    }
+  }
+
+  private void cancelJob(StateBuilder builder, Job job) {
+    if (!job.cancelled() && !SwapTransitions.hasMovedAlias(builder.getState(), job)) {
+      builder.applyChange(new StateChange.PutJob(job.withCancellation()));
+      swaps.liftHold(builder, job);
     }
   }
 

@@ -43,6 +43,10 @@ final class IndexSettingsUpdate {
             "Can't update non dynamic settings [[%s]] for open indices [[%s/%s]]"
                 .formatted(key, metadata.name(), metadata.uuid()));
       }
+      if (key.startsWith(IndexSettings.ANALYSIS.key())
+          || key.equals(IndexSettings.DEFAULT_FIELD.key())) {
+        IndexSwap.checkDefinitionChange(metadata, "the setting [" + key + "]");
+      }
       if (indexTimePrefixes.stream().anyMatch(key::startsWith)) {
         throw WulanException.createIllegalArgument(
             ("Can't update setting [%s] of index [%s], because a mapped field is indexed with it."

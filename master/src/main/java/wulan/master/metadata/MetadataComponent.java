@@ -31,6 +31,7 @@ import wulan.state.index.IndexState;
 import wulan.state.index.IndexTemplates;
 import wulan.state.index.IndexValidator;
 import wulan.state.index.PutMappingRequest;
+import wulan.state.job.IndexSwap;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 import wulan.state.settings.ClusterSettings;
@@ -213,6 +214,9 @@ public final class MetadataComponent implements MasterComponent {
                   });
           if (update.merged.version() != metadata.mapping().version()) {
             IndexBlock.READ_ONLY.checkNotSet(metadata);
+            if (!request.dynamic()) {
+              IndexSwap.checkDefinitionChange(metadata, "the mapping");
+            }
             IndexValidation.validateChange(
                 validator, metadata, metadata.withMapping(update.merged));
             budget.addMapping(update.merged);

@@ -45,18 +45,22 @@ public record CursorRecord(List<JobCursor> cursors, List<Step> steps, @Since(3) 
     UPDATED(true, new JobCounts(0, 1, 0, 0, 0, 0)),
     @TypeId(2)
     DELETED(true, new JobCounts(0, 0, 1, 0, 0, 0)),
-    /** Wrote a tombstone where there was no document. */
+    /** Wrote only versions, or a document that the job has already counted. */
     @TypeId(3)
-    TOMBSTONE(true, JobCounts.ZERO),
+    UNCOUNTED(true, JobCounts.ZERO),
     @TypeId(4)
     NOOP(false, new JobCounts(0, 0, 0, 1, 0, 0)),
     @TypeId(5)
     CONFLICT(false, new JobCounts(0, 0, 0, 0, 1, 0)),
     @TypeId(6)
     FAILED(false, new JobCounts(0, 0, 0, 0, 0, 1)),
-    /** A tombstone that the shard does not need. */
+    /** A copy that the shard does not need. */
     @TypeId(7)
-    IGNORED(false, JobCounts.ZERO);
+    IGNORED(false, JobCounts.ZERO),
+    /** Removed a document that the job has created, and creates again in another shard. */
+    @TypeId(8)
+    @Since(4)
+    RETRACTED(true, new JobCounts(-1, 0, 0, 0, 0, 0));
 
     private final boolean writes;
 

@@ -9,25 +9,26 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCounts;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
-import wulan.api.write.VersionMarker;
+import wulan.api.write.CopyRules;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
-import wulan.engineapi.store.StoredDocument;
 import wulan.replication.job.CursorRecord.Outcome;
 import wulan.replication.log.TermHistory;
+import wulan.replication.version.CopyDecision;
+import wulan.replication.version.Format3CopyPolicy;
+import wulan.replication.version.ReindexConflictPolicy;
+import wulan.replication.version.ReplacedRecord;
 import wulan.runtime.Failure;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.UnsupportedFormatException;
 import wulan.state.ClusterState;
-import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
 import wulan.state.job.Job;
@@ -39,7 +40,9 @@ import wulan.state.job.Job;
  */
 public final class JobBatchResolver {
   private static final Codec<JobCursor> CURSOR_CODEC = RecordCodec.getCodec(JobCursor.class);
-  private static final WriteResult SKIPPED =
+
+  /** The result of an item that changes nothing, and is not counted. */
+  public static final WriteResult SKIPPED =
       new WriteResult.Success(WriteResult.Kind.NOOP, 0, -1, 0, 0, 0, null);
 
   /** The resolution of the request that holds the batch. */
@@ -47,8 +50,20 @@ public final class JobBatchResolver {
     /** Assigns the next sequence numbers to records whose content is not known yet. */
     void reserveSeqNos(int recordCount);
 
-    /** Returns null if the item has to wait for the next part. */
-    @Nullable WriteResult resolveJobItem(WriteItem item, int itemIndex) throws IOException;
+    /**
+     * Returns null if the item has to wait for the next part, and {@link #SKIPPED} if {@code
+     * policy} skips it.
+     *
+     * @param policy null for a write by query, which has the version rules of a client's write
+     */
+    @Nullable WriteResult resolveJobItem(WriteItem item, int itemIndex, @Nullable CopyPolicy policy)
+        throws IOException;
+  }
+
+  /** Decides about one item of a reindex. Throws a {@link WulanException} that fails the item. */
+  public interface CopyPolicy {
+    CopyDecision decideItem(ReplacedRecord replaced, Format3CopyPolicy.SourceReader sourceReader)
+        throws IOException;
   }
 
   /**
@@ -65,6 +80,9 @@ public final class JobBatchResolver {
   private final ItemResolver resolver;
   private final List<CursorRecord.Step> steps = new ArrayList<>();
   private @Nullable ItemFailure firstFailure;
+
+  /** Of the item that was resolved last. */
+  private CopyDecision.Counting counting = CopyDecision.Counting.BY_RESULT;
 
   public JobBatchResolver(ClusterState state, IndexMetadata index, ItemResolver resolver) {
     this.state = state;
@@ -94,12 +112,14 @@ public final class JobBatchResolver {
       List<WriteItem> items, int startIndex, TermHistory terms, long lastSeqNo) throws IOException {
     WriteItem.AdvanceCursor advance = (WriteItem.AdvanceCursor) items.getFirst().condition();
     Job job = state.jobs().running().get(advance.jobId());
-    if (job == null) {
-      // Its cursors can be gone, and the destination of a swap now belongs to clients.
-      WriteResult ended =
-          new WriteResult.Failed(
-              new Failure(
-                  404, "resource_not_found_exception", "job [" + advance.jobId() + "] has ended"));
+    // The cursors of an ended job can be gone, and the destination of a swap belongs to clients.
+    Failure refusal =
+        job == null
+            ? new Failure(
+                404, "resource_not_found_exception", "job [" + advance.jobId() + "] has ended")
+            : job.findRevocation(state);
+    if (job == null || refusal != null) {
+      WriteResult ended = new WriteResult.Failed(requireNonNull(refusal));
       return new Resolution(Collections.nCopies(items.size() - startIndex, ended), ended, Map.of());
     }
     CursorTable table =
@@ -122,8 +142,7 @@ public final class JobBatchResolver {
             (id, page) -> routingsById.put(id, page.encodeRouting(state.getEncodingVersion())));
     resolver.reserveSeqNos(routingsById.size() + 1);
     firstFailure = cursor.failure();
-    List<WriteResult> results =
-        resolveItems(job, items, startIndex, advance.seqNos(), cursor.position());
+    List<WriteResult> results = resolveItems(job, items, startIndex, advance, cursor.position());
     CursorRecord record =
         table.createRoot(
             new JobCursor(
@@ -151,8 +170,13 @@ public final class JobBatchResolver {
 
   /** A retryable failure ends the batch, so that the cursor leaves no gap. */
   private List<WriteResult> resolveItems(
-      Job job, List<WriteItem> items, int startIndex, long[] seqNos, JobPosition done)
+      Job job,
+      List<WriteItem> items,
+      int startIndex,
+      WriteItem.AdvanceCursor advance,
+      JobPosition done)
       throws IOException {
+    long[] seqNos = advance.seqNos();
     List<WriteResult> results = new ArrayList<>(items.size());
     WriteResult deferral = null;
     if (startIndex == 0) {
@@ -164,23 +188,18 @@ public final class JobBatchResolver {
           seqNos.length == 0
               ? JobPosition.ofId(item.id())
               : JobPosition.ofSeqNo(seqNos[itemIndex - 1]);
-      if (deferral != null || position.compareTo(done) <= 0) {
+      if (deferral != null || (position.compareTo(done) <= 0 && !followsMove(item, seqNos))) {
         results.add(deferral != null ? deferral : SKIPPED);
         continue;
       }
-      WriteItem markerUpdate = findMarkerUpdate(job, item);
-      WriteResult result = markerUpdate == null ? checkOrigin(job, item) : null;
-      result =
-          result != null
-              ? result
-              : resolver.resolveJobItem(requireNonNullElse(markerUpdate, item), itemIndex);
+      WriteResult result = resolveItem(job, advance, item, itemIndex);
       if (result == null) {
         break;
       } else if (result instanceof WriteResult.Failed(Failure failure) && failure.isRetryable()) {
         deferral = result;
       } else {
         Outcome outcome = classifyResult(item, result);
-        steps.add(new CursorRecord.Step(position, outcome));
+        steps.add(new CursorRecord.Step(position.advanceTo(done), outcome));
         result = outcome == Outcome.IGNORED ? SKIPPED : result;
       }
       results.add(deferral != null ? deferral : result);
@@ -188,69 +207,44 @@ public final class JobBatchResolver {
     return results;
   }
 
-  /**
-   * With custom routing, two source shards can have the same ID, and both can map to this shard.
-   * Returns the result of an operation of a live reindex that must not be written, or null.
-   */
-  private @Nullable WriteResult checkOrigin(Job job, WriteItem item) throws IOException {
-    IndexState source = findSwapSource(job);
-    if (source == null || !(item.condition() instanceof WriteItem.Copied copied)) {
-      return null;
+  /** Returns null if the item has to wait for the next part. */
+  private @Nullable WriteResult resolveItem(
+      Job job, WriteItem.AdvanceCursor advance, WriteItem item, int itemIndex) throws IOException {
+    counting = CopyDecision.Counting.BY_RESULT;
+    if (isMatch(item)) {
+      return resolver.resolveJobItem(item, itemIndex, null);
     }
-    StoredDocument latest = resolver.findRecord(item.id());
-    boolean live = latest != null && !latest.deleted();
-    if (latest == null || hasSameOrigin(source, item, latest)) {
-      return copied.mode() == WriteItem.CopyMode.EVICT && !live ? SKIPPED : null;
-    } else if (item.action() instanceof WriteItem.Delete) {
-      boolean needed =
-          !live
-              && copied.mode() == WriteItem.CopyMode.MIRROR
-              && VersionMarker.computeLastRefusedVersion(copied.externalVersion(), copied.marker())
-                  > VersionMarker.computeLastRefusedVersion(
-                      latest.externalVersion(), latest.marker());
-      return needed ? null : SKIPPED;
-    }
-    // If the other document stays, the counts differ, and the alias does not move.
-    return !live || copied.mode() == WriteItem.CopyMode.REPLACE
-        ? null
-        : new WriteResult.Failed(
-            WulanException.createIllegalArgument(
-                    "the source has two documents [%s], with the routings [%s] and [%s], which belong to one shard of [%s]"
-                        .formatted(item.id(), latest.routing(), item.routing(), index.name()))
-                .getFailure());
+    return resolver.resolveJobItem(
+        item,
+        itemIndex,
+        (replaced, sourceReader) -> {
+          CopyDecision decision =
+              item.condition() instanceof WriteItem.Merged
+                  ? ReindexConflictPolicy.mergeItem(advance, item, replaced)
+                  : new Format3CopyPolicy(findSwapSource(job), advance.source(), sourceReader)
+                      .decideItem(item, replaced);
+          counting = decision instanceof CopyDecision.Write write ? write.counting() : counting;
+          return decision;
+        });
   }
 
   /**
-   * A copied delete leaves the document of another origin, whose own, older delete can follow.
-   * Returns the update that stores the newer version on that document meanwhile, or null.
+   * Returns whether the second pass of a reindex has located {@code item} by its ID. A repeated
+   * batch can find that document under a routing of this shard, although the first attempt did not.
+   * So the cursor must not skip it; the document's record shows whether the job has written it.
    */
-  private @Nullable WriteItem findMarkerUpdate(Job job, WriteItem item) throws IOException {
-    if (!(item.action() instanceof WriteItem.Delete)
-        || !(item.condition() instanceof WriteItem.Copied copied)
-        || (copied.mode() != WriteItem.CopyMode.MIRROR
-            && copied.mode() != WriteItem.CopyMode.KEEP_NEWER)) {
-      return null;
-    }
-    long version =
-        VersionMarker.computeLastRefusedVersion(copied.externalVersion(), copied.marker());
-    StoredDocument latest = version < 0 ? null : resolver.findRecord(item.id());
-    if (latest == null
-        || latest.deleted()
-        || hasSameOrigin(findSwapSource(job), item, latest)
-        || version
-            <= VersionMarker.computeLastRefusedVersion(latest.externalVersion(), latest.marker())) {
-      return null;
-    }
-    return new WriteItem(
-        item.id(),
-        latest.routing(),
-        WriteItem.Update.REWRITE,
-        new WriteItem.Copied(
-            latest.version(),
-            latest.externalVersion(),
-            WriteItem.CopyMode.MIRROR,
-            latest.externalWrite(),
-            new VersionMarker(version, true)));
+  private static boolean followsMove(WriteItem item, long[] seqNos) {
+    return seqNos.length > 0
+        && item.condition() instanceof WriteItem.Merged merged
+        && merged.moved()
+        && merged.rules().comparison() != CopyRules.Comparison.MIRROR;
+  }
+
+  /** Returns whether {@code item} belongs to a write by query. */
+  private static boolean isMatch(WriteItem item) {
+    return !(item.condition() instanceof WriteItem.Merged
+        || item.condition() instanceof WriteItem.Copied
+        || item.condition() instanceof WriteItem.ExternalVersion);
   }
 
   private @Nullable IndexState findSwapSource(Job job) {
@@ -258,36 +252,22 @@ public final class JobBatchResolver {
     return swap == null ? null : state.getIndex(swap.source());
   }
 
-  /** Returns whether both have one routing, or come from one shard of a live reindex's source. */
-  private static boolean hasSameOrigin(
-      @Nullable IndexState source, WriteItem item, StoredDocument latest) {
-    return Objects.equals(latest.routing(), item.routing())
-        || (source != null
-            && computeShard(source, item.id(), latest.routing())
-                == computeShard(source, item.id(), item.routing()));
-  }
-
-  private static int computeShard(IndexState index, String id, @Nullable String routing) {
-    return DocumentRouting.computeShardNumber(index.metadata(), requireNonNullElse(routing, id));
-  }
-
   private Outcome classifyResult(WriteItem item, WriteResult result) {
-    boolean tombstone =
-        item.action() instanceof WriteItem.Delete && item.condition() instanceof WriteItem.Copied;
     return switch (result) {
+      case WriteResult.Success _ when result.equals(SKIPPED) && !isMatch(item) -> Outcome.IGNORED;
+      case WriteResult.Success _ when counting == CopyDecision.Counting.NONE -> Outcome.UNCOUNTED;
+      case WriteResult.Success _ when counting == CopyDecision.Counting.RETRACTION ->
+          Outcome.RETRACTED;
       case WriteResult.Success success ->
           switch (success.kind()) {
             case CREATED -> Outcome.CREATED;
-            case UPDATED -> tombstone ? Outcome.TOMBSTONE : Outcome.UPDATED;
+            case UPDATED -> Outcome.UPDATED;
             case DELETED -> Outcome.DELETED;
-            case NOT_FOUND -> Outcome.TOMBSTONE;
-            case NOOP -> tombstone ? Outcome.IGNORED : Outcome.NOOP;
+            case NOT_FOUND -> Outcome.UNCOUNTED;
+            case NOOP -> Outcome.NOOP;
           };
       case WriteResult.Failed(Failure cause) -> {
         ItemFailure failure = new ItemFailure(index.name(), item.id(), cause);
-        if (tombstone && failure.isConflict()) {
-          yield Outcome.IGNORED;
-        }
         if (firstFailure == null || (firstFailure.isConflict() && !failure.isConflict())) {
           firstFailure = failure;
         }

@@ -56,6 +56,31 @@ public record ScanRequest(
       List<Match> matches, @Nullable WriteFilter filter, SourceFilter sourceFilter)
       implements Selection {}
 
+  /**
+   * The tombstones and {@linkplain ScanResponse#isHeader headers} above {@code afterSeqNo}, in the
+   * order of their sequence numbers.
+   *
+   * @param startSeqNo the expired tombstones up to here are omitted, and each document that was
+   *     recreated later has a header
+   * @param includesMarkers whether each document with an external version has a header too
+   */
+  @TypeId(4)
+  @Since(4)
+  public record Versions(long afterSeqNo, long startSeqNo, boolean includesMarkers)
+      implements Selection {}
+
+  /**
+   * The documents or tombstones of {@code ids}, in their order. A document that does not match
+   * {@code filter} is returned as a header.
+   *
+   * @param maxBytes the response ends with the ID at which it reaches this size
+   */
+  @TypeId(5)
+  @Since(4)
+  public record Records(
+      List<String> ids, @Nullable WriteFilter filter, SourceFilter sourceFilter, int maxBytes)
+      implements Selection {}
+
   /** A version of a document that a search has found. */
   public record Match(String id, @Nullable String routing, long seqNo, long primaryTerm) {}
 }

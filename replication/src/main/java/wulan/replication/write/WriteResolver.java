@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,10 +35,15 @@ import wulan.replication.job.JobBatchResolver;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.TermHistory;
 import wulan.replication.store.StoreFailures;
+import wulan.replication.version.CopyDecision;
+import wulan.replication.version.DocumentVersions;
+import wulan.replication.version.ReplacedRecord;
+import wulan.replication.version.VersionPolicy;
 import wulan.runtime.Failure;
 import wulan.runtime.Limit;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.memory.MemoryPool;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.state.ClusterState;
@@ -103,6 +107,25 @@ public final class WriteResolver {
   public record BatchResult(
       List<Resolution> resolutions, boolean memoryExhausted, long indexingBytes) {}
 
+  /**
+   * An item and the record that it replaces.
+   *
+   * @param copiedVersions the versions that a reindex has decided on, or null for any other write
+   */
+  private record Target(
+      WriteItem item,
+      int itemIndex,
+      ReplacedRecord replaced,
+      @Nullable DocumentVersions copiedVersions) {
+    /** An update without a routing keeps that of its document. */
+    @Nullable String findRouting() {
+      StoredDocument live = replaced.findLive();
+      return item.routing() == null && live != null && item.action() instanceof WriteItem.Update
+          ? live.routing()
+          : item.routing();
+    }
+  }
+
   private interface RecordRead<T> {
     @Nullable T readRecord() throws IOException;
   }
@@ -121,6 +144,7 @@ public final class WriteResolver {
   private final ShardView shard;
   private final IndexMetadata index;
   private final long maxBytes;
+  private final ReplacedRecord.Times times;
 
   /** The size of the documents that this batch has updated, which its requests' size omits. */
   private final MemoryPool.Reservation rewrittenBytes;
@@ -151,6 +175,11 @@ public final class WriteResolver {
     this.terms = shard.terms().extendHistory(shard.primaryTerm(), nextSeqNo);
     this.nextSeqNo = nextSeqNo;
     this.maxBytes = maxBytes;
+    this.times =
+        new ReplacedRecord.Times(
+            shard.elapsedMillis(),
+            ShardClock.computeExpiryMillis(index, shard.elapsedMillis()),
+            ShardClock.computeDropMillis(index, shard.elapsedMillis()));
     this.rewrittenBytes = rewrittenBytes;
   }
 
@@ -204,7 +233,7 @@ public final class WriteResolver {
       for (int itemIndex = write.nextItemIndex;
           itemIndex < items.size() && (rejection != null || hasRoom());
           itemIndex++) {
-        WriteResult result = computeResult(items.get(itemIndex), itemIndex);
+        WriteResult result = computeResult(items.get(itemIndex), itemIndex, null);
         if (result != null) {
           results.add(result);
           countItemBytes(items.get(itemIndex));
@@ -254,8 +283,10 @@ public final class WriteResolver {
     }
 
     @Override
-    public @Nullable WriteResult resolveJobItem(WriteItem item, int itemIndex) throws IOException {
-      WriteResult result = hasRoom() ? computeResult(item, itemIndex) : null;
+    public @Nullable WriteResult resolveJobItem(
+        WriteItem item, int itemIndex, JobBatchResolver.@Nullable CopyPolicy policy)
+        throws IOException {
+      WriteResult result = hasRoom() ? computeResult(item, itemIndex, policy) : null;
       countItemBytes(item);
       return result;
     }
@@ -277,7 +308,9 @@ public final class WriteResolver {
     }
 
     /** Returns null if the item has to wait for memory. */
-    private @Nullable WriteResult computeResult(WriteItem item, int itemIndex) throws IOException {
+    private @Nullable WriteResult computeResult(
+        WriteItem item, int itemIndex, JobBatchResolver.@Nullable CopyPolicy policy)
+        throws IOException {
       WriteResult known = write.knownResults[itemIndex];
       if (known != null) {
         return rejection == null ? restoreSource(item, itemIndex, known) : known;
@@ -291,6 +324,9 @@ public final class WriteResolver {
       }
       WriteFilter filter = write.request.filter();
       try {
+        if (policy != null) {
+          return resolveCopy(item, itemIndex, policy);
+        }
         return filter == null
             ? resolveItem(item, itemIndex)
             : resolveFilteredItem(item, itemIndex, filter);
@@ -352,24 +388,54 @@ public final class WriteResolver {
           itemIndex);
     }
 
-    private @Nullable WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
-      Operation head =
-          item.action() instanceof WriteItem.Update
-              ? readLatest(item.id(), ValueSelector.NONE)
-              : null;
-      StoredDocument latest =
-          head != null && !head.isDelete()
-              ? StoredDocument.fromOperation(head, false)
-              : findComparedRecord(item);
-      StoredDocument live = latest == null || latest.deleted() ? null : latest;
+    private @Nullable WriteResult resolveCopy(
+        WriteItem item, int itemIndex, JobBatchResolver.CopyPolicy policy) throws IOException {
+      ReplacedRecord replaced = readReplacedRecord(item.id(), null);
+      return switch (policy.decideItem(replaced, () -> findReadableSource(item.id()))) {
+        case CopyDecision.Skip _ -> JobBatchResolver.SKIPPED;
+        case CopyDecision.Conflict(String reason) -> throw createConflict(item, reason);
+        case CopyDecision.Write copy ->
+            resolveAction(
+                new Target(
+                    new WriteItem(
+                        item.id(), copy.routing(), copy.action(), WriteItem.Condition.NONE),
+                    itemIndex,
+                    replaced,
+                    copy.versions()),
+                readUpdatedHead(item.id(), copy.action()));
+      };
+    }
 
+    private @Nullable WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
+      Operation head = readUpdatedHead(item.id(), item.action());
+      return resolveAction(
+          new Target(item, itemIndex, readReplacedRecord(item.id(), head), null), head);
+    }
+
+    /** Returns the latest operation without its large values if {@code action} is an update. */
+    private @Nullable Operation readUpdatedHead(String id, WriteItem.Action action)
+        throws IOException {
+      return action instanceof WriteItem.Update ? readLatest(id, ValueSelector.NONE) : null;
+    }
+
+    private ReplacedRecord readReplacedRecord(String id, @Nullable Operation head)
+        throws IOException {
+      return new ReplacedRecord(
+          head != null
+              ? StoredDocument.fromOperation(head, false)
+              : readUnlessExpired(id, () -> findRecord(id)),
+          nextSeqNo + entries.size(),
+          times);
+    }
+
+    private @Nullable WriteResult resolveAction(Target target, @Nullable Operation head)
+        throws IOException {
+      WriteItem item = target.item;
+      StoredDocument live = target.replaced.findLive();
       return switch (item.action()) {
         case WriteItem.Index(byte[] source) ->
             resolveWrite(
-                item,
-                itemIndex,
-                latest,
-                item.routing(),
+                target,
                 PartialSource.wrapWhole(source),
                 live != null && PartialSource.canHaveLargeValues(source)
                     ? findReusableHead(item.id(), source.length)
@@ -379,33 +445,16 @@ public final class WriteResolver {
             throw createConflict(
                 item, "document already exists (current version [" + live.version() + "])");
           }
-          yield resolveWrite(
-              item, itemIndex, latest, item.routing(), PartialSource.wrapWhole(source), null);
+          yield resolveWrite(target, PartialSource.wrapWhole(source), null);
         }
-        // The routing of an eviction belongs to another shard.
-        case WriteItem.Delete _
-            when live != null
-                && item.condition() instanceof WriteItem.Copied copied
-                && copied.mode() == WriteItem.CopyMode.EVICT ->
-            resolveWrite(item, itemIndex, latest, live.routing(), null, null);
-        case WriteItem.Delete _
-            when latest != null && DocumentVersions.addsOnlyMarker(item, latest, findJobSource()) ->
-            resolveWrite(item, itemIndex, latest, latest.routing(), null, null);
-        case WriteItem.Delete _ ->
-            resolveWrite(item, itemIndex, latest, item.routing(), null, null);
+        case WriteItem.Delete _ -> resolveWrite(target, null, null);
         case WriteItem.Update update when live != null ->
-            resolveUpdate(item, itemIndex, update, live, requireNonNull(head));
+            resolveUpdate(target, update, requireNonNull(head));
         case WriteItem.Update update when update.upsert() != null ->
-            resolveWrite(
-                item,
-                itemIndex,
-                latest,
-                item.routing(),
-                PartialSource.wrapWhole(update.upsert()),
-                null);
+            resolveWrite(target, PartialSource.wrapWhole(update.upsert()), null);
         case WriteItem.Update _ -> {
           if (item.condition() instanceof WriteItem.ExternalVersion) {
-            checkCondition(item, latest);
+            checkCondition(target);
           }
           throw createFailure(
               404, "document_missing_exception", "[" + item.id() + "]: document missing");
@@ -413,28 +462,12 @@ public final class WriteResolver {
       };
     }
 
-    /**
-     * Returns the latest record of the ID of {@code item}. A copy that changes nothing is not newer
-     * than that record's origin, or reindexes in both directions would raise {@code _version}
-     * without end.
-     */
-    private @Nullable StoredDocument findComparedRecord(WriteItem item) throws IOException {
-      StoredDocument latest = findLatest(item.id(), false);
-      StoredDocument advanced =
-          latest == null ? null : DocumentVersions.advanceOrigin(item, latest, findJobSource());
-      return advanced != null && repeatsContent(item, advanced) ? advanced : latest;
-    }
-
-    /** Returns false if the source of {@code latest} is unreadable, so that a copy replaces it. */
-    private boolean repeatsContent(WriteItem item, StoredDocument latest) throws IOException {
-      if (!(item.action() instanceof WriteItem.Index(byte[] source))) {
-        return item.action() instanceof WriteItem.Delete && latest.deleted();
-      }
+    private byte @Nullable [] findReadableSource(String id) throws IOException {
       try {
-        StoredDocument stored = findLatest(item.id(), true);
-        return stored != null && Arrays.equals(source, stored.source());
+        StoredDocument stored = findLatest(id, true);
+        return stored == null ? null : stored.source();
       } catch (CorruptRecordException | ReadFailedException | WulanException _) {
-        return false;
+        return null;
       }
     }
 
@@ -489,9 +522,9 @@ public final class WriteResolver {
 
     /** Reads only the large values that the update changes or returns, or that are indexed. */
     private @Nullable WriteResult resolveUpdate(
-        WriteItem item, int itemIndex, WriteItem.Update update, StoredDocument live, Operation head)
-        throws IOException {
-      checkCondition(item, live);
+        Target target, WriteItem.Update update, Operation head) throws IOException {
+      WriteItem item = target.item;
+      checkCondition(target);
       Operation base =
           head.isPatch()
               ? restoreValues(
@@ -527,8 +560,7 @@ public final class WriteResolver {
             merged.computeWholeLength(),
             DocumentSizes.MAX_SOURCE_BYTES);
       }
-      String routing = item.routing() != null ? item.routing() : live.routing();
-      return resolveWrite(item, itemIndex, live, routing, merged != null ? merged : source, head);
+      return resolveWrite(target, merged != null ? merged : source, head);
     }
 
     /** Returns {@code result}, or throws a 429 if the response has no room for its source. */
@@ -572,13 +604,10 @@ public final class WriteResolver {
      * except those that {@code item} returns, which a retry reads from the log.
      */
     private WriteResult resolveWrite(
-        WriteItem item,
-        int itemIndex,
-        @Nullable StoredDocument latest,
-        @Nullable String routing,
-        @Nullable PartialSource source,
-        @Nullable Operation previousHead)
+        Target target, @Nullable PartialSource source, @Nullable Operation previousHead)
         throws IOException {
+      WriteItem item = target.item;
+      int itemIndex = target.itemIndex;
       boolean validEdit =
           source != null
               && previousHead != null
@@ -589,27 +618,23 @@ public final class WriteResolver {
               ? null
               : documents.validateDocument(
                   patchedIndex, item.id(), source.json(), () -> findLiveSource(item.id()));
-      checkCondition(item, latest);
+      checkCondition(target);
       if (patch != null && write.mappingFailure != null) {
         unmappedIds.add(item.id());
         return new WriteResult.Failed(write.mappingFailure);
       }
 
       Operation operation =
-          new Operation(
-              shard.primaryTerm(),
-              nextSeqNo + entries.size(),
-              item.id(),
-              routing,
-              DocumentVersions.computeVersion(item, latest, findJobSource()),
-              source == null ? null : source.json(),
-              index.mapping().version(),
-              DocumentVersions.computeExternalVersion(item, latest, findJobSource()),
-              shard.elapsedMillis());
-      operation =
-          DocumentVersions.completeOperation(
-              operation, item, latest, write.jobId != 0, findJobSource());
-      boolean existed = latest != null && !latest.deleted();
+          computeVersions(target)
+              .createOperation(
+                  shard.primaryTerm(),
+                  target.replaced.seqNo(),
+                  item.id(),
+                  target.findRouting(),
+                  source == null ? null : source.json(),
+                  index.mapping().version(),
+                  shard.elapsedMillis());
+      boolean existed = target.replaced.findLive() != null;
       WriteResult result =
           reserveResponse(
               createSuccess(
@@ -636,17 +661,28 @@ public final class WriteResolver {
       return result;
     }
 
-    private @Nullable ShardId findJobSource() {
-      return write.request.items().getFirst().condition() instanceof WriteItem.AdvanceCursor advance
-          ? advance.source()
-          : null;
+    private DocumentVersions computeVersions(Target target) {
+      if (target.copiedVersions != null) {
+        return target.copiedVersions;
+      }
+      StoredDocument live = target.replaced.findLive();
+      DocumentVersions versions =
+          write.jobId != 0 && live != null && target.item.action() instanceof WriteItem.Update
+              ? VersionPolicy.computeRewrite(live)
+              : VersionPolicy.computeVersions(target.item, target.findRouting(), target.replaced);
+      return Feature.VERSION_STAMPS.isEnabled(shard.state().formatVersion())
+          ? versions
+          : versions.removeHistory();
     }
 
-    private void checkCondition(WriteItem item, @Nullable StoredDocument latest) {
+    private void checkCondition(Target target) {
       String conflict =
-          DocumentVersions.findConflict(item, latest, write.jobId != 0, findJobSource());
+          target.copiedVersions != null
+              ? null
+              : VersionPolicy.findConflict(
+                  target.item.condition(), target.findRouting(), target.replaced);
       if (conflict != null) {
-        throw createConflict(item, conflict);
+        throw createConflict(target.item, conflict);
       }
     }
 
@@ -675,7 +711,7 @@ public final class WriteResolver {
     }
 
     private boolean isExpired(long deleteMillis) {
-      return deleteMillis < ShardClock.computeExpiryMillis(index, shard.elapsedMillis());
+      return deleteMillis < times.expiryMillis();
     }
 
     /** Returns null if {@code read} fails on a corrupt tombstone of {@code id} that has expired. */

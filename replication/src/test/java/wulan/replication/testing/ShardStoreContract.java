@@ -19,7 +19,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.write.VersionHistory;
 import wulan.api.write.VersionMarker;
+import wulan.api.write.VersionStamp;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.ShardStore.OperationReader;
@@ -298,18 +300,41 @@ public abstract class ShardStoreContract {
     operation = seqNo % 3 == 1 ? operation.markExternalWrite() : operation;
     operation =
         seqNo % 5 < 2
-            ? operation.withMarker(
+            ? operation.withVersionDetails(
+                operation.externalWrite(),
                 new VersionMarker(
                     seqNo + 3,
                     seqNo % 2 == 0,
                     seqNo % 5 == 0
                         ? new VersionMarker.Origin(
                             new ShardId(INDEX.uuid(), 2), Long.MAX_VALUE - seqNo)
-                        : null))
+                        : null),
+                null)
             : operation;
+    operation =
+        operation.withVersionDetails(
+            operation.externalWrite(), operation.marker(), createHistory(seqNo));
     source.applyOperations(INDEX, List.of(operation));
     latestOperations.put(id, operation);
     return operation;
+  }
+
+  private static VersionHistory createHistory(long seqNo) {
+    VersionStamp stamp = new VersionStamp(Long.MAX_VALUE - seqNo, seqNo, 1);
+    return switch ((int) (seqNo % 4)) {
+      case 0 -> null;
+      case 1 -> new VersionHistory(seqNo, 0, seqNo, List.of(), null);
+      default ->
+          new VersionHistory(
+              0,
+              2,
+              0,
+              List.of(
+                  new VersionHistory.FormerRouting(null, VersionStamp.NONE, 0),
+                  new VersionHistory.FormerRouting("\u4e2d".repeat(300), stamp, seqNo)),
+              new VersionHistory.Copy(
+                  -seqNo, seqNo % 4 - 3, seqNo % 4 == 2, seqNo % 4 == 2 ? null : stamp));
+    };
   }
 
   private void writeToBoth(String id, String value) throws IOException {

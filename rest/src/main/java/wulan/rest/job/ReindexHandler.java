@@ -5,8 +5,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
+import wulan.api.write.CopyRules;
 import wulan.coordinator.search.SearchScope;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.query.QueryParser;
@@ -70,6 +72,7 @@ record ReindexHandler(JobService jobs) implements RestHandler {
     usedByName.put("op_type", copy.createOnly());
     usedByName.put("version_type", copy.versionType() != JobAction.VersionType.UNSET);
     usedByName.put("routing", !copy.routing().equals("keep"));
+    usedByName.put("deletes", copy.deletes() == CopyRules.Deletes.IGNORE);
     usedByName.put("require_alias", copy.requireAlias());
     usedByName.forEach(
         (name, used) -> {
@@ -110,7 +113,8 @@ record ReindexHandler(JobService jobs) implements RestHandler {
             dest.getChoice("op_type", "index", "create").equals("create"),
             parseVersionType(dest),
             dest.getString("routing", "keep"),
-            requireAlias);
+            requireAlias,
+            parseDeletes(dest));
     dest.checkFullyRead();
     if (!copy.routing().matches("(?s)keep|discard|=.+")) {
       throw WulanException.createValidationError(
@@ -123,6 +127,15 @@ record ReindexHandler(JobService jobs) implements RestHandler {
           "create operations only support internal versioning. use index instead");
     }
     return copy;
+  }
+
+  private static CopyRules.@Nullable Deletes parseDeletes(JsonOptions dest) {
+    if (dest.findNode("deletes") == null) {
+      return null;
+    }
+    return dest.getChoice("deletes", "apply", "ignore").equals("apply")
+        ? CopyRules.Deletes.APPLY
+        : CopyRules.Deletes.IGNORE;
   }
 
   private static JobAction.VersionType parseVersionType(JsonOptions dest) {

@@ -61,6 +61,11 @@ final class CredentialAuthorizer implements Authorizer {
   }
 
   @Override
+  public String findCredentialName() {
+    return name;
+  }
+
+  @Override
   public boolean isRevocable() {
     return true;
   }

@@ -22,6 +22,10 @@ public enum Feature {
   REQUEST_TIMES(4),
   /** A WAL that begins in an empty directory has an ID in each of its groups. */
   WAL_LOG_IDS(4),
+  /** Records have a version history, and new reindexes merge by it and follow moved documents. */
+  VERSION_STAMPS(4),
+  /** A new job stores its client's credential, and ends when that is deleted. */
+  JOB_CREDENTIALS(4),
   ;
 
   private final int firstVersion;

@@ -53,7 +53,7 @@ final class DocumentModel {
                   && live != null
                   && latest.seqNo() == seqNo
                   && latest.primaryTerm() == term;
-          case WriteItem.Copied _, WriteItem.AdvanceCursor _ ->
+          case WriteItem.Copied _, WriteItem.Merged _, WriteItem.AdvanceCursor _ ->
               throw new IllegalArgumentException("no client sends " + item);
           case WriteItem.ExternalVersion external ->
               externalVersion > previousExternal || (repeated && external.allowEqual());

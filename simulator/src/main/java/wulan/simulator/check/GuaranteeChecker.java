@@ -39,11 +39,18 @@ public final class GuaranteeChecker implements ClusterObserver {
   private final Map<ShardId, ShardHistory> histories = new TreeMap<>();
   private final Map<String, Operation> operationsByToken = new HashMap<>();
 
+  private boolean hasTokens = true;
+
   public GuaranteeChecker() {
     damage = new DamageTracker();
     disks = new DiskChecker(damage);
     states = new StateChecker(damage);
     staleReads = new StaleReadTracker();
+  }
+
+  /** Lets a test use routings that are not the unique tokens of its writes. */
+  public void allowRepeatedRoutings() {
+    hasTokens = false;
   }
 
   public ClusterState getLatestState() {
@@ -77,7 +84,8 @@ public final class GuaranteeChecker implements ClusterObserver {
         && getHistory(shardId).addOperation(operation)) {
       checkDurability(shardId, operation.seqNo());
       // The documents of jobs have no token, and their client checks them.
-      String token = JobRecordIds.isRecordId(operation.id()) ? null : operation.routing();
+      String token =
+          hasTokens && !JobRecordIds.isRecordId(operation.id()) ? operation.routing() : null;
       Operation earlier = token == null ? null : operationsByToken.put(token, operation);
       checkCondition(
           earlier == null,

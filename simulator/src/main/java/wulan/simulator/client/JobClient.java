@@ -155,7 +155,8 @@ public final class JobClient {
             true,
             JobAction.VersionType.UNSET,
             "keep",
-            false),
+            false,
+            null),
         FIXED_INDEX);
   }
 

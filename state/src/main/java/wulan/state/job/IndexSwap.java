@@ -2,6 +2,7 @@ package wulan.state.job;
 
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
+import wulan.runtime.WulanException;
 import wulan.runtime.codec.TypeId;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexBlock;
@@ -86,5 +87,25 @@ public record IndexSwap(long jobId, Phase phase, long version, long minPrimaryTe
           "a live reindex has replaced index [" + index.name() + "]", swap.version);
     }
     return null;
+  }
+
+  /**
+   * Throws a 409 if a swap would undo an explicit change of {@code subject} in {@code index}. A
+   * request can also have resolved an alias to the index just before the swap.
+   */
+  public static void checkDefinitionChange(IndexMetadata index, String subject) {
+    if (retainsTombstones(index)) {
+      throw new WulanException(
+          409,
+          "illegal_state_exception",
+          "cannot change %s of [%s], because a live reindex is replacing that index and would undo the change; cancel the job, or repeat the request once it has ended"
+              .formatted(subject, index.name()));
+    } else if (hasPhase(index, Phase.REPLACED) && IndexBlock.WRITE.isSet(index)) {
+      throw new WulanException(
+          409,
+          "illegal_state_exception",
+          "cannot change %s of [%s], because a live reindex has replaced that index; send the request to its alias, or remove its write block first"
+              .formatted(subject, index.name()));
+    }
   }
 }

@@ -2,11 +2,15 @@ package wulan.state.job;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.Since;
 import wulan.runtime.network.Message;
+import wulan.state.ClusterState;
+import wulan.state.Credential;
 
 /**
  * A long operation that survives the restart of any node. The masters know who runs it and whether
@@ -33,6 +37,7 @@ public record Job(
    * @param action OpenSearch's name for the kind of task
    * @param target the index expression to which a client needs write access to see the job
    * @param detached whether the client polls for the outcome instead of waiting for it
+   * @param credential of the client, or null if it cannot be deleted or the format version was 3
    */
   public record Header(
       long id,
@@ -43,7 +48,11 @@ public record Job(
       long startMillis,
       boolean detached,
       List<IndexUuid> writtenIndices,
-      @Nullable Swap swap) {}
+      @Nullable Swap swap,
+      @Since(4) @Nullable CredentialId credential) {}
+
+  /** The hash distinguishes a credential from a later one with the same name. */
+  public record CredentialId(String name, String secretHash) {}
 
   /** The alias that a live reindex moves from {@code source} to {@code destination}. */
   public record Swap(String alias, IndexUuid source, IndexUuid destination) {}
@@ -62,6 +71,19 @@ public record Job(
         + header.target().length()
         + (definition == null ? 0 : definition.getEncodedSize())
         + (outcome == null ? 0 : outcome.getEncodedSize());
+  }
+
+  /** Returns the 401 of a job whose credential {@code state} no longer has, or else null. */
+  public @Nullable Failure findRevocation(ClusterState state) {
+    CredentialId id = header.credential;
+    if (id == null) {
+      return null;
+    }
+    Credential credential = state.credentials().get(id.name);
+    return credential != null && credential.secretHash().equals(id.secretHash)
+        ? null
+        : new Failure(
+            401, "security_exception", "the job's credential [" + id.name + "] was deleted");
   }
 
   /** Returns the ID by which clients know the job. */

@@ -12,7 +12,6 @@ import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
-import wulan.api.write.VersionMarker;
 import wulan.engine.store.file.ByteSource;
 import wulan.engine.store.file.Compression;
 import wulan.engine.store.file.ReadableFile;
@@ -20,8 +19,6 @@ import wulan.engine.store.value.ValueReference;
 import wulan.engineapi.source.OmittedValue;
 import wulan.engineapi.source.ValueDigest;
 import wulan.engineapi.store.Operation;
-import wulan.runtime.IndexUuid;
-import wulan.runtime.ShardId;
 import wulan.runtime.disk.CorruptDataException;
 
 /**
@@ -57,6 +54,7 @@ public final class RecordFormat {
     return PREFIX_LENGTH
         + MAX_FIXED_HEADER_LENGTH
         + UnicodeUtil.maxUTF8Length(charCount)
+        + VersionTrailer.computeMaxHistoryLength(operation)
         + MAX_VALUE_ENTRY_LENGTH * record.getValues().size()
         + (head == null ? 0 : head.storedBytes().length);
   }
@@ -72,6 +70,7 @@ public final class RecordFormat {
             [MAX_FIXED_HEADER_LENGTH
                 + id.length
                 + routingBytes.length
+                + VersionTrailer.computeMaxHistoryLength(operation)
                 + MAX_VALUE_ENTRY_LENGTH * record.getValues().size()];
     ByteArrayDataOutput fields = new ByteArrayDataOutput(header);
     fields.writeZLong(operation.primaryTerm());
@@ -95,17 +94,7 @@ public final class RecordFormat {
         writeValue(fields, value, operation.seqNo());
       }
     }
-    VersionMarker marker = operation.marker();
-    if (marker != null) {
-      fields.writeVLong(marker.externalVersion());
-      fields.writeByte((byte) (marker.superseded() ? 1 : 0));
-      VersionMarker.Origin origin = marker.origin();
-      fields.writeVInt(origin == null ? 0 : origin.shardId().number() + 1);
-      if (origin != null) {
-        fields.writeLong(origin.shardId().index().value());
-        fields.writeVLong(origin.version());
-      }
-    }
+    VersionTrailer.writeTrailer(fields, operation);
     output.writeInt(fields.getPosition());
     output.writeInt(ReadableFile.computeChecksum(header, 0, fields.getPosition()));
     output.writeBytes(header, fields.getPosition());
@@ -141,10 +130,10 @@ public final class RecordFormat {
     for (int count = headLength == 0 ? 0 : fields.readVInt(); count > 0; count--) {
       values.add(readValue(fields, seqNo));
     }
-    VersionMarker marker =
+    VersionTrailer trailer =
         fields.getPosition() < PREFIX_LENGTH + readHeaderLength(bytes)
-            ? new VersionMarker(fields.readVLong(), fields.readByte() != 0, readOrigin(fields))
-            : null;
+            ? VersionTrailer.readTrailer(fields)
+            : VersionTrailer.EMPTY;
     Operation header =
         new Operation(
             primaryTerm,
@@ -159,7 +148,8 @@ public final class RecordFormat {
             elapsedMillis,
             List.of(),
             signedVersion < 0,
-            marker);
+            trailer.marker(),
+            trailer.history());
     if (headLength == 0) {
       return StoredRecord.createTombstone(header);
     }
@@ -239,14 +229,6 @@ public final class RecordFormat {
     String text = new String(bytes, fields.getPosition(), length, UTF_8);
     fields.skipBytes(length);
     return text;
-  }
-
-  private static VersionMarker.@Nullable Origin readOrigin(ByteArrayDataInput fields) {
-    int shardNumber = fields.readVInt() - 1;
-    return shardNumber < 0
-        ? null
-        : new VersionMarker.Origin(
-            new ShardId(new IndexUuid(fields.readLong()), shardNumber), fields.readVLong());
   }
 
   private static int readHeaderLength(byte[] bytes) {

@@ -1,28 +1,56 @@
 package wulan.jobs;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.VersionMarker;
 import wulan.api.write.WriteItem;
+import wulan.coordinator.document.DocumentCoordinator;
+import wulan.coordinator.document.JobWrite;
 import wulan.engineapi.store.Operation;
-import wulan.replication.protocol.ScanRequest;
+import wulan.state.index.DocumentRouting;
+import wulan.state.index.IndexMetadata;
 
 /**
- * Turns a document into the write that a job makes of it. This is the one place that decides what a
- * job does to a document.
+ * Turns the operations of a source shard into the writes of a reindex that was planned in format
+ * version 3. Delete it once a rolling upgrade starts from format version 4.
  */
-final class JobItems {
-  private JobItems() {}
-
-  /**
-   * Returns the write of a write by query. It names the version that the search saw; if the
-   * document has another by then, the primary evaluates the query on that one.
-   */
-  static WriteItem convertMatch(JobAction action, ScanRequest.Match match) {
-    return new WriteItem(
-        match.id(),
-        match.routing(),
-        action instanceof JobAction.Delete ? new WriteItem.Delete() : WriteItem.Update.REWRITE,
-        new WriteItem.IfSeqNo(match.seqNo(), match.primaryTerm()));
+record Format3CopyItems(
+    DocumentJob job,
+    JobMessages.RunBatch request,
+    IndexMetadata source,
+    IndexMetadata destination) {
+  /** Returns the writes of {@code operation}, whose position is {@code seqNo}, or its ID if -1. */
+  List<JobWrite.Item> createItems(Operation operation, long seqNo) {
+    boolean changed = operation.seqNo() > job.streams().get(request.streamIndex()).startSeqNo();
+    WriteItem item = convertOperation(job, operation, changed);
+    if (item == null) {
+      return List.of();
+    }
+    String routing = item.routing();
+    if (routing == null && destination.mapping().isRoutingRequired() && !operation.isDelete()) {
+      throw DocumentCoordinator.createRoutingMissing(destination, item.id());
+    }
+    int shardNumber =
+        DocumentRouting.computeShardNumber(destination, requireNonNullElse(routing, item.id()));
+    List<JobWrite.Item> items = new ArrayList<>(1);
+    items.add(new JobWrite.Item(shardNumber, seqNo, item));
+    // A later operation can have replaced a copied version whose routing leads to another shard.
+    boolean evicts =
+        changed
+            && (routing != null || request.evictsUnrouted())
+            && job.parameters().action() instanceof JobAction.Mirror
+            && (source.shardCount() != destination.shardCount()
+                || DocumentRouting.getRoutingShardCount(source)
+                    != DocumentRouting.getRoutingShardCount(destination));
+    for (int number = 0; evicts && number < destination.shardCount(); number++) {
+      if (number != shardNumber) {
+        items.add(new JobWrite.Item(number, seqNo, createEviction(operation)));
+      }
+    }
+    return items;
   }
 
   /**
@@ -31,7 +59,7 @@ final class JobItems {
    * @param replaces whether a live reindex writes a document with {@link
    *     WriteItem.CopyMode#REPLACE}
    */
-  static @Nullable WriteItem convertOperation(
+  private static @Nullable WriteItem convertOperation(
       DocumentJob job, Operation operation, boolean replaces) {
     byte[] source = operation.source();
     if (!(job.parameters().action() instanceof JobAction.Copy copy)) {
@@ -43,12 +71,7 @@ final class JobItems {
               operation,
               replaces && source != null ? WriteItem.CopyMode.REPLACE : WriteItem.CopyMode.MIRROR));
     }
-    String routing =
-        switch (copy.routing()) {
-          case "keep" -> operation.routing();
-          case "discard" -> null;
-          default -> copy.routing().substring(1);
-        };
+    String routing = copy.convertRouting(operation.routing());
     if (source != null) {
       WriteItem.Action action =
           copy.createOnly() ? new WriteItem.Create(source) : new WriteItem.Index(source);
@@ -76,7 +99,7 @@ final class JobItems {
   /**
    * Returns the delete of the copy that an earlier routing of the document put in another shard.
    */
-  static WriteItem createEviction(Operation operation) {
+  private static WriteItem createEviction(Operation operation) {
     return new WriteItem(
         operation.id(),
         operation.routing(),

@@ -1,4 +1,4 @@
-package wulan.replication.write;
+package wulan.replication.version;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,68 +11,27 @@ import wulan.engineapi.store.StoredDocument;
 import wulan.runtime.ShardId;
 
 /**
- * The rules for a document's two versions. Every write can raise {@code _version}, which never
- * falls. The external version belongs to the client's feed, and only a write that carries one
- * changes it. In each method, {@code latest} is the document or its tombstone, or null, and {@code
- * source} is the shard that the write's job reads, or null.
- *
- * <p>A {@link VersionMarker} changes neither version of its tombstone. Where nothing was deleted,
- * that tombstone has a {@code _version} of 0 and no external version.
+ * The version comparisons of {@link Format3CopyPolicy}. In each method, {@code latest} is the
+ * document or its tombstone, or null, and {@code source} is the shard that the job reads, or null.
  */
-public final class DocumentVersions {
-  private DocumentVersions() {}
+final class Format3CopyRules {
+  private Format3CopyRules() {}
 
-  /**
-   * Returns a tombstone with only the marker of {@code document}, which has an external version.
-   */
-  public static Operation createMarker(Operation document) {
-    return new Operation(
-            document.primaryTerm(),
-            document.seqNo(),
-            document.id(),
-            document.routing(),
-            0,
-            null,
-            document.mappingVersion(),
-            Operation.NO_EXTERNAL_VERSION,
-            document.elapsedMillis())
-        .withMarker(
-            new VersionMarker(
-                document.externalVersion(),
-                !StoredDocument.fromOperation(document, false).isExternalWrite()));
-  }
-
-  /**
-   * Returns why the write of {@code item} is a version conflict, or null if it is none. An item
-   * {@code fromJob} is an operator's copy, which may restore an event over later writes. No marker
-   * refuses it, because a concurrent reindex of other documents can have read a later version of
-   * this one.
-   */
+  /** Returns why the write of {@code item} is a version conflict, or null if it is none. */
   static @Nullable String findConflict(
-      WriteItem item, @Nullable StoredDocument latest, boolean fromJob, @Nullable ShardId source) {
+      WriteItem item, @Nullable StoredDocument latest, @Nullable ShardId source) {
     WriteItem.Condition condition = item.condition();
     if (source != null && replacesCopiedDelete(item, latest, source)) {
       return null;
     }
-    VersionMarker marker = findActiveMarker(latest);
     String conflict =
         switch (condition) {
-          case WriteItem.Unconditional _, WriteItem.AdvanceCursor _ -> null;
-          case WriteItem.IfSeqNo required -> findSeqNoConflict(required, latest);
           case WriteItem.ExternalVersion external
-              when !fromJob && undoesLaterWrite(external, latest) ->
-              "current version [%d] is higher than the one provided [%d]"
-                  .formatted(requireNonNull(latest).version(), external.version());
-          case WriteItem.ExternalVersion external
-              when !fromJob
-                  && marker != null
-                  && marker.isNewerThan(new VersionMarker(external.version(), false)) ->
-              describeExternalConflict(marker.externalVersion(), external);
-          case WriteItem.ExternalVersion external
-              when fromJob && precedesUnversionedWrites(external, latest) ->
+              when precedesUnversionedWrites(external, latest) ->
               describeExternalConflict(requireNonNull(latest).version(), external);
           case WriteItem.ExternalVersion external -> findExternalConflict(external, latest, source);
           case WriteItem.Copied copied -> findCopyConflict(item, copied, latest, source);
+          default -> null;
         };
     boolean overflows =
         latest != null
@@ -85,7 +44,7 @@ public final class DocumentVersions {
   }
 
   /** Returns the {@code _version} after a write that has no conflict. */
-  static long computeVersion(
+  private static long computeVersion(
       WriteItem item, @Nullable StoredDocument latest, @Nullable ShardId source) {
     WriteItem.Condition condition = item.condition();
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
@@ -122,7 +81,7 @@ public final class DocumentVersions {
   }
 
   /** Returns the external version after a write that has no conflict. */
-  static long computeExternalVersion(
+  private static long computeExternalVersion(
       WriteItem item, @Nullable StoredDocument latest, @Nullable ShardId source) {
     WriteItem.Condition condition = item.condition();
     if (condition instanceof WriteItem.Copied copied && copied.mode().isExact()) {
@@ -142,30 +101,26 @@ public final class DocumentVersions {
         latest.externalVersion(), findActiveMarker(latest));
   }
 
-  /**
-   * Returns {@code operation}, which has its two versions, with the components of format version 3.
-   */
-  static Operation completeOperation(
-      Operation operation,
-      WriteItem item,
-      @Nullable StoredDocument latest,
-      boolean fromJob,
-      @Nullable ShardId source) {
+  /** Returns the versions after a write that has no conflict. */
+  static DocumentVersions computeVersions(
+      WriteItem item, @Nullable StoredDocument latest, @Nullable ShardId source) {
+    long version = computeVersion(item, latest, source);
+    long externalVersion = computeExternalVersion(item, latest, source);
     boolean externalWrite =
         addsOnlyMarker(item, latest, source)
             ? latest != null && latest.externalWrite()
             : isExternalWrite(item.condition());
-    Operation completed =
-        externalWrite && operation.version() > operation.externalVersion()
-            ? operation.markExternalWrite()
-            : operation;
-    VersionMarker marker = fromJob ? computeMarker(operation, item, latest, source) : null;
-    return marker == null ? completed : completed.withMarker(marker);
+    return new DocumentVersions(
+        version,
+        externalVersion,
+        externalWrite && version > externalVersion,
+        computeMarker(externalVersion, item, latest, source),
+        null);
   }
 
-  /** Returns the marker of {@code operation}, which a job writes for {@code item}, or null. */
+  /** Returns the marker after the write of {@code item} with {@code externalVersion}, or null. */
   private static @Nullable VersionMarker computeMarker(
-      Operation operation,
+      long externalVersion,
       WriteItem item,
       @Nullable StoredDocument latest,
       @Nullable ShardId source) {
@@ -182,13 +137,12 @@ public final class DocumentVersions {
               ? null
               : VersionMarker.selectNewer(marker, copied.marker());
     }
-    if (!operation.isDelete()) {
-      marker = VersionMarker.removeOrigin(operation.externalVersion(), marker);
+    if (!(item.action() instanceof WriteItem.Delete)) {
+      marker = VersionMarker.removeOrigin(externalVersion, marker);
     }
     VersionMarker.Origin origin = computeOrigin(item, latest, source);
     if (origin != null) {
-      marker =
-          VersionMarker.selectNewer(marker, new VersionMarker(operation.externalVersion(), false));
+      marker = VersionMarker.selectNewer(marker, new VersionMarker(externalVersion, false));
     }
     return marker == null
         ? null
@@ -323,15 +277,6 @@ public final class DocumentVersions {
             new VersionMarker.Origin(requireNonNull(source), provided.documentVersion())));
   }
 
-  /** Returns whether {@code provided} repeats an event that an unversioned write has followed. */
-  private static boolean undoesLaterWrite(
-      WriteItem.ExternalVersion provided, @Nullable StoredDocument latest) {
-    return latest != null
-        && provided.allowEqual()
-        && provided.version() == latest.externalVersion()
-        && !latest.isExternalWrite();
-  }
-
   private static WriteItem.@Nullable ExternalVersion findExternalVersion(
       WriteItem.Condition condition) {
     return switch (condition) {
@@ -380,23 +325,6 @@ public final class DocumentVersions {
         source);
   }
 
-  private static @Nullable String findSeqNoConflict(
-      WriteItem.IfSeqNo required, @Nullable StoredDocument latest) {
-    String actual;
-    if (latest == null || latest.deleted()) {
-      actual = "but no document was found";
-    } else if (latest.seqNo() != required.seqNo()
-        || latest.primaryTerm() != required.primaryTerm()) {
-      actual =
-          "current document has seqNo [%d] and primary term [%d]"
-              .formatted(latest.seqNo(), latest.primaryTerm());
-    } else {
-      return null;
-    }
-    return "required seqNo [%d], primary term [%d]. %s"
-        .formatted(required.seqNo(), required.primaryTerm(), actual);
-  }
-
   private static @Nullable String findExternalConflict(
       WriteItem.ExternalVersion provided,
       @Nullable StoredDocument latest,
@@ -415,10 +343,7 @@ public final class DocumentVersions {
 
   private static String describeExternalConflict(
       long currentVersion, WriteItem.ExternalVersion provided) {
-    return "current version [%d] is higher %s the one provided [%d]"
-        .formatted(
-            currentVersion,
-            provided.allowEqual() && currentVersion > provided.version() ? "than" : "or equal to",
-            provided.version());
+    return VersionPolicy.describeConflict(
+        currentVersion, provided.version(), provided.allowEqual());
   }
 }

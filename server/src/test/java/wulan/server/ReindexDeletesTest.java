@@ -1,0 +1,161 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code dest.deletes}: a second reindex after the source has deleted a copied listing. */
+class ReindexDeletesTest {
+  private static TestCluster cluster;
+  private static int indexCount;
+
+  private String source;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void nameSource() {
+    source = "listings-" + ++indexCount;
+  }
+
+  @Test
+  void reportsADeleteAsAConflictByDefault() {
+    copyAndDelete(true, "");
+
+    assertThat(sendReindex(409, "", "", "").at("/failures/0/cause/reason").asText())
+        .contains("[dest.deletes]");
+    assertThat(sendReindex(200, "?conflicts=proceed", "", "").path("version_conflicts").asInt())
+        .isOne();
+
+    assertThat(listCopiedIds()).containsExactlyInAnyOrder("kept", "sold");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "true;\"\";,'deletes':'ignore'",
+        "false;\"\";\"\"",
+        "true;,'query':{'ids':{'values':['kept','sold']}};\"\""
+      })
+  void keepsADeletedListingWithoutAConflict(boolean versioned, String selection, String options) {
+    copyAndDelete(versioned, "");
+
+    assertThat(sendReindex(200, "", selection, options).path("version_conflicts").asInt()).isZero();
+
+    assertThat(listCopiedIds()).containsExactlyInAnyOrder("kept", "sold");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "true;\"\";\"\"",
+        "false;\"\";\"\"",
+        "true;\"\";,'version_type':'internal'",
+        "false;\"\";,'version_type':'external'",
+        "true;,'query':{'ids':{'values':['kept','sold']}};\"\""
+      })
+  void appliesADeleteOnRequest(boolean versioned, String selection, String options) {
+    copyAndDelete(versioned, options);
+
+    JsonNode response =
+        sendReindex(200, "?conflicts=proceed", selection, options + ",'deletes':'apply'");
+
+    assertThat(response.path("deleted").asInt()).isOne();
+    assertThat(listCopiedIds()).containsExactly("kept");
+  }
+
+  @Test
+  void keepsAnUnversionedListingThatAClientOfTheDestinationHasWritten() {
+    copyAndDelete(false, "");
+    cluster.sendExpecting(200, "PUT", "/" + source + "-copy/_doc/sold", "{}");
+
+    sendReindex(200, "", "", ",'deletes':'apply'");
+
+    assertThat(listCopiedIds()).containsExactlyInAnyOrder("kept", "sold");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removesTheCopyOfARoutingThatChangedInsideItsShard(boolean versioned) {
+    cluster.sendExpecting(
+        200, "PUT", "/" + source + "-copy", "{'settings':{'number_of_shards':2}}");
+    for (int shardNumber = 0; shardNumber < 2; shardNumber++) {
+      String routing = "&routing=" + LiveReindexTest.findRouting(shardNumber);
+      cluster.sendOk("PUT", createPath("moved", versioned, shardNumber + 1) + routing, "{}");
+
+      sendReindex(200, "", "", ",'deletes':'apply'");
+    }
+
+    assertThat(listCopiedIds()).containsExactly("moved");
+  }
+
+  @Test
+  void refusesContradictoryParameters() {
+    copyAndDelete(true, "");
+    String apply = ",'deletes':'apply'";
+    String body = "{'source':{'index':'%1$s%2$s'},'dest':{'index':'other','deletes':'%3$s'}%4$s}";
+
+    assertThat(sendReindex(400, "", "", ",'deletes':'yes'").toString()).contains("apply", "ignore");
+    assertThat(sendReindex(400, "?max_docs=1", "", apply).toString()).contains("[max_docs]");
+    assertThat(sendReindex(400, "", "", apply + ",'op_type':'create'").toString())
+        .contains("[op_type]");
+    assertThat(sendReindex(400, "", "", apply + ",'routing':'discard'").toString())
+        .contains("[dest.routing]");
+    String twoSources = body.formatted(source, "," + source + "-copy", "apply", "");
+    assertThat(cluster.sendExpecting(400, "POST", "/_reindex", twoSources).toString())
+        .contains("more than one source index");
+    String live = body.formatted(source, "", "ignore", ",'swap_alias':'alias'");
+    assertThat(cluster.sendExpecting(400, "POST", "/_reindex", live).toString())
+        .contains("[deletes]");
+    cluster.sendExpecting(404, "GET", "/other", null);
+  }
+
+  private void copyAndDelete(boolean versioned, String options) {
+    cluster.sendOk("PUT", createPath("kept", versioned, 1), "{}");
+    cluster.sendOk("PUT", createPath("sold", versioned, 1), "{}");
+    sendReindex(200, "", "", options);
+    cluster.sendOk("DELETE", createPath("sold", versioned, 2), null);
+  }
+
+  private String createPath(String id, boolean versioned, int version) {
+    return "/%s/_doc/%s?refresh%s"
+        .formatted(source, id, versioned ? "&version_type=external&version=" + version : "");
+  }
+
+  private JsonNode sendReindex(
+      int expectedStatus, String parameters, String selection, String options) {
+    return cluster.sendExpecting(
+        expectedStatus,
+        "POST",
+        "/_reindex" + parameters,
+        "{'source':{'index':'%1$s'%2$s},'dest':{'index':'%1$s-copy'%3$s}}"
+            .formatted(source, selection, options));
+  }
+
+  private List<String> listCopiedIds() {
+    return cluster.sendOk("GET", "/" + source + "-copy/_search", null).findValuesAsText("_id");
+  }
+}

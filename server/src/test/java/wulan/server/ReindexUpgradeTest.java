@@ -1,0 +1,77 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.server.formats.FixtureCluster;
+
+/**
+ * Reindexes across the finalization of an upgrade from release 0.3.0. That release has copied the
+ * listings {@code deleted}, {@code edited} and {@code later} from {@code earlier-source} to {@code
+ * earlier-copy}, where their {@code _version} is higher, each after a move and an edit without a
+ * version. It has then deleted the first and edited the second in the source, without a version.
+ */
+class ReindexUpgradeTest {
+  private static final String ROUTING = "?routing=b";
+  private static final String COPY =
+      "{'conflicts':'proceed','source':{'index':'earlier-source'},'dest':{'index':'earlier-copy'%s}}";
+
+  /** Returns one node whose cluster has format version 3. */
+  static TestCluster startUnfinalizedCluster(Path directory) throws IOException {
+    FixtureCluster.extractArchive(
+        Path.of("src/test/resources/data-directories/0.3.0-reindexed.zip"),
+        directory.resolve("node-0"));
+    TestCluster cluster = new TestCluster(directory, 1);
+    cluster.waitForGreen();
+    return cluster;
+  }
+
+  @Test
+  void mergesTheRecordsOfFormatVersion3(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = startUnfinalizedCluster(directory)) {
+      String body = COPY.formatted(",'version_type':'external','deletes':'apply'");
+      assertThat(cluster.sendExpecting(400, "POST", "/_reindex", body).toString())
+          .contains("[dest.deletes]", "finalize-upgrade");
+      cluster.sendOk("POST", "/_cluster/upgrade/_finalize", null);
+      cluster.sendOk("DELETE", "/earlier-source/_doc/later" + ROUTING, null);
+
+      JsonNode response = cluster.sendExpecting(200, "POST", "/_reindex", body);
+
+      assertThat(response.path("deleted").asInt()).isEqualTo(2);
+      JsonNode hits = cluster.sendOk("GET", "/earlier-copy/_search", null);
+      assertThat(hits.findValuesAsText("_id")).containsExactly("edited");
+      assertThat(hits.findValuesAsText("price")).containsExactly("1");
+      cluster.sendExpecting(
+          409, "PUT", "/earlier-copy/_doc/deleted?version_type=external&version=3", "{}");
+    }
+  }
+
+  @Test
+  void completesALiveReindexThatStartedBeforeTheFinalization(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster = startUnfinalizedCluster(directory)) {
+      cluster.sendExpecting(200, "PUT", "/cars-1", "{'aliases':{'cars':{}}}");
+      cluster.sendExpecting(200, "PUT", "/cars-2", "{'settings':{'number_of_shards':2}}");
+      String path = "/cars/_doc/%d?routing=%s";
+      for (int id = 0; id < 3; id++) {
+        cluster.sendOk("PUT", path.formatted(id, LiveReindexTest.findRouting(0)), "{}");
+      }
+      String task = LiveReindexTest.startPausedSwap(cluster, "cars");
+      cluster.sendOk("PUT", path.formatted(0, LiveReindexTest.findRouting(1)), "{}");
+      cluster.sendOk("POST", "/_cluster/upgrade/_finalize", null);
+      cluster.sendOk("PUT", path.formatted(1, LiveReindexTest.findRouting(1)), "{}");
+
+      cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+      JsonNode outcome =
+          cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion&timeout=90s", null);
+      assertThat(outcome.at("/response/alias_swapped").asBoolean()).isTrue();
+      assertThat(cluster.sendOk("GET", "/cars/_search", null).findValuesAsText("_id"))
+          .containsExactlyInAnyOrder("0", "1", "2");
+    }
+  }
+}

@@ -1,0 +1,290 @@
+package wulan.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import wulan.api.document.DocumentRead;
+import wulan.api.document.DocumentWrite;
+import wulan.api.document.RequestAuthorization;
+import wulan.api.document.SourceFilter;
+import wulan.api.document.WriteOptions;
+import wulan.api.job.JobCounts;
+import wulan.api.query.Query;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+import wulan.coordinator.document.ReadOutcome;
+import wulan.coordinator.search.SearchScope;
+import wulan.jobs.JobAction;
+import wulan.jobs.JobParameters;
+import wulan.jobs.JobService;
+import wulan.jobs.JobSummary;
+import wulan.runtime.Callback;
+import wulan.runtime.Failure;
+import wulan.runtime.Json;
+import wulan.runtime.Nanos;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.NodeProcess;
+import wulan.simulator.fault.MessageKinds;
+import wulan.state.ClusterState;
+import wulan.state.Credential;
+import wulan.state.MasterClient;
+import wulan.state.MasterRequest;
+import wulan.state.admin.PutCredentialRequest;
+import wulan.state.index.DocumentRouting;
+import wulan.state.job.Job;
+import wulan.state.settings.Settings;
+
+/** A reindex that is not live, while its documents move or its credential is deleted. */
+class ReindexScenarioTest {
+  private static final long TIMEOUT_NANOS = Nanos.ofSeconds(600);
+  private static final List<String> IDS = IntStream.range(0, 12).mapToObj(i -> "id" + i).toList();
+  private static final List<String> ROUTINGS = List.of("a", "b", "c", "d", "e", "f");
+  private static final RequestAuthorization SELLER =
+      new RequestAuthorization() {
+        @Override
+        public String findCredentialName() {
+          return "seller";
+        }
+      };
+
+  private CheckedCluster checked;
+  private Simulation simulation;
+  private RandomGenerator random;
+  private boolean versioned;
+  private long lastVersion;
+  private long moveEndNanos;
+  private int movingCount;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("wulan.reindex.seeds", 40));
+  }
+
+  /**
+   * Each move writes the new routing first, so every document exists throughout. The moves go on
+   * during both passes, and a third of the runs lose writes and results of batches.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void omitsNoDocumentThatKeepsMoving(long seed) {
+    startCluster(seed);
+    versioned = seed % 2 == 0;
+    if (seed % 3 == 0) {
+      simulation
+          .getNetwork()
+          .addFilter(
+              (_, _, message) ->
+                  !MessageKinds.computeKind(message).matches(".*(WriteRequest|BatchResult)")
+                      || random.nextInt(25) > 0);
+    }
+    Map<String, String> routingsById = writeDocuments();
+    Job job = startReindex(random.nextBoolean() ? 10 : 200, RequestAuthorization.IRREVOCABLE);
+    moveEndNanos = simulation.getNanos() + Nanos.ofSeconds(seed % 3 == 0 ? 200 : 5);
+    movingCount = IDS.size();
+    long maxPauseNanos = Nanos.ofMillis(seed % 3 == 0 ? 4000 : random.nextInt(20, 2000));
+    routingsById.forEach((id, routing) -> scheduleMove(id, routing, maxPauseNanos));
+
+    JobSummary summary = waitForOutcome(job);
+    moveEndNanos = 0;
+    simulation.runUntil(() -> movingCount == 0, TIMEOUT_NANOS);
+
+    assertThat(summary.abortCause()).isNull();
+    assertThat(summary.failures()).isEmpty();
+    // The source has both routings in the middle of a move.
+    IDS.forEach(id -> assertThat(countCopies(id)).as(id).isBetween(1L, 2L));
+    long copyCount = IDS.stream().mapToLong(this::countCopies).sum();
+    assertThat(summary.slices()).containsExactly(new JobCounts(copyCount, 0, 0, 0, 0, 0));
+    assertThat(copyCount).isLessThanOrEqualTo(IDS.size() + 2);
+  }
+
+  @Test
+  void deletionOfACredentialCancelsItsJobInTheSameStateVersion() {
+    startCluster(1);
+    writeDocuments();
+    submitRequest(new PutCredentialRequest(1, "seller", new Credential("first", List.of())));
+    Job job = startReindex(1, SELLER);
+    Job otherJob = startReindex(1e-6, RequestAuthorization.IRREVOCABLE, "other");
+    simulation.runFor(Nanos.ofSeconds(2));
+
+    sendRequest(
+        new PutCredentialRequest(2, "seller", null), Callback.createCallback(_ -> {}, _ -> {}));
+    simulation.runUntil(() -> getState().credentials().isEmpty(), TIMEOUT_NANOS);
+
+    assertThat(getState().jobs().findJob(job.getId()).cancelled()).isTrue();
+    assertThat(getState().jobs().findJob(otherJob.getId()).cancelled()).isFalse();
+    assertThat(waitForOutcome(job).abortCause().reason()).contains("[seller] was deleted");
+    assertThat(IDS).anyMatch(id -> countCopies(id) == 0);
+    assertThatThrownBy(() -> startReindex(1, SELLER)).hasMessageContaining("[seller] was deleted");
+  }
+
+  private void startCluster(long seed) {
+    simulation = new Simulation(seed);
+    random = simulation.getRandom();
+    checked = new CheckedCluster(simulation, ClusterShape.createShape(3, 1));
+    checked.checker.allowRepeatedRoutings();
+    checked.supervisor.superviseNodes();
+    checked.waitUntilGreen(_ -> true);
+    submitRequest(checked.admin.describeIndex("source", 3, 0, Settings.EMPTY));
+    submitRequest(checked.admin.describeIndex("copy", random.nextInt(1, 5), 0, Settings.EMPTY));
+    checked.waitUntilGreen(_ -> true);
+  }
+
+  private Map<String, String> writeDocuments() {
+    Map<String, String> routingsById = new TreeMap<>();
+    for (String id : IDS) {
+      String routing = checked.cluster.drawElement(ROUTINGS);
+      routingsById.put(id, routing);
+      simulation.<Boolean>awaitResult(
+          done -> sendWrite(id, routing, false, () -> done.onSuccess(true)), TIMEOUT_NANOS);
+    }
+    return routingsById;
+  }
+
+  private void scheduleMove(String id, String routing, long maxPauseNanos) {
+    if (simulation.getNanos() > moveEndNanos) {
+      movingCount--;
+      return;
+    }
+    String next = checked.cluster.drawElement(ROUTINGS);
+    Runnable repeat = () -> scheduleMove(id, next, maxPauseNanos);
+    boolean sharesShard = computeShard("source", routing) == computeShard("source", next);
+    simulation.scheduleEvent(
+        random.nextLong(maxPauseNanos),
+        () ->
+            sendWrite(
+                id,
+                next,
+                false,
+                sharesShard ? repeat : () -> sendWrite(id, routing, true, repeat)));
+  }
+
+  /** Repeats the write until it is acknowledged. */
+  private void sendWrite(String id, String routing, boolean deletes, Runnable onSuccess) {
+    DocumentWrite write =
+        new DocumentWrite(
+            "source",
+            id,
+            routing,
+            deletes
+                ? new WriteItem.Delete()
+                : new WriteItem.Index(Json.toBytes(Json.createObject())),
+            versioned
+                ? new WriteItem.ExternalVersion(++lastVersion, false)
+                : WriteItem.Condition.NONE,
+            false);
+    Runnable retry = () -> sendWrite(id, routing, deletes, onSuccess);
+    NodeProcess client = checked.cluster.findLeader();
+    client.executeTask(
+        () ->
+            client
+                .services()
+                .getDocumentCoordinator()
+                .writeDocuments(
+                    List.of(write),
+                    WriteOptions.DEFAULT,
+                    Callback.createCallback(
+                        outcomes ->
+                            (outcomes.getFirst().result() instanceof WriteResult.Failed(Failure _)
+                                    ? retry
+                                    : onSuccess)
+                                .run(),
+                        _ -> retry.run())));
+  }
+
+  private Job startReindex(double rate, RequestAuthorization authorization) {
+    return startReindex(rate, authorization, "copy");
+  }
+
+  private Job startReindex(double rate, RequestAuthorization authorization, String destination) {
+    JobParameters parameters =
+        new JobParameters(
+            new JobAction.Copy(
+                destination,
+                SourceFilter.ALL,
+                false,
+                JobAction.VersionType.UNSET,
+                "keep",
+                false,
+                null),
+            SearchScope.createScope(List.of("source")),
+            Query.MATCH_ALL,
+            List.of(),
+            random.nextInt(1, 4),
+            Long.MAX_VALUE,
+            1,
+            false,
+            false,
+            1,
+            Long.MAX_VALUE,
+            Nanos.ofSeconds(10));
+    return awaitResult(
+        done ->
+            checked
+                .cluster
+                .findLeader()
+                .services()
+                .getJobService()
+                .startJob(parameters, rate, true, authorization, done));
+  }
+
+  private JobSummary waitForOutcome(Job job) {
+    simulation.runUntil(
+        () -> getState().jobs().findJob(job.getId()).outcome() != null, TIMEOUT_NANOS);
+    return new JobService.JobStatus(getState().jobs().findJob(job.getId()), null).findSummary();
+  }
+
+  /** Returns how many shards of the copy have a live document {@code id}. */
+  private long countCopies(String id) {
+    Map<Integer, DocumentRead> readsByShard = new TreeMap<>();
+    for (String routing : ROUTINGS) {
+      readsByShard.put(computeShard("copy", routing), new DocumentRead("copy", id, routing, false));
+    }
+    List<ReadOutcome> outcomes =
+        awaitResult(
+            done ->
+                checked
+                    .cluster
+                    .findLeader()
+                    .services()
+                    .getDocumentCoordinator()
+                    .readDocuments(List.copyOf(readsByShard.values()), done));
+    return outcomes.stream().filter(outcome -> outcome.document() != null).count();
+  }
+
+  private int computeShard(String index, String routing) {
+    return DocumentRouting.computeShardNumber(getState().getIndex(index).metadata(), routing);
+  }
+
+  private void submitRequest(MasterRequest request) {
+    simulation.<ClusterState>awaitResult(done -> sendRequest(request, done), TIMEOUT_NANOS);
+  }
+
+  private void sendRequest(MasterRequest request, Callback<ClusterState> callback) {
+    NodeProcess client = checked.cluster.findLeader();
+    client.executeTask(
+        () ->
+            client
+                .getMasterClient()
+                .submitRequest(
+                    request, MasterClient.Completion.ACKNOWLEDGED, TIMEOUT_NANOS, callback));
+  }
+
+  private <T> T awaitResult(Consumer<Callback<T>> call) {
+    return simulation.awaitResult(
+        done -> checked.cluster.findLeader().executeTask(() -> call.accept(done)), TIMEOUT_NANOS);
+  }
+
+  private ClusterState getState() {
+    return checked.checker.getLatestState();
+  }
+}
