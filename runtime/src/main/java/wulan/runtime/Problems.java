@@ -35,9 +35,13 @@ public final class Problems {
     }
   }
 
+  public boolean isEmpty() {
+    return refusalsByReason.isEmpty();
+  }
+
   /** Throws the first refusal, with the reasons of the others appended to its own. */
   public void throwIfAny() {
-    if (refusalsByReason.isEmpty()) {
+    if (isEmpty()) {
       return;
     }
     WulanException first = refusalsByReason.values().iterator().next();

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.master.DeferredRequestException;
 import wulan.master.MasterContext;
+import wulan.runtime.Problems;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
 import wulan.state.index.IndexValidator;
@@ -39,6 +40,30 @@ final class IndexValidation {
       throw new DeferredRequestException(preparation);
     }
     validator.validateIndex(updated);
+  }
+
+  /**
+   * As {@link #validateChange} for a new {@code index}; a 400 also names the earlier {@code
+   * problems}.
+   */
+  static void validateNewIndex(IndexValidator validator, IndexMetadata index, Problems problems) {
+    if (problems.isEmpty()) {
+      validateChange(validator, null, index);
+      return;
+    }
+    // The request fails in any case, so the rest of the validation is its preparation.
+    throw new DeferredRequestException(
+        () -> {
+          problems.runCheck(
+              () ->
+                  DeferredRequestException.runWithPreparations(
+                      () -> {
+                        validateChange(validator, null, index);
+                        return index;
+                      }));
+          problems.throwIfAny();
+          return index;
+        });
   }
 
   private static Map<String, ?> selectAnalysis(IndexMetadata index) {

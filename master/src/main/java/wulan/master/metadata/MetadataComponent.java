@@ -149,8 +149,7 @@ public final class MetadataComponent implements MasterComponent {
             // Every node must know the version, and a rollback must remain possible.
             Math.min(state.getEncodingVersion(), IndexMetadata.LATEST_ANALYSIS_VERSION));
     problems.runCheck(() -> IndexSettings.checkRequiredCopyCount(metadata.settings()));
-    problems.runCheck(() -> IndexValidation.validateChange(validator, null, metadata));
-    problems.throwIfAny();
+    IndexValidation.validateNewIndex(validator, metadata, problems);
     return metadata;
   }
 
