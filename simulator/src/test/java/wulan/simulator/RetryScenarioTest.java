@@ -130,22 +130,23 @@ class RetryScenarioTest {
     assertThat(current.source()).isEqualTo(createSource(2, 0));
   }
 
-  /** Each import has ten times as many items as the request table, and four run at all times. */
+  /** Eight imports run at all times, each with 5 to 15 times as many items as the request table. */
   @Test
   void handOverDuringLargeImportsLeavesNoUnknownOutcome() {
     List<DocumentWrite> writes =
-        IntStream.range(0, 10 * REQUEST_TABLE_SIZE)
+        IntStream.range(0, 15 * REQUEST_TABLE_SIZE)
             .mapToObj(i -> createIndexWrite("item-" + i, 0, 500))
             .toList();
     List<List<WriteOutcome>> imports = new ArrayList<>();
     long firstTerm = getRouting().primaryTerm();
     relocatePrimary();
-    long deadlineNanos = simulation.getNanos() + Nanos.ofSeconds(30);
+    long deadlineNanos = simulation.getNanos() + Nanos.ofSeconds(5);
 
     while (getRouting().primaryTerm() == firstTerm) {
       assertThat(simulation.getNanos()).isLessThan(deadlineNanos);
-      if (imports.stream().filter(List::isEmpty).count() < 4) {
-        imports.add(sendWrites(getMaster(0), writes));
+      if (imports.stream().filter(List::isEmpty).count() < 8) {
+        int itemCount = (5 + imports.size() * 7 % 11) * REQUEST_TABLE_SIZE;
+        imports.add(sendWrites(getMaster(0), writes.subList(0, itemCount)));
       }
       simulation.runFor(Nanos.ofMillis(1));
     }

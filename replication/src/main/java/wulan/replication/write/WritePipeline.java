@@ -16,39 +16,29 @@ import wulan.replication.group.ReplicationGroup;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.ShardLog;
 import wulan.replication.log.TermHistory;
-import wulan.replication.protocol.ResolvedAliases;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteResponse;
-import wulan.replication.shard.DiskMonitor;
 import wulan.replication.store.StoreDriver;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryPool;
 import wulan.state.ClusterState;
-import wulan.state.index.IndexBlock;
 import wulan.state.index.IndexMetadata;
-import wulan.state.index.IndexState;
 import wulan.state.job.IndexSwap;
-import wulan.state.node.NodeInfo;
 import wulan.state.shard.ShardRouting;
 
 /**
- * Executes the writes of one primary. One batch of requests is resolved at a time, off the loop;
- * any number of resolved requests wait for the commit point. A request that reads more stored
- * documents than a batch can hold is executed in parts, between which other requests run. So is an
- * import, whose parts the node's {@link ImportWindow} schedules. Data loop only.
+ * Executes the writes of one primary. Each batch that the {@link WriteScheduler} starts is filtered
+ * for retries and refusals, resolved off the loop, and appended to the log. Any number of resolved
+ * requests then wait for the commit point. An import, or a request that reads more stored documents
+ * than a batch can hold, is executed in parts, between which other requests run. Data loop only.
  */
 public final class WritePipeline {
-  private static final long MAX_SHARED_TASK_BYTES = 16 << 10;
-
   /** The size of the items and the stored sources that a batch of small writes processes. */
   private static final long MAX_BATCH_BYTES = 4 << 20;
-
-  private static final long MEMORY_POLL_NANOS = Nanos.ofMillis(10);
 
   private final ReplicationContext context;
   private final ReplicationGroup group;
@@ -60,15 +50,9 @@ public final class WritePipeline {
   private final MappingUpdater mappingUpdater;
   private final WriteAcknowledger acknowledger;
   private final UnappliedOperations unapplied = new UnappliedOperations();
-  private final WriteQueue smallWrites;
-  private final WriteQueue imports;
-  private final ImportParts importParts;
+  private final WriteGuard guard;
+  private final WriteScheduler scheduler;
   private final Set<PendingWrite> unansweredWrites = new LinkedHashSet<>();
-  private boolean batchScheduled;
-  private boolean resolving;
-  private boolean awaitingCapacity;
-  private boolean paused;
-  private boolean completingRequests;
 
   public WritePipeline(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
     this.context = context;
@@ -76,10 +60,9 @@ public final class WritePipeline {
     this.log = group.log;
     this.store = store;
     this.clock = new ShardClock(context.scheduler.getNanos());
-    this.smallWrites =
-        new WriteQueue(log, WriteQueue.SMALL_WRITE_DELAY_FACTOR, context.scheduler.getNanos());
-    this.imports = new WriteQueue(log, 1, context.scheduler.getNanos());
-    this.importParts = new ImportParts(context, group, store, this::resolveNextBatch);
+    this.guard = new WriteGuard(context.clusterView, group, store);
+    this.scheduler =
+        new WriteScheduler(context, group, store, unapplied, guard, this::resolveBatch);
     this.admission = new WriteAdmission(context);
     this.retryFilter = new RetryFilter(group.shardId, log);
     this.mappingUpdater = new MappingUpdater(context, group.shardId.index());
@@ -94,19 +77,7 @@ public final class WritePipeline {
       return;
     }
     unansweredWrites.add(write);
-    write.arrivalNanos = context.scheduler.getNanos();
-    getQueue(write).addLast(write);
-    if (write.call.paced && write.call.queuedShardCount++ == 0) {
-      context.pacer.recordArrival();
-    }
-    if (!write.call.imported || store.applier.isRecentlySearched()) {
-      context.importWindow.recordInteractiveRequest();
-    }
-    if (isPaced(write)) {
-      scheduleNextBatch();
-    } else {
-      resolveNextBatch();
-    }
+    scheduler.addWrite(write);
   }
 
   /** Returns the latest operation on {@code id}, committed or not, unless the store has it. */
@@ -116,13 +87,12 @@ public final class WritePipeline {
 
   /** Stops or resumes the execution of queued writes. */
   public void setPaused(boolean newPaused) {
-    paused = newPaused;
-    resolveNextBatch();
+    scheduler.setPaused(newPaused);
   }
 
   /** Resumes the queued writes if the new state has ended {@link IndexSwap#holdsWrites}. */
   public void handleNewState() {
-    resolveNextBatch();
+    scheduler.startNextBatch();
   }
 
   /**
@@ -142,13 +112,13 @@ public final class WritePipeline {
         || log.getRequests().isNearEviction(write.firstSeqNo, context.scheduler.getNanos());
   }
 
-  /** While set, a request runs all of its parts before the next one starts. */
+  /** See {@link WriteScheduler#setCompletingRequests}. */
   public void setCompletingRequests(boolean newCompletingRequests) {
-    completingRequests = newCompletingRequests;
+    scheduler.setCompletingRequests(newCompletingRequests);
   }
 
   public boolean isDrained() {
-    return !resolving && log.getCommitPoint() == log.getLastSeqNo();
+    return !scheduler.isBatchRunning() && log.getCommitPoint() == log.getLastSeqNo();
   }
 
   /**
@@ -171,79 +141,11 @@ public final class WritePipeline {
 
   /** Refuses the queued writes whose deadline is at or before {@code nowNanos}. */
   public void refuseExpired(long nowNanos, String reason) {
-    context.importWindow.releaseExpiredParts();
-    for (WriteQueue queue : List.of(smallWrites, imports)) {
-      queue
-          .removeMatching(write -> write.call.deadlineNanos <= nowNanos)
-          .forEach(write -> refuseAsNotPrimary(write, reason));
-    }
-  }
-
-  private WriteQueue getQueue(PendingWrite write) {
-    return write.call.imported ? imports : smallWrites;
-  }
-
-  private boolean isIdle() {
-    return smallWrites.isEmpty() && imports.isEmpty();
-  }
-
-  private boolean hasCapacity() {
-    long backlogBytes = log.getCachedBytes();
-    return group.isActive()
-        && (backlogBytes == 0
-            || (backlogBytes < context.options.maxBacklogBytes() / 4 && !context.isBacklogFull()))
-        && !unapplied.isIndexingCostAtLimit()
-        && !group.hasCongestedReplica();
-  }
-
-  private void scheduleNextBatch() {
-    if (!batchScheduled) {
-      batchScheduled = true;
-      context.pacer.scheduleTask(
-          () -> {
-            batchScheduled = false;
-            resolveNextBatch();
-          });
-    }
-  }
-
-  /** An import goes first if it has a part, because the window already limits its share. */
-  private void resolveNextBatch() {
-    if (resolving) {
-      return;
-    }
-    ImportWindow.Part part = importParts.takePart();
-    boolean runnable = !awaitingCapacity && !paused && !isHeld() && !isIdle() && !group.isClosed();
-    if (runnable && !hasCapacity()) {
-      runnable = false;
-      awaitCapacity();
-    }
-    if (part != null && runnable && !imports.isEmpty()) {
-      resolveBatch(imports, part);
-    } else {
-      if (runnable && areSmallWritesDue()) {
-        resolveBatch(smallWrites, null);
-      }
-      if (part != null) {
-        part.releasePart();
-      } else if (runnable && !imports.isEmpty()) {
-        importParts.requestPart();
-      }
-    }
-  }
-
-  private boolean areSmallWritesDue() {
-    return !smallWrites.isEmpty()
-        && (!batchScheduled || !isPaced(smallWrites.getFirst()) || !isPaced(smallWrites.getLast()));
-  }
-
-  private static boolean isPaced(PendingWrite write) {
-    return write.call.paced && write.bytes <= MAX_SHARED_TASK_BYTES;
+    scheduler.removeExpired(nowNanos, write -> refuseAsNotPrimary(write, reason));
   }
 
   /** {@code part} is null for small writes. */
   private void resolveBatch(WriteQueue queue, ImportWindow.@Nullable Part part) {
-    resolving = true;
     shedLoad(queue);
     List<PendingWrite> batch =
         takeBatch(queue, part == null ? ShardLog.BATCH_BYTES : part.maxBytes);
@@ -272,7 +174,7 @@ public final class WritePipeline {
     store.runTask(
         part != null
             ? context.importExecutor
-            : bytes <= MAX_SHARED_TASK_BYTES && !filtered
+            : bytes <= WriteScheduler.MAX_SMALL_BATCH_BYTES && !filtered
                 ? context.batchingExecutor
                 : context.writeExecutor,
         shardStore ->
@@ -299,14 +201,14 @@ public final class WritePipeline {
               long appendedBytes = log.getAppendedBytes();
               finishBatch(batch, result, index.mapping().version(), part != null);
               if (part != null) {
-                importParts.holdUntilIndexed(part, log.getAppendedBytes() - appendedBytes);
+                scheduler.holdPartUntilIndexed(part, log.getAppendedBytes() - appendedBytes);
               }
               if (result.indexingBytes() > 0 && store.getAppliedSeqNo() < log.getLastSeqNo()) {
                 unapplied.addIndexingCost(log.getLastSeqNo(), result.indexingBytes());
               }
               group.addIndexingCost(result.indexingBytes());
               holdUntilApplied(rewrittenBytes);
-              continueAfterBatch(result.memoryExhausted());
+              scheduler.completeBatch(result.memoryExhausted());
             },
             failure -> {
               rewrittenBytes.close();
@@ -314,7 +216,7 @@ public final class WritePipeline {
                 part.releasePart();
               }
               refuseBatch(batch, failure.getFailure());
-              continueAfterBatch(false);
+              scheduler.completeBatch(false);
             }));
   }
 
@@ -345,39 +247,15 @@ public final class WritePipeline {
     }
   }
 
-  /** Any shard of the node can release update memory, so a shortage is polled. */
-  private void continueAfterBatch(boolean memoryExhausted) {
-    resolving = false;
-    if (memoryExhausted) {
-      awaitingCapacity = true;
-      context.scheduler.scheduleTask(MEMORY_POLL_NANOS, this::resumeWithCapacity);
-    }
-    resolveNextBatch();
-  }
-
-  private void awaitCapacity() {
-    awaitingCapacity = true;
-    store.requestApply(log.getLastSeqNo());
-    group.awaitCondition(
-        () -> isIdle() || hasCapacity(),
-        Long.MAX_VALUE,
-        // A failure means that the term has ended, which refuses the queue.
-        Callback.createCallback(_ -> resumeWithCapacity(), _ -> {}));
-  }
-
-  private void resumeWithCapacity() {
-    awaitingCapacity = false;
-    resolveNextBatch();
-  }
-
   /**
-   * Two attempts of one request are never in one batch, so the second finds the first's entries.
+   * Removes about {@code maxBytes} of executable writes from {@code queue}, and answers the others
+   * that it passes. Two attempts of one request are never in one batch, so the second finds the
+   * first's entries in the log.
    */
   private List<PendingWrite> takeBatch(WriteQueue queue, long maxBytes) {
     List<PendingWrite> batch = new ArrayList<>();
     Set<Long> requestIds = new HashSet<>();
     long nowNanos = context.scheduler.getNanos();
-    Failure block = findWriteBlock();
     long bytes = 0;
     while (!queue.isEmpty()
         && bytes < maxBytes
@@ -388,13 +266,11 @@ public final class WritePipeline {
         continue;
       }
       WriteResponse.Outcome outcome = retryFilter.filterAttempt(write);
-      Failure targetRefusal = findTargetRefusal(write);
+      Failure refusal = guard.findRefusal(write);
       if (outcome != null) {
         completeWrite(write, outcome);
-      } else if (targetRefusal != null) {
-        failRemainingItems(write, targetRefusal);
-      } else if (block != null) {
-        failRemainingItems(write, block);
+      } else if (refusal != null) {
+        failRemainingItems(write, refusal);
       } else if (write.call.deadlineNanos <= nowNanos) {
         refuseAsNotPrimary(write, "timed out in the write queue");
       } else if (!acknowledger.hasRequiredCopies(write)) {
@@ -405,49 +281,6 @@ public final class WritePipeline {
       }
     }
     return batch;
-  }
-
-  /** Returns why this index is not a target of {@code write} in the current state, or null. */
-  private @Nullable Failure findTargetRefusal(PendingWrite write) {
-    ResolvedAliases aliases = write.request.aliases();
-    Failure change =
-        aliases == null
-            ? null
-            : aliases.findChange(context.clusterView.getState(), group.shardId.index());
-    return change != null ? change : IndexSwap.findWriteRefusal(getLatestIndex(), write.jobId);
-  }
-
-  private boolean mayAppend(List<PendingWrite> batch) {
-    for (PendingWrite write : batch) {
-      if (findTargetRefusal(write) != null) {
-        return false;
-      }
-    }
-    return findWriteBlock() == null && !isHeld();
-  }
-
-  /** Returns whether the swap of a live reindex makes writes wait. */
-  private boolean isHeld() {
-    return IndexSwap.holdsWrites(getLatestIndex());
-  }
-
-  private IndexMetadata getLatestIndex() {
-    IndexState index = context.clusterView.getState().getIndex(group.shardId.index());
-    return index == null ? store.getIndex() : index.metadata();
-  }
-
-  private @Nullable Failure findWriteBlock() {
-    ClusterState state = context.clusterView.getState();
-    IndexState index = state.getIndex(group.shardId.index());
-    if (index == null) {
-      return null;
-    }
-    Failure block = IndexBlock.findWriteBlock(index.metadata());
-    NodeId fullNodeId = block == null ? group.findFullNode() : null;
-    NodeInfo fullNode = fullNodeId == null ? null : state.getNode(fullNodeId);
-    return fullNode == null
-        ? block
-        : DiskMonitor.createWriteRefusal(index.metadata().name(), fullNode.name());
   }
 
   /** The items that this attempt or an earlier one has executed keep their results. */
@@ -484,11 +317,8 @@ public final class WritePipeline {
       return;
     }
     List<WriteResolver.Resolution> resolutions =
-        mayAppend(batch) ? result.resolutions() : List.of();
-    batch
-        .subList(resolutions.size(), batch.size())
-        .reversed()
-        .forEach(write -> getQueue(write).addFirst(write));
+        guard.permitsBatch(batch) ? result.resolutions() : List.of();
+    batch.subList(resolutions.size(), batch.size()).reversed().forEach(scheduler::returnWrite);
     List<LogEntry> entries = new ArrayList<>();
     for (int i = 0; i < resolutions.size(); i++) {
       if (resolutions.get(i) instanceof WriteResolver.Resolved resolved) {
@@ -512,10 +342,8 @@ public final class WritePipeline {
             WulanException.createRejection(
                     "the request's [timeout] ended before this item was executed; send it again")
                 .getFailure());
-      } else if (completingRequests) {
-        getQueue(write).addFirst(write);
       } else {
-        getQueue(write).addLast(write);
+        scheduler.continueWrite(write);
       }
     }
   }
@@ -527,8 +355,8 @@ public final class WritePipeline {
           if (group.isClosed()) {
             refuseAsNotPrimary(write, "the term has ended on this node");
           } else {
-            getQueue(write).addFirst(write);
-            resolveNextBatch();
+            scheduler.returnWrite(write);
+            scheduler.startNextBatch();
           }
         };
     mappingUpdater.updateMapping(
@@ -566,9 +394,7 @@ public final class WritePipeline {
   private void completeWrite(PendingWrite write, WriteResponse.Outcome outcome) {
     unansweredWrites.remove(write);
     admission.releaseBytes(write, write.bytes);
-    if (write.call.paced && --write.call.queuedShardCount == 0) {
-      context.pacer.recordCompletion();
-    }
+    scheduler.recordAnswer(write);
     write.completeWrite(outcome);
   }
 }
