@@ -41,6 +41,8 @@ export function createLargeCluster() {
         phase: "copying_files",
         copiedBytes,
         totalBytes: 25 * 2 ** 30,
+        copiedOperations: 0,
+        totalOperations: 0,
         elapsedMillis: 60_000,
       });
       return "SI";
@@ -54,6 +56,8 @@ export function createLargeCluster() {
     term: 7,
     version: VERSION,
     health: "yellow",
+    warnings: [],
+    unreachableCount: 0,
     activeCount: 24_000 - recoveries.length - unassignedCount,
     recoveringCount: recoveries.length,
     unassignedCount,

@@ -1,65 +1,18 @@
 // Drives /_ui in headless Chromium. Screenshots go to target/screenshots.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { after, afterEach, beforeEach, test } from "node:test";
-import { chromium } from "playwright-core";
+import { after, test } from "node:test";
+import { page, waitForText } from "./browser.js";
 import { CLUSTER_URL, createClient } from "./cluster.js";
 import { createLargeCluster } from "./large-cluster.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
 const client = createClient();
-const browser = await chromium.launch({
-  executablePath:
-    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-  args: [
-    "--disable-gpu",
-    "--disable-quic",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-  ],
-});
-
-/** @type {import("playwright-core").Page} */
-let page;
-/** @type {string[]} Script errors, policy violations and requests to other origins. */
-let problems;
-
-beforeEach(async () => {
-  page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
-  page.setDefaultTimeout(60_000);
-  problems = [];
-  page.on("pageerror", (error) => problems.push(error.message));
-  page.on(
-    "console",
-    (message) =>
-      /Content Security Policy|Trusted/.test(message.text()) && problems.push(message.text()),
-  );
-  page.on(
-    "request",
-    (request) => request.url().startsWith(`${CLUSTER_URL}/`) || problems.push(request.url()),
-  );
-});
-
-afterEach(async () => {
-  await page.close();
-  assert.deepEqual(problems, []);
-});
 
 after(async () => {
-  await browser.close();
   await client.indices.delete({ index: "status-*" });
   await client.close();
 });
-
-/**
- * @param {string} selector
- * @param {string | RegExp} text
- */
-function waitForText(selector, text) {
-  return page.locator(selector).filter({ hasText: text }).first().waitFor();
-}
 
 /** @param {ReturnType<typeof createLargeCluster>} cluster */
 async function openSyntheticCluster({ status, shardMap }) {
@@ -69,7 +22,7 @@ async function openSyntheticCluster({ status, shardMap }) {
     route.fulfill({ json: { allocate_explanation: `waiting for node [${shardMap.nodes[137]}]` } }),
   );
   await page.goto(`${CLUSTER_URL}/_ui`);
-  await waitForText("#shard-summary", "copies: 24,000");
+  await waitForText("#shard-summary", "copies:");
 }
 
 test("shows the master, the nodes and why a replica is unassigned", async () => {
@@ -106,6 +59,7 @@ test("plots the latency of searches and writes", async () => {
 
 test("draws 24,000 copies of 400 nodes, and identifies the shard under the pointer", async () => {
   await openSyntheticCluster(createLargeCluster());
+  await waitForText("#shard-summary", "copies: 24,000");
   await waitForText("#node-summary", "401 current, 1 lagging, 1 offline");
   await waitForText("#masters .node", "3 behind");
   await waitForText("#recoveries tr", /20% of 25.0 GB.*4 min 0 s/);
@@ -193,4 +147,118 @@ test("marks the data as stale while the node does not respond", async () => {
   await waitForText("#error", "stale");
   await page.unroute("**/_ui/status");
   await page.locator("#error").waitFor({ state: "hidden" });
+});
+
+test("counts the failed items of bulk requests to a blocked index", async () => {
+  await client.indices.create({
+    index: "status-blocked",
+    body: { settings: { "index.blocks.write": true } },
+  });
+  await page.goto(`${CLUSTER_URL}/_ui`);
+  let shown = false;
+  const waiting = waitForText("#write-figures", /\d+ failures\/s/).finally(() => (shown = true));
+  while (!shown) {
+    const { body } = await client.bulk({ index: "status-blocked", body: [{ index: {} }, {}] });
+    assert.equal(body.items[0].index.status, 403);
+  }
+  await waiting;
+});
+
+test("filters the indices in any letter case, by a wildcard and by an alias", async () => {
+  await client.indices.create({ index: "status-boats-2", body: { aliases: { "Sea-Craft": {} } } });
+  await page.goto(`${CLUSTER_URL}/_ui`);
+  for (const filter of ["BOATS", "status-b*-2", "sea-craft", "absent, *craft"]) {
+    await page.locator("#index-filter").fill("boats*");
+    await waitForText("#shard-summary", "indices: 0,");
+    await page.locator("#index-filter").fill(filter);
+    await waitForText("#shard-summary", "indices: 1,");
+  }
+});
+
+test("shows the whole description of a shard in a narrow window", async () => {
+  await openSyntheticCluster(createLargeCluster());
+  for (const width of [400, 600, 960, 1024]) {
+    await page.setViewportSize({ width, height: 900 });
+    await page.locator("#shard-map").hover({ position: { x: 142, y: 4 } });
+    await waitForText("#shard-detail", "on data-200");
+    const textRight = await page.locator("#shard-detail").evaluate((element) => {
+      const range = element.ownerDocument.createRange();
+      range.selectNodeContents(element);
+      return range.getBoundingClientRect().right;
+    });
+    assert.ok(textRight <= width - 20, `the text ends at ${textRight} of ${width} px`);
+  }
+});
+
+for (const shardCount of [1, 100]) {
+  test(`gives distinct labels to long names of indices with ${shardCount} shards`, async () => {
+    const cluster = createLargeCluster();
+    const names = ["bali-cars", "java-cars", "java-cats"].map(
+      (middle) => `marketplace-listings-production-${middle}-second-generation-2027`,
+    );
+    cluster.shardMap.indices = names.map((name) => ({
+      name,
+      states: Array(shardCount).fill("S"),
+      nodes: Array(shardCount).fill([0]),
+    }));
+    await page.addInitScript(() => {
+      const { fillText } = globalThis.CanvasRenderingContext2D.prototype;
+      globalThis.CanvasRenderingContext2D.prototype.fillText = function (text, x, y) {
+        this.canvas.setAttribute(`data-label-${y}`, text);
+        fillText.call(this, text, x, y);
+      };
+    });
+    await openSyntheticCluster(cluster);
+
+    const labels = await page
+      .locator("#shard-map")
+      .evaluate((canvas) => Object.values(canvas.dataset));
+    assert.equal(new Set(labels).size, names.length, labels.join());
+    if (shardCount === 1) assert.deepEqual(labels, names);
+  });
+}
+
+test("ends the selection of a node that is forgotten", async () => {
+  const cluster = createLargeCluster();
+  await openSyntheticCluster(cluster);
+  const readPixels = () =>
+    page
+      .locator("#shard-map")
+      .evaluate((canvas) => /** @type {HTMLCanvasElement} */ (canvas).toDataURL());
+  const normalPixels = await readPixels();
+  await page.locator('#masters [data-node="data-137"]').click();
+  assert.ok((await readPixels()) !== normalPixels, "the selection dims the map");
+
+  cluster.status.nodes = cluster.status.nodes.filter((node) => node.online);
+
+  await waitForText("#node-summary", "1 lagging. Select");
+  assert.ok((await readPixels()) === normalPixels, "the map is no longer dimmed");
+});
+
+test("explains a shard beside the map, which the keyboard can reach", async () => {
+  const cluster = createLargeCluster();
+  cluster.shardMap.indices[58].states[1] = "UU";
+  await openSyntheticCluster(cluster);
+  await page.setViewportSize({ width: 1440, height: 500 });
+  await page.locator("#index-filter").focus();
+
+  for (const key of ["Tab", ...Array(59).fill("ArrowDown"), "ArrowRight", "Enter"]) {
+    await page.keyboard.press(key);
+  }
+
+  await waitForText("#shard-detail", "listings-058[1]: primary unassigned");
+  await waitForText("#shard-explanation", "listings-058[1] primary: waiting for node");
+  const box = await page.locator("#shard-explanation").boundingBox();
+  assert.ok(box && box.y >= 0 && box.y + box.height <= 500, JSON.stringify(box));
+});
+
+test("keeps a text selection across polls", async () => {
+  const cluster = createLargeCluster();
+  await openSyntheticCluster(cluster);
+  await page.locator("#summary dd").first().selectText();
+
+  cluster.status.term++;
+
+  await waitForText("#summary", `Term${cluster.status.term}`);
+  assert.equal(await page.evaluate("getSelection().toString().trim()"), "master-1");
 });

@@ -183,6 +183,13 @@ public final class NodeServices {
               replication::recordSearchLatency);
       cluster.startService(replication.getLogId(), replication::createNodeReport);
     }
+    new ProblemReporter(
+            runtime.getIdentity(),
+            view,
+            masterClient,
+            () -> cluster.getStats().voterWaitReason() != null,
+            replication == null ? List::of : replication::listDamagedShards)
+        .startReporting(runtime.getLane(Lane.Kind.DATA).scheduler());
     documents = new DocumentCoordinator(runtime, view, masterClient, dependencies.maxInFlightBytes);
     adminClient =
         new DrainingMasterClient(

@@ -1,5 +1,7 @@
 package wulan.replication;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.io.IOException;
 import wulan.engineapi.document.DocumentProcessor;
 import wulan.engineapi.document.FilterCompiler;
@@ -78,6 +80,19 @@ public final class ReplicationService {
   public long getDurableSeqNo(ShardId shardId) {
     LocalCopy copy = copies.findCopy(shardId);
     return copy == null ? -1 : copy.log.getDurableSeqNo();
+  }
+
+  /** Returns the shards whose open store has a lost or corrupt document. Data loop only. */
+  public List<ShardId> listDamagedShards() {
+    List<ShardId> shardIds = new ArrayList<>();
+    for (LocalCopy copy : copies.listCopies()) {
+      StoreDriver store = copy.getStore();
+      if (store != null && store.losses.hasDamagedDocuments()) {
+        shardIds.add(copy.shardId);
+      }
+    }
+    shardIds.sort(null);
+    return shardIds;
   }
 
   public BackupAccess getBackupAccess() {

@@ -112,10 +112,17 @@ final class NodeAssembly implements Closeable {
                 IndexSearcher.setMaxClauseCount(Limit.CLAUSE_COUNT.getCount());
               }
             });
-    registerRoutes(runtime, options, schemas);
+    AdminContext adminContext =
+        new AdminContext(
+            runtime,
+            clusterService.getClusterView(),
+            services.getAdminClient(),
+            clusterService::getStats);
+    registerRoutes(runtime, options, schemas, adminContext);
     metrics = new NodeMetrics(runtime);
     metrics.registerRoute(router);
     metrics.addClusterMetrics(clusterService::getStats);
+    metrics.addHealthMetrics(adminContext);
     if (options.securityDirectory != null) {
       metrics.addCertificateExpiry(
           new SecurityDirectory(options.securityDirectory).readCertificateExpiry());
@@ -163,11 +170,9 @@ final class NodeAssembly implements Closeable {
     return searcher;
   }
 
-  private void registerRoutes(ProcessRuntime runtime, NodeOptions options, IndexSchemas schemas) {
+  private void registerRoutes(ProcessRuntime runtime, NodeOptions options, IndexSchemas schemas, AdminContext adminContext) {
     ClusterView view = clusterService.getClusterView();
     MasterClient masterClient = services.getAdminClient();
-    AdminContext adminContext =
-        new AdminContext(runtime, view, masterClient, clusterService::getStats);
     SearchCoordinator searches = services.getSearchCoordinator();
     RestRouter documentRouter =
         router.withPrecondition(new FinalizationGuard(runtime.getFormat(), view)::checkFinalized);

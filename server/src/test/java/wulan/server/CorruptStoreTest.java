@@ -194,7 +194,8 @@ class CorruptStoreTest {
     corruptFile(primary, SOURCE_42, -3, 8);
 
     cluster.sendOk("PUT", "/ads/_settings", "{\"number_of_replicas\": 1}");
-    cluster.waitForGreen();
+    cluster.sendOk("GET", "/_cluster/health?wait_for_active_shards=2&timeout=90s", null);
+    waitForLostDocumentWarning();
 
     String bulk =
         "{'update':{'_id':'42'}}\n{'doc':{}}\n{'index':{'_id':'7'}}\n".replace('\'', '"')
@@ -218,7 +219,36 @@ class CorruptStoreTest {
     assertThat(overwrite.path("_primary_term").asInt())
         .as("the term of a primary that has never failed")
         .isOne();
+    cluster.waitForGreen();
     assertBothCopiesAnswer();
+  }
+
+  @Test
+  void healthIsYellowUntilTheCorruptDocumentOfAShardWithoutReplicasIsOverwritten() throws Exception {
+    int primary = createIndex(0);
+    corruptFile(primary, SOURCE_42, 12, 1);
+    assertThat(cluster.sendRequest("GET", "/ads/_doc/42", null).status()).isEqualTo(500);
+    waitForLostDocumentWarning();
+
+    cluster.sendOk("PUT", "/ads/_doc/42", createSource(42));
+
+    cluster.waitForGreen();
+    assertThat(cluster.sendOk("GET", "/_cluster/health", null).has("lost_documents")).isFalse();
+  }
+
+  private void waitForLostDocumentWarning() throws Exception {
+    for (int node = 0; node < 2; node++) {
+      int nodeIndex = node;
+      TestCluster.waitUntil(
+          () -> cluster.sendOk(nodeIndex, "GET", "/_cluster/health", null).has("lost_documents"));
+      JsonNode health = cluster.sendOk(node, "GET", "/_cluster/health/ads", null);
+      assertThat(health.path("status").asText()).isEqualTo("yellow");
+      assertThat(health.at("/lost_documents/0/index").asText()).isEqualTo("ads");
+      assertThat(cluster.sendRequest(node, "GET", "/_cat/indices/ads?h=health", null).body())
+          .isEqualToIgnoringWhitespace("yellow");
+      assertThat(cluster.sendRequest(node, "GET", "/_metrics", null).body())
+          .contains("wulan_cluster_damaged_shards 1.0");
+    }
   }
 
   @Test

@@ -82,6 +82,27 @@ class DataDirectoryFixtureTest {
   }
 
   @Test
+  void healthNamesTheIndicesWithOldAnalysis() throws IOException {
+    FixtureCluster.extractArchive(
+        FIXTURE_DIRECTORY.resolve("0.1.0.zip"), directory.resolve("node-0"));
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.waitForGreen();
+      cluster.sendOk("PUT", "/newer", null);
+
+      JsonNode health = cluster.sendOk("GET", "/_cluster/health", null);
+
+      assertThat(health.at("/old_analysis/indices"))
+          .extracting(JsonNode::asText)
+          .contains("listings")
+          .doesNotContain("newer");
+      assertThat(health.has("unfinalized_upgrade")).isFalse();
+      assertThat(cluster.sendOk("GET", "/_cluster/health/newer", null).has("old_analysis")).isFalse();
+      assertThat(cluster.sendOk("GET", "/_ui/status", null).path("warnings").toString())
+          .contains("analysis rules", "listings");
+    }
+  }
+
+  @Test
   void unversionedWriteKeepsTheVersionOfFormat1AsExternalVersion() throws IOException {
     FixtureCluster.extractArchive(
         FIXTURE_DIRECTORY.resolve("0.1.0.zip"), directory.resolve("node-0"));

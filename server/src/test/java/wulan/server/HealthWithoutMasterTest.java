@@ -27,7 +27,13 @@ class HealthWithoutMasterTest {
       TestCluster.waitUntil(
           () -> !fetchLocalHealth(cluster).path("discovered_master").asBoolean(true));
       assertHealthIsUnavailable(cluster, "no master is elected");
-      assertThat(fetchLocalHealth(cluster).path("status").asText()).isEqualTo("green");
+      assertThat(fetchLocalHealth(cluster).path("status").asText()).isEqualTo("red");
+      assertThat(fetchLocalHealth(cluster).at("/waiting_for/0/reason").asText())
+          .contains("no master is elected");
+      assertThat(fetchLocalHealth(cluster).at("/indices/listings/status").asText())
+          .isEqualTo("green");
+      assertThat(cluster.sendRequest(1, "GET", "/_metrics", null).body())
+          .contains("wulan_cluster_status{status=\"red\"} 1.0", "wulan_cluster_master_reachable 0.0");
       assertThat(cluster.sendOk(1, "GET", "/_ready", null).path("status").asText())
           .isEqualTo("ready");
 

@@ -59,8 +59,8 @@ final class AllocationExplainer {
                   decision,
                   reason
                       + "; "
-                      + Nanos.toMillis(dueNanos - context.getScheduler().getNanos())
-                      + " ms remain");
+                      + Math.ceilDiv(dueNanos - context.getScheduler().getNanos(), Nanos.ofSeconds(1))
+                      + " s remain");
           case ShardDemand.AddCopy _ when hasTarget ->
               new ShardDemand.Blocked(
                   "throttled",

@@ -1,5 +1,6 @@
 package wulan.master.protocol;
 
+import wulan.state.node.ReportProblemsRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -60,6 +61,7 @@ public final class MasterCalls {
           PutCredentialRequest.class,
           PutMappingRequest.class,
           RecordShutdownRequest.class,
+          ReportProblemsRequest.class,
           ShardRequest.class,
           WalWitnessRequest.class);
 

@@ -2,6 +2,9 @@ package wulan.master.service;
 
 import static java.util.Objects.requireNonNull;
 
+import wulan.runtime.codec.Feature;
+import wulan.state.node.NodeProblems;
+import wulan.state.node.ReportProblemsRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -166,6 +169,12 @@ final class NodeMembership implements MasterComponent {
           builder.applyChange(new StateChange.PutNode(node.withReplaying(false)));
         }
       }
+      case ReportProblemsRequest(NodeProblems problems) -> {
+        NodeInfo node = builder.getState().findProcess(sender);
+        if (node != null && !node.problems().equals(problems)) {
+          builder.applyChange(new StateChange.PutNode(node.withProblems(problems)));
+        }
+      }
       case ExcludeNodeRequest exclude ->
           builder.applyChange(exclude.computeChange(builder.getState()));
       case AnnounceRemovalRequest _ -> {
@@ -262,6 +271,14 @@ final class NodeMembership implements MasterComponent {
                   disk.earlierBoots())
               .inheritWalWitnesses(registered)
               .withReplaying(node.dataNode() && !disk.earlierBoots().isEmpty());
+    }
+    if (Feature.NODE_PROBLEMS.isEnabled(state.formatVersion())) {
+      // Health must not be green between this join and the first report of the process.
+      node =
+          node.withProblems(
+              new NodeProblems(
+                  node.masterEligible(),
+                  registered == null ? List.of() : registered.problems().damagedShards()));
     }
     for (NodeInfo other : state.nodes().values()) {
       if (other.online()

@@ -40,11 +40,24 @@ public final class LossMonitor {
     return lostDocumentCount;
   }
 
+  /** Returns whether a document is recorded as lost, or a read has found a record corrupt. */
+  public boolean hasDamagedDocuments() {
+    return hasCorruptRecords() || store.mayHaveLostDocuments();
+  }
+
+  private boolean hasCorruptRecords() {
+    ShardStore.Fault fault = store.findFault();
+    return fault != null && fault.kind().isPartial();
+  }
+
   void handleTick(long nowNanos) {
     if (checking || nowNanos < nextCheckNanos) {
       return;
     }
     nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
+    if (hasCorruptRecords()) {
+      startRepair(); // It succeeds, and clears the fault, once no live document is corrupt.
+    }
     if (!store.mayHaveLostDocuments()) {
       lostDocumentCount = 0;
       return;

@@ -188,6 +188,20 @@ public record AdminContext(
     return stats.voterWaitReason() == null ? health : health.addHealth(Health.DEGRADED);
   }
 
+  /**
+   * Returns the health of the whole cluster, given that of all its indices. It is red without a
+   * master, since no failover is possible, and at best yellow while a master cannot vote.
+   */
+  public Health qualifyClusterHealth(ClusterState state, Health health) {
+    Health qualified = qualifyHealth(health);
+    if (!hasMaster()) {
+      return qualified.addHealth(Health.UNAVAILABLE);
+    }
+    return ClusterWarnings.listMissingVoters(state).isEmpty()
+        ? qualified
+        : qualified.addHealth(Health.DEGRADED);
+  }
+
   /** Runs {@code action} under the state lease, or at once with {@code local=true}. */
   public RestHandler.Action prepareAction(RestRequest request, StateAction action) {
     return prepareAction(request, false, action);

@@ -1,5 +1,7 @@
 package wulan.rest.admin;
 
+import wulan.runtime.ShardId;
+import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -54,19 +56,24 @@ public record Health(
   /** Yellow, without any copy. */
   public static final Health DEGRADED = new Health(Status.YELLOW, 0, 0, 0, 0, 0, 0);
 
-  /** A shard is green only when its copies have replayed their logs, and so can serve at once. */
+  /**
+   * A shard is green only when its copies have replayed their logs, and so can serve at once, and
+   * none of them has a lost document.
+   */
   public static Health ofShard(ClusterState state, IndexState index, int number) {
     // Health is polled on the data loop, so the usual shard is counted without building its views.
     ShardRouting routing = index.shards().get(number);
     int requiredCount = 1 + index.metadata().replicaCount();
+    boolean damaged = !listDamagedNodes(state, index, number).isEmpty();
     if (routing.copies().size() == requiredCount && isSettled(state, routing)) {
-      return new Health(Status.GREEN, 1, requiredCount, 0, 0, 0, 0);
+      return new Health(damaged ? Status.YELLOW : Status.GREEN, 1, requiredCount, 0, 0, 0, 0);
     }
     List<CopyView> copies = CopyView.listCopies(state, index, number);
     int activeCount = countCopies(copies, CopyView::isActive);
     CopyView primary = copies.getFirst();
     Status status =
         activeCount > index.metadata().replicaCount()
+                && !damaged
                 && routing.copies().stream().noneMatch(copy -> isReplaying(state, copy))
             ? Status.GREEN
             : Status.YELLOW;
@@ -79,6 +86,21 @@ public record Health(
         countCopies(copies, copy -> copy.state() == CopyView.State.UNASSIGNED),
         countCopies(
             copies, copy -> !copy.primary() && copy.node() != null && !copy.node().online()));
+  }
+
+  /** Returns the nodes whose in-sync copy of a shard has a lost or corrupt document. */
+  public static List<NodeInfo> listDamagedNodes(ClusterState state, IndexState index, int number) {
+    List<NodeInfo> nodes = List.of();
+    for (ShardCopy copy : index.shards().get(number).copies()) {
+      NodeInfo node = state.getNode(copy.nodeId());
+      if (node != null
+          && !node.problems().damagedShards().isEmpty()
+          && copy.isInSync()
+          && node.problems().damagedShards().contains(new ShardId(index.metadata().uuid(), number))) {
+        nodes = Stream.concat(nodes.stream(), Stream.of(node)).toList();
+      }
+    }
+    return nodes;
   }
 
   public static Health ofIndices(ClusterState state, Collection<IndexState> indices) {

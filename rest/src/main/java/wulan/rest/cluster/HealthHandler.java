@@ -33,7 +33,6 @@ public record HealthHandler(AdminContext context) implements RestHandler {
   /** Health takes time proportional to the cluster, so a wait samples states at this interval. */
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(25);
 
-  private static final int MAX_EXPLAINED_SHARDS = 10;
   private static final List<String> LEVELS = List.of("cluster", "indices", "shards");
 
   private record Query(
@@ -96,16 +95,22 @@ public record HealthHandler(AdminContext context) implements RestHandler {
       return;
     }
     // What this node adds to the status can change while the version stays.
-    long version = context.qualifyHealth(Health.EMPTY).equals(Health.EMPTY) ? state.version() : 0;
+    long version =
+        context.hasMaster() && context.qualifyHealth(Health.EMPTY).equals(Health.EMPTY)
+            ? state.version()
+            : 0;
     if (version != checkedVersion || version == 0 || remainingNanos <= 0) {
       List<IndexState> indices =
           StagedIndex.addStaged(
               state, IndexResolver.resolveIndices(state, query.expression(), query.options()));
       boolean indexMissing = query.expression().stream().anyMatch(name -> isMissing(state, name));
-      Health health =
-          context
-              .qualifyHealth(Health.ofIndices(state, indices))
+      Health indexHealth =
+          Health.ofIndices(state, indices)
               .addHealth(indexMissing ? Health.UNAVAILABLE : Health.EMPTY);
+      Health health =
+          query.expression().isEmpty()
+              ? context.qualifyClusterHealth(state, indexHealth)
+              : context.qualifyHealth(indexHealth);
       boolean met =
           !indexMissing && query.condition().isMet(health, Nodes.listOnlineNodes(state).size());
       if (met || remainingNanos <= 0) {
@@ -155,31 +160,7 @@ public record HealthHandler(AdminContext context) implements RestHandler {
               "active_shards_percent",
               String.format(Locale.ROOT, "%.1f%%", health.getActivePercent()));
     }
-    if (!context.hasStateLease()) {
-      json.putArray("waiting_for").addObject().put("reason", context.describeIsolation());
-    } else if (health.status() == Health.Status.RED) {
-      explainUnavailableShards(json.putArray("waiting_for"), state, indices);
-    }
-    if (state.awaitsFinalization()) {
-      json.withArrayProperty("waiting_for")
-          .addObject()
-          .put("reason", FinalizationGuard.describeWait(state));
-    }
-    String voterWaitReason = context.clusterStats().get().voterWaitReason();
-    if (voterWaitReason != null) {
-      json.withArrayProperty("waiting_for")
-          .addObject()
-          .put("reason", "this master cannot vote yet: " + voterWaitReason);
-    }
-    explainRetainedFiles(json, state, indices);
-    for (NodeInfo node : Nodes.listOnlineNodes(state)) {
-      if (node.slow()) {
-        json.withArrayProperty("slow_nodes").add(node.name());
-      }
-      if (node.replaying()) {
-        json.withArrayProperty("replaying_nodes").add(node.name());
-      }
-    }
+    new HealthExplanation(context, state, indices).renderReasons(json, health.status());
     if (!level.equals("cluster")) {
       ObjectNode indicesJson = json.putObject("indices");
       indices.forEach(
@@ -187,42 +168,6 @@ public record HealthHandler(AdminContext context) implements RestHandler {
               renderIndex(indicesJson.putObject(index.metadata().name()), state, index, level));
     }
     return json;
-  }
-
-  private static void explainUnavailableShards(
-      ArrayNode json, ClusterState state, List<IndexState> indices) {
-    CopyView.listCopies(state, indices).stream()
-        .filter(copy -> copy.primary() && copy.state() == CopyView.State.UNASSIGNED)
-        .limit(MAX_EXPLAINED_SHARDS)
-        .forEach(
-            copy ->
-                json.addObject()
-                    .put("index", copy.index().name())
-                    .put("shard", copy.shardNumber())
-                    .put(
-                        "reason",
-                        ShardDescriptions.explainMissingPrimary(state, copy.getShardId())));
-  }
-
-  private static void explainRetainedFiles(
-      ObjectNode json, ClusterState state, List<IndexState> indices) {
-    for (IndexState index : indices) {
-      for (int number = 0; number < index.shards().size(); number++) {
-        if (index.shards().get(number).retainedFiles().isEmpty()) {
-          continue;
-        }
-        String reason =
-            ShardDescriptions.explainRetainedFiles(
-                state, new ShardId(index.metadata().uuid(), number));
-        if (reason != null && json.path("retained_files").size() < MAX_EXPLAINED_SHARDS) {
-          json.withArrayProperty("retained_files")
-              .addObject()
-              .put("index", index.metadata().name())
-              .put("shard", number)
-              .put("reason", reason);
-        }
-      }
-    }
   }
 
   private void renderIndex(ObjectNode json, ClusterState state, IndexState index, String level) {

@@ -1,5 +1,6 @@
 package wulan.rest.document;
 
+import wulan.rest.http.PartialFailure;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -78,7 +79,8 @@ final class BulkHandler implements RestHandler {
                               generator ->
                                   writeResponse(
                                       generator, items, outcomes, options.refresh(), tookMillis))
-                          .withFailurePaths(listFailurePaths(items, outcomes)));
+                          .withFailurePaths(listFailurePaths(items, outcomes))
+.withPartialFailure(describeFailures(items, outcomes)));
                 }));
   }
 
@@ -96,6 +98,24 @@ final class BulkHandler implements RestHandler {
   private static boolean hasFailure(List<BulkItem> items, List<WriteOutcome> outcomes) {
     return outcomes.size() < items.size()
         || outcomes.stream().anyMatch(outcome -> outcome.result() instanceof WriteResult.Failed);
+  }
+
+  private static PartialFailure describeFailures(List<BulkItem> items, List<WriteOutcome> outcomes) {
+    if (!hasFailure(items, outcomes)) {
+      return PartialFailure.NONE;
+    }
+    List<Integer> statuses = new ArrayList<>();
+    for (BulkItem item : items) {
+      if (item.failure() != null) {
+        statuses.add(item.failure().status());
+      }
+    }
+    for (WriteOutcome outcome : outcomes) {
+      if (outcome.result() instanceof WriteResult.Failed failed) {
+        statuses.add(failed.failure().status());
+      }
+    }
+    return new PartialFailure(statuses, 0);
   }
 
   /** A path below {@code items} shows every failure only if it names the operation of all items. */

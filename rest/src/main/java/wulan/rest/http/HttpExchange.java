@@ -259,7 +259,7 @@ final class HttpExchange {
           .onRequestCompleted(
               request.method().name(),
               route == null ? "" : route.path(),
-              response.status(),
+              response,
               server.dataLoop().getNanos() - startNanos);
       return rendered;
     } catch (IOException | RuntimeException | OutOfMemoryError exception) {

@@ -6,5 +6,5 @@ public interface RequestObserver {
   /**
    * {@code route} is the path template, such as {@code /{index}/_search}; empty if none matched.
    */
-  void onRequestCompleted(String method, String route, int status, long durationNanos);
+  void onRequestCompleted(String method, String route, RestResponse response, long durationNanos);
 }

@@ -22,6 +22,10 @@ public sealed interface RestResponse {
     return 0;
   }
 
+  default PartialFailure partialFailure() {
+    return PartialFailure.NONE;
+  }
+
   /** Writes one JSON value. */
   @FunctionalInterface
   interface JsonWriter {
@@ -39,10 +43,11 @@ public sealed interface RestResponse {
       JsonWriter writer,
       long admittedBytes,
       @Nullable String location,
-      List<String> failurePaths)
+      List<String> failurePaths,
+      PartialFailure partialFailure)
       implements RestResponse {
     public JsonBody(int status, JsonWriter writer, long admittedBytes, @Nullable String location) {
-      this(status, writer, admittedBytes, location, List.of());
+      this(status, writer, admittedBytes, location, List.of(), PartialFailure.NONE);
     }
   }
 
@@ -55,7 +60,7 @@ public sealed interface RestResponse {
 
   default RestResponse withAdmittedBytes(long byteCount) {
     return this instanceof JsonBody body
-        ? new JsonBody(status(), body.writer(), byteCount, body.location(), body.failurePaths())
+        ? new JsonBody(status(), body.writer(), byteCount, body.location(), body.failurePaths(), body.partialFailure())
         : this;
   }
 
@@ -65,7 +70,14 @@ public sealed interface RestResponse {
    */
   default RestResponse withFailurePaths(List<String> paths) {
     return this instanceof JsonBody body
-        ? new JsonBody(status(), body.writer(), body.admittedBytes(), body.location(), paths)
+        ? new JsonBody(status(), body.writer(), body.admittedBytes(), body.location(), paths, body.partialFailure())
+        : this;
+  }
+
+  default RestResponse withPartialFailure(PartialFailure failure) {
+    return this instanceof JsonBody body
+        ? new JsonBody(
+            status(), body.writer(), body.admittedBytes(), body.location(), body.failurePaths(), failure)
         : this;
   }
 

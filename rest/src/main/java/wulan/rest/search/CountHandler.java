@@ -67,6 +67,6 @@ final class CountHandler implements RestHandler {
                               SearchResponseWriter.writeShards(
                                   generator, response.shardCount(), response.failures());
                               generator.writeEndObject();
-                            }))));
+                            }).withPartialFailure(SearchResponseWriter.describeFailures(response)))));
   }
 }

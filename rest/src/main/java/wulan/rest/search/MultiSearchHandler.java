@@ -1,5 +1,6 @@
 package wulan.rest.search;
 
+import wulan.rest.http.PartialFailure;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -203,7 +204,8 @@ final class MultiSearchHandler implements RestHandler {
     private int completedCount;
     private int freeSlotCount;
     private boolean starting;
-    private boolean hasFailure;
+    private final List<Integer> failedStatuses = new ArrayList<>();
+    private int partialCount;
 
     Execution(
         RestRequest request,
@@ -256,6 +258,7 @@ final class MultiSearchHandler implements RestHandler {
         failSearch(index, failure);
         return;
       }
+      partialCount += SearchResponseWriter.describeFailures(response).partialSearchCount();
       completeSearch(
           index,
           generator -> {
@@ -267,7 +270,7 @@ final class MultiSearchHandler implements RestHandler {
     }
 
     private void failSearch(int index, WulanException failure) {
-      hasFailure = true;
+      failedStatuses.add(failure.getFailure().status());
       completeSearch(
           index, generator -> FailureWriter.writeErrorResponse(generator, failure.getFailure()));
     }
@@ -293,7 +296,8 @@ final class MultiSearchHandler implements RestHandler {
                     generator.writeEndObject();
                   })
               .withAdmittedBytes(admittedBytes)
-              .withFailurePaths(hasFailure ? FAILURE_PATHS : List.of()));
+              .withFailurePaths(failedStatuses.isEmpty() ? List.of() : FAILURE_PATHS)
+.withPartialFailure(new PartialFailure(failedStatuses, partialCount)));
     }
   }
 }

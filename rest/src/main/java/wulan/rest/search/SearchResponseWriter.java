@@ -1,5 +1,6 @@
 package wulan.rest.search;
 
+import wulan.rest.http.PartialFailure;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Arrays;
@@ -48,7 +49,12 @@ record SearchResponseWriter(boolean typedKeys, boolean totalAsInteger, boolean h
                           writeFields(generator, response, contextIdName);
                           generator.writeEndObject();
                         })
-                    .withAdmittedBytes(response.estimateContentBytes())));
+                    .withAdmittedBytes(response.estimateContentBytes())
+                    .withPartialFailure(describeFailures(response))));
+  }
+
+  static PartialFailure describeFailures(SearchResponse response) {
+    return response.failures().isEmpty() ? PartialFailure.NONE : PartialFailure.PARTIAL_SEARCH;
   }
 
   void writeFields(JsonGenerator generator, SearchResponse response, String contextIdName)

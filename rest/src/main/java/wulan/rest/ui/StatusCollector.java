@@ -1,5 +1,6 @@
 package wulan.rest.ui;
 
+import java.util.stream.Stream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -107,7 +108,7 @@ final class StatusCollector {
     List<ShardMap.Recovery> recoveries = map.recoveries();
     pollNodes(
         recoveries.stream()
-            .map(ShardMap.Recovery::target)
+            .flatMap(recovery -> Stream.concat(Stream.of(recovery.target()), Stream.ofNullable(recovery.source())))
             .filter(node -> versions.containsKey(node.getId()))
             .distinct()
             .toList(),
@@ -122,7 +123,8 @@ final class StatusCollector {
                   map,
                   context.runtime().getIdentity().id(),
                   context.hasMaster(),
-                  context.qualifyHealth(map.health()),
+                  context.hasMaster() && context.hasStateLease() ? null : context.describeIsolation(),
+                  context.qualifyClusterHealth(map.state(), map.health()),
                   versions,
                   copyStats);
           executor.submitTask(() -> Json.toBytes(report.renderJson()), callback);

@@ -21,6 +21,7 @@ public final class StatusPageRoutes {
           "model.js",
           "dom.js",
           "nodes.js",
+          "shard-layout.js",
           "shard-map.js",
           "latency.js",
           "recoveries.js",

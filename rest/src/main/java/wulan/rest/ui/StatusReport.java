@@ -1,5 +1,9 @@
 package wulan.rest.ui;
 
+import wulan.rest.admin.Nodes;
+import wulan.rest.admin.ClusterWarnings;
+import java.util.ArrayList;
+import java.util.List;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Locale;
@@ -14,28 +18,45 @@ import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
 
-/** The body of {@code /_ui/status}. A node that did not answer is absent from the two maps. */
+/**
+ * The body of {@code /_ui/status}. A node that did not answer is absent from the two maps.
+ *
+ * @param isolation why the serving node lacks a master or the state lease, or null
+ */
 record StatusReport(
     ShardMap map,
     NodeId localNodeId,
     boolean masterReachable,
+    @Nullable String isolation,
     Health health,
     Map<NodeId, StatusCollector.AppliedVersion> versions,
     Map<NodeId, CopyStatsResponse> copyStats) {
+  private static final int MAX_LISTED_NAME_COUNT = 5;
 
   ObjectNode renderJson() {
     ClusterState state = map.state();
-
+    // Without a master, the state keeps a failed node online and its copies active.
+    List<NodeInfo> unresponsiveNodes =
+        Nodes.listOnlineNodes(state).stream()
+            .filter(node -> !versions.containsKey(node.getId()))
+            .toList();
+    int unreachableCount =
+        unresponsiveNodes.stream()
+            .mapToInt(node -> map.activeCounts().getOrDefault(node.getId(), 0))
+            .sum();
+    Health shownHealth = unresponsiveNodes.isEmpty() ? health : health.addHealth(Health.DEGRADED);
     ObjectNode json =
         Json.createObject()
             .put("localNode", findNodeName(localNodeId))
             .put("master", masterReachable ? findNodeName(state.masterId()) : null)
             .put("term", state.term())
             .put("version", state.version())
-            .put("health", health.status().getLabel())
-            .put("activeCount", health.activeCount())
+            .put("health", shownHealth.status().getLabel())
+            .put("activeCount", health.activeCount() - unreachableCount)
+            .put("unreachableCount", unreachableCount)
             .put("recoveringCount", health.initializingCount() + health.relocatingCount())
             .put("unassignedCount", health.unassignedCount());
+    listWarnings(unresponsiveNodes).forEach(json.putArray("warnings")::add);
     ArrayNode nodes = json.putArray("nodes");
     for (NodeInfo node : state.nodes().values()) {
       StatusCollector.AppliedVersion applied = versions.get(node.getId());
@@ -52,8 +73,57 @@ record StatusReport(
     return json;
   }
 
+  /** Returns one or two sentences for each condition that the panels do not explain. */
+  private List<String> listWarnings(List<NodeInfo> unresponsiveNodes) {
+    ClusterState state = map.state();
+    List<String> warnings = new ArrayList<>();
+    if (!masterReachable) {
+      warnings.add("There is no master, so no failover is possible: " + isolation + ".");
+    } else if (isolation != null) {
+      warnings.add("This node serves no client: " + isolation + ".");
+    }
+    addWarning(
+        warnings,
+        "These nodes did not respond within 1 s, so requests that need their copies wait or fail: %s.",
+        unresponsiveNodes.stream().map(NodeInfo::name).toList());
+    addWarning(
+        warnings,
+        "These masters are offline or cannot vote: %s. Stop no other master.",
+        ClusterWarnings.listMissingVoters(state));
+    addWarning(
+        warnings,
+        "These shards have lost or corrupt documents: %s. Overwrite or delete those that their nodes' logs name.",
+        ClusterWarnings.listDamagedShards(state, state.indices().values()).stream()
+            .map(shard -> shard.index() + "[" + shard.number() + "]")
+            .toList());
+    addWarning(
+        warnings,
+        "These nodes are slow, and other copies have taken over: %s.",
+        Nodes.listOnlineNodes(state).stream().filter(NodeInfo::slow).map(NodeInfo::name).toList());
+    if (ClusterWarnings.isUpgradeUnfinalized(state)) {
+      warnings.add(
+          "The upgrade is not finalized. Some fixes are off until `wulan admin finalize-upgrade`.");
+    }
+    addWarning(
+        warnings,
+        "These indices keep the analysis rules of an earlier release until they are reindexed: %s.",
+        ClusterWarnings.listIndicesWithOldAnalysis(state.indices().values()));
+    return warnings;
+  }
+
+  private static void addWarning(List<String> warnings, String format, List<String> names) {
+    int omittedCount = names.size() - MAX_LISTED_NAME_COUNT;
+    if (!names.isEmpty()) {
+      warnings.add(
+          format.formatted(
+              String.join(", ", names.subList(0, Math.min(names.size(), MAX_LISTED_NAME_COUNT)))
+                  + (omittedCount > 0 ? " and " + omittedCount + " more" : "")));
+    }
+  }
+
   private void renderRecovery(ObjectNode json, ShardMap.Recovery recovery) {
-    CopyStats stats = findStats(recovery);
+    CopyStats stats = findStats(recovery, recovery.target());
+    CopyStats sourceStats = findStats(recovery, recovery.source());
     CopyStats.Recovery files = stats == null ? null : stats.recovery();
     json.put("index", recovery.view().index().name())
         .put("shard", recovery.view().shardNumber())
@@ -62,11 +132,13 @@ record StatusReport(
         .put("phase", stats == null ? "waiting" : stats.phase().name().toLowerCase(Locale.ROOT))
         .put("copiedBytes", files == null ? 0 : files.copiedBytes())
         .put("totalBytes", files == null ? 0 : files.totalBytes())
+        .put("copiedOperations", stats == null ? 0 : stats.lastSeqNo() + 1)
+        .put("totalOperations", sourceStats == null ? 0 : sourceStats.lastSeqNo() + 1)
         .put("elapsedMillis", files == null ? 0 : Nanos.toMillis(files.elapsedNanos()));
   }
 
-  private @Nullable CopyStats findStats(ShardMap.Recovery recovery) {
-    CopyStatsResponse response = copyStats.get(recovery.target().getId());
+  private @Nullable CopyStats findStats(ShardMap.Recovery recovery, @Nullable NodeInfo node) {
+    CopyStatsResponse response = node == null ? null : copyStats.get(node.getId());
     return response == null
         ? null
         : response.copies().stream()

@@ -20,6 +20,28 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+/**
+ * Replaces only the children that differ, so that a poll keeps the user's text selection and focus.
+ * @param {string} id
+ * @param {(string | Node)[]} children
+ */
+export function updateChildren(id, ...children) {
+  const element = getElement(id);
+  const oldNodes = [...element.childNodes];
+  children.forEach((child, index) => {
+    const node = typeof child === "string" ? document.createTextNode(child) : child;
+    if (index >= oldNodes.length) element.append(node);
+    else if (!oldNodes[index].isEqualNode(node)) oldNodes[index].replaceWith(node);
+  });
+  oldNodes.slice(children.length).forEach((node) => node.remove());
+}
+
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  const rounded = Math.ceil(seconds);
+  return rounded < 60 ? `${rounded} s` : `${Math.floor(rounded / 60)} min ${rounded % 60} s`;
+}
+
 /** @param {string} name A custom property of style.css, without its dashes. */
 export function getColor(name) {
   return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);

@@ -1,10 +1,13 @@
-import { createElement, formatCount, getColor, getElement, prepareCanvas } from "./dom.js";
+import { createElement, formatCount, getColor, prepareCanvas, updateChildren } from "./dom.js";
 
 const WINDOW_MILLIS = 120_000;
 const PLOT_HEIGHT = 120;
 const AXIS_WIDTH = 58;
 const SERIES_PATTERN =
   /^wulan_http_request_duration_seconds_(bucket|sum)\{method="(\w*)",route="(.*?)",status="(\d+)"(?:,le="(.*?)")?\} (\S+)$/gm;
+const FAILED_ITEMS_PATTERN =
+  /^wulan_http_failed_items_total\{method="(\w*)",route="(.*?)",status="(\d+)"\} (\S+)$/gm;
+const PARTIAL_SEARCHES_PATTERN = /^wulan_partial_searches_total (\S+)$/m;
 /** A missing document and a version conflict are answers. */
 const FAILURE_PATTERN = /^(?!404|409)[45]/;
 
@@ -12,7 +15,8 @@ const FAILURE_PATTERN = /^(?!404|409)[45]/;
  * @typedef {object} Histogram
  * @property {Map<number, number>} counts Cumulative counts of answers by upper bound in milliseconds.
  * @property {number} sumMillis The total duration of the answers.
- * @property {number} failureCount
+ * @property {number} failureCount Failed requests, and failed items of the other requests.
+ * @property {number} partialCount Searches that were answered without one of their shards.
  */
 
 /**
@@ -20,6 +24,7 @@ const FAILURE_PATTERN = /^(?!404|409)[45]/;
  * @property {number} timeMillis
  * @property {number | null} rate Answers a second; null if the node gave no metrics.
  * @property {number} failureRate
+ * @property {number} partialRate
  * @property {number | null} p50
  * @property {number | null} p99
  */
@@ -31,7 +36,15 @@ const FAILURE_PATTERN = /^(?!404|409)[45]/;
  */
 function parseHistogram(metricsText, requestPattern) {
   /** @type {Histogram} */
-  const histogram = { counts: new Map(), sumMillis: 0, failureCount: 0 };
+  const histogram = { counts: new Map(), sumMillis: 0, failureCount: 0, partialCount: 0 };
+  if (requestPattern.test("POST /_search")) {
+    histogram.partialCount = Number(PARTIAL_SEARCHES_PATTERN.exec(metricsText)?.[1] ?? 0);
+  }
+  for (const [, method, route, status, value] of metricsText.matchAll(FAILED_ITEMS_PATTERN)) {
+    if (requestPattern.test(`${method} ${route}`) && FAILURE_PATTERN.test(status)) {
+      histogram.failureCount += Number(value);
+    }
+  }
   for (const [, kind, method, route, status, bound, value] of metricsText.matchAll(
     SERIES_PATTERN,
   )) {
@@ -74,6 +87,16 @@ function formatMillis(millis) {
   return millis === null ? "–" : `${Number(millis.toPrecision(millis < 10 ? 2 : 3))} ms`;
 }
 
+/**
+ * @param {number | undefined} rate
+ * @param {string} unit
+ */
+function createFailureFigure(rate, unit) {
+  return rate
+    ? [createElement("span", "key unassigned", `${formatCount(Math.ceil(rate))} ${unit}`)]
+    : [];
+}
+
 /** Plots the median and p99 of one kind of request, from the differences between scrapes. */
 export class LatencyPlot {
   /** @type {Sample[]} */
@@ -109,16 +132,18 @@ export class LatencyPlot {
       ),
       sumMillis: histogram.sumMillis - before.sumMillis,
       failureCount: histogram.failureCount - before.failureCount,
+      partialCount: histogram.partialCount - before.partialCount,
     };
     const seconds = (timeMillis - previous.timeMillis) / 1000;
     // Counters that decreased belong to a restarted node.
-    if ([increase.failureCount, ...increase.counts.values()].some((count) => count < 0)) {
+    if (Math.min(increase.failureCount, increase.partialCount, ...increase.counts.values()) < 0) {
       this.addGap();
     } else {
       this.#addSample({
         timeMillis,
         rate: (increase.counts.get(Infinity) ?? 0) / seconds,
         failureRate: increase.failureCount / seconds,
+        partialRate: increase.partialCount / seconds,
         p50: estimateQuantile(increase, 0.5),
         p99: estimateQuantile(increase, 0.99),
       });
@@ -132,6 +157,7 @@ export class LatencyPlot {
       timeMillis: performance.now(),
       rate: null,
       failureRate: 0,
+      partialRate: 0,
       p50: null,
       p99: null,
     });
@@ -147,7 +173,8 @@ export class LatencyPlot {
 
   render() {
     const latest = this.#samples.at(-1);
-    getElement(`${this.#name}-figures`).replaceChildren(
+    updateChildren(
+      `${this.#name}-figures`,
       createElement("span", "key p50", `p50 ${formatMillis(latest?.p50 ?? null)}`),
       createElement("span", "key p99", `p99 ${formatMillis(latest?.p99 ?? null)}`),
       createElement(
@@ -155,15 +182,8 @@ export class LatencyPlot {
         "",
         latest && latest.rate !== null ? `${formatCount(latest.rate)} requests/s` : "no data",
       ),
-      ...(latest?.failureRate
-        ? [
-            createElement(
-              "span",
-              "key unassigned",
-              `${formatCount(Math.ceil(latest.failureRate))} failures/s`,
-            ),
-          ]
-        : []),
+      ...createFailureFigure(latest?.failureRate, "failures/s"),
+      ...createFailureFigure(latest?.partialRate, "partial results/s"),
     );
     const context = prepareCanvas(`${this.#name}-plot`, PLOT_HEIGHT);
     const width = context.canvas.clientWidth;
@@ -186,7 +206,7 @@ export class LatencyPlot {
     context.lineJoin = "round";
     for (const [key, colorName] of /** @type {const} */ ([
       ["p50", "relocating"],
-      ["p99", "initializing"],
+      ["p99", "recovering"],
     ])) {
       context.strokeStyle = getColor(colorName);
       context.beginPath();

@@ -1,5 +1,5 @@
 /** @import { ShardMap, ShardReference, Status } from "./model.js" */
-import { createElement, formatCount, getElement } from "./dom.js";
+import { createElement, formatCount, formatDuration, getElement, updateChildren } from "./dom.js";
 import { LatencyPlot } from "./latency.js";
 import { sendRequest } from "./model.js";
 import { renderNodes } from "./nodes.js";
@@ -9,9 +9,13 @@ import { renderUnassigned } from "./unassigned.js";
 
 const POLL_INTERVAL_MILLIS = 2000;
 const EXPLAIN_INTERVAL_MILLIS = 5000;
+/** The serving node waits for other nodes twice, each time for at most 1 s. */
+const STALE_RESPONSE_MILLIS = 3000;
 
 /** @type {Status | null} */
 let status = null;
+let statusTimeMillis = 0;
+let statusOverdue = false;
 /** @type {ShardMap} */
 let shardMap = { version: -1, nodes: [], indices: [] };
 /** @type {string | null} */
@@ -31,36 +35,67 @@ const shardMapView = new ShardMapView((shard) => {
   void updateExplanations();
 });
 
-/** @param {string} health */
-function renderHealth(health) {
-  const badge = getElement("health");
-  badge.textContent = health;
-  badge.className = `badge ${health}`;
-  document.title = `Wulan Search: ${health}`;
+/**
+ * @param {string} health
+ * @param {string} [label]
+ */
+function renderHealth(health, label = health) {
+  updateChildren("health", label);
+  getElement("health").className = `badge ${health}`;
+  document.title = `Wulan Search: ${label}`;
   document.body.classList.toggle("stale", health === "unknown");
 }
 
 /** @param {Status} status */
 function renderSummary(status) {
-  renderHealth(status.health);
+  renderHealth(status.health, status.master ? status.health : `${status.health}, no master`);
+  updateChildren("warnings", ...status.warnings.map((text) => createElement("li", "", text)));
   const figures = {
     Master: status.master ?? "none reachable",
     Term: formatCount(status.term),
     "State version": formatCount(status.version),
     "Active copies": formatCount(status.activeCount),
+    ...(status.unreachableCount > 0 && { Unreachable: formatCount(status.unreachableCount) }),
     Recovering: formatCount(status.recoveringCount),
     Unassigned: formatCount(status.unassignedCount),
     "Served by": status.localNode ?? "a node that has not joined",
   };
-  getElement("summary").replaceChildren(
+  updateChildren(
+    "summary",
     ...Object.entries(figures).map(([label, value]) =>
       createElement("div", "", createElement("dt", "", label), createElement("dd", "", value)),
     ),
   );
 }
 
+function listUnresponsiveNodes() {
+  return (status?.nodes ?? [])
+    .filter((node) => node.online && node.version === null)
+    .map((node) => node.name);
+}
+
 function renderShardMap() {
-  shardMapView.render(shardMap, filterInput.value.trim(), selectedNode);
+  shardMapView.render(shardMap, {
+    filter: filterInput.value,
+    selectedNode,
+    unresponsiveNodes: new Set(listUnresponsiveNodes()),
+  });
+}
+
+function renderStaleStatus() {
+  renderHealth("unknown");
+  shardMapView.clearDetail();
+}
+
+function renderErrors() {
+  const errors = new Set(errorsByTask.values());
+  if (statusOverdue) errors.add(`The node at ${location.host} does not respond.`);
+  const age =
+    status && (statusOverdue || errorsByTask.has(updateStatus))
+      ? ` and ${formatDuration((performance.now() - statusTimeMillis) / 1000)} old`
+      : "";
+  getElement("error").hidden = errors.size === 0;
+  updateChildren("error", `The data below is stale${age}; retrying. ${[...errors].join(" ")}`);
 }
 
 /** @param {string} name */
@@ -70,17 +105,33 @@ function toggleNodeSelection(name) {
   renderShardMap();
 }
 
-async function updateStatus() {
+async function fetchStatus() {
+  // The request goes on, because an overloaded node can still answer it.
+  const timer = setTimeout(() => {
+    statusOverdue = true;
+    renderStaleStatus();
+    renderErrors();
+  }, STALE_RESPONSE_MILLIS);
   try {
-    status = /** @type {Status} */ (await (await sendRequest("/_ui/status")).json());
+    return /** @type {Status} */ (await (await sendRequest("/_ui/status")).json());
   } catch (error) {
-    renderHealth("unknown");
-    shardMapView.clearDetail();
+    renderStaleStatus();
     throw error;
+  } finally {
+    clearTimeout(timer);
+    statusOverdue = false;
   }
+}
+
+async function updateStatus() {
+  const previousInputs = JSON.stringify([selectedNode, listUnresponsiveNodes()]);
+  status = await fetchStatus();
+  statusTimeMillis = performance.now();
+  if (!status.nodes.some((node) => node.name === selectedNode)) selectedNode = null;
   renderSummary(status);
   renderNodes(status, selectedNode, toggleNodeSelection);
   renderRecoveries(status);
+  if (JSON.stringify([selectedNode, listUnresponsiveNodes()]) !== previousInputs) renderShardMap();
   if (status.version !== shardMap.version) {
     shardMap = await (await sendRequest("/_ui/shards")).json();
     renderShardMap();
@@ -117,9 +168,7 @@ async function repeatTask(task, intervalMillis) {
   } catch (error) {
     errorsByTask.set(task, error instanceof Error ? error.message : String(error));
   }
-  const banner = getElement("error");
-  banner.hidden = errorsByTask.size === 0;
-  banner.textContent = `The data below is stale; retrying. ${[...new Set(errorsByTask.values())].join(" ")}`;
+  renderErrors();
   setTimeout(() => repeatTask(task, intervalMillis), intervalMillis);
 }
 
@@ -128,6 +177,7 @@ addEventListener("resize", () => {
   renderShardMap();
   plots.forEach((plot) => plot.render());
 });
+setInterval(renderErrors, 1000);
 void repeatTask(updateStatus, POLL_INTERVAL_MILLIS);
 void repeatTask(updatePlots, POLL_INTERVAL_MILLIS);
 void repeatTask(updateExplanations, EXPLAIN_INTERVAL_MILLIS);

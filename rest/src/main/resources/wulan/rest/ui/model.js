@@ -18,6 +18,8 @@
  * @property {string} phase
  * @property {number} copiedBytes
  * @property {number} totalBytes
+ * @property {number} copiedOperations The number of sequence numbers that the target has reached.
+ * @property {number} totalOperations The same for the primary; 0 if that did not respond.
  * @property {number} elapsedMillis
  */
 
@@ -28,7 +30,9 @@
  * @property {number} term
  * @property {number} version
  * @property {string} health
+ * @property {string[]} warnings
  * @property {number} activeCount
+ * @property {number} unreachableCount The active copies on nodes that did not respond.
  * @property {number} recoveringCount
  * @property {number} unassignedCount
  * @property {NodeStatus[]} nodes
@@ -39,6 +43,7 @@
  * @typedef {object} IndexShards
  * @property {string} name
  * @property {boolean} [closed]
+ * @property {string[]} [aliases]
  * @property {string[]} states By shard, one letter for each copy (S, R, I or U), primary first.
  * @property {number[][]} nodes By shard and copy, an index into `ShardMap.nodes`, or -1.
  */

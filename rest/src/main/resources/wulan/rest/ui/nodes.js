@@ -1,5 +1,5 @@
 /** @import { NodeStatus, Status } from "./model.js" */
-import { createElement, formatCount, getElement } from "./dom.js";
+import { createElement, formatCount, getElement, updateChildren } from "./dom.js";
 
 /** Above this many data nodes, most are drawn as squares with a tooltip. */
 const MAX_LABELLED_NODE_COUNT = 24;
@@ -66,16 +66,18 @@ export function renderNodes(status, selectedName, toggleSelection) {
     ...abnormalNodes.slice(0, MAX_LABELLED_NODE_COUNT),
   ].map((node) => createButton(node, true));
   const dataButtons = dataNodes.map((node) => createButton(node, labelled));
-  getElement("masters").replaceChildren(...labelledButtons);
-  getElement("data-nodes").replaceChildren(...dataButtons);
-  [...dataButtons, ...labelledButtons]
-    .find((button) => button.dataset.node === focusedName)
-    ?.focus({ preventScroll: true });
+  updateChildren("masters", ...labelledButtons);
+  updateChildren("data-nodes", ...dataButtons);
+  if (focusedName && document.activeElement === document.body) {
+    ["data-nodes", "masters"]
+      .flatMap((id) => [...getElement(id).querySelectorAll("button")])
+      .find((button) => button.dataset.node === focusedName)
+      ?.focus({ preventScroll: true });
+  }
 
   const counts = ["current", "lagging", "unresponsive", "offline"]
     .map((state) => ({ state, count: nodes.filter((node) => node.state === state).length }))
     .filter(({ count }) => count > 0)
     .map(({ state, count }) => `${formatCount(count)} ${state}`);
-  getElement("node-summary").textContent =
-    `${counts.join(", ")}. Select a node to highlight its copies.`;
+  updateChildren("node-summary", `${counts.join(", ")}. Select a node to highlight its copies.`);
 }

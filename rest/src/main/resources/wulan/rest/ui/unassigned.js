@@ -1,5 +1,5 @@
 /** @import { ShardMap, ShardReference } from "./model.js" */
-import { createElement, formatCount, getElement } from "./dom.js";
+import { createElement, formatCount, updateChildren } from "./dom.js";
 import { sendRequest } from "./model.js";
 
 /** Each explanation is a request to the master. */
@@ -61,9 +61,14 @@ export async function renderUnassigned(map, selection) {
     )
     .sort((first, second) => computePriority(first) - computePriority(second));
   const items = await Promise.all(shards.slice(0, MAX_EXPLAINED_COUNT).map(createExplanation));
-  getElement("unassigned").replaceChildren(...items);
-  getElement("unassigned-summary").textContent =
+  updateChildren("unassigned", ...items);
+  // The list can be far above the shard that was selected.
+  const selectedItems = shards.length > 0 && computePriority(shards[0]) === 0 ? [items[0]] : [];
+  updateChildren("shard-explanation", ...selectedItems.map((item) => item.cloneNode(true)));
+  updateChildren(
+    "unassigned-summary",
     shards.length > items.length
       ? `${items.length} of ${formatCount(shards.length)} shards; click one in the map to explain it`
-      : `${shards.length || "none"}`;
+      : `${shards.length || "none"}`,
+  );
 }

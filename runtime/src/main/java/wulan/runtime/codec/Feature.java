@@ -26,6 +26,8 @@ public enum Feature {
   VERSION_STAMPS(4),
   /** A new job stores its client's credential, and ends when that is deleted. */
   JOB_CREDENTIALS(4),
+  /** Nodes report lost documents and a missing vote in {@code NodeInfo.problems}. */
+  NODE_PROBLEMS(4),
   ;
 
   private final int firstVersion;

@@ -1,5 +1,8 @@
 package wulan.server.metrics;
 
+import io.prometheus.metrics.core.metrics.Counter;
+import wulan.rest.admin.AdminContext;
+import wulan.rest.http.PartialFailure;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -43,6 +46,20 @@ public final class NodeMetrics implements RequestObserver {
           .withoutExemplars()
           .classicUpperBounds(
               0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
+          .register(registry);
+
+  private final Counter failedItems =
+      Counter.builder()
+          .name("wulan_http_failed_items")
+          .help("Failed items of bulk requests and multi-searches that were answered with 200")
+          .labelNames("method", "route", "status")
+          .withoutExemplars()
+          .register(registry);
+  private final Counter partialSearches =
+      Counter.builder()
+          .name("wulan_partial_searches")
+          .help("Searches and counts that were answered without one of their shards")
+          .withoutExemplars()
           .register(registry);
 
   public NodeMetrics(ProcessRuntime runtime) {
@@ -126,6 +143,10 @@ public final class NodeMetrics implements RequestObserver {
         () -> (double) (stats.get().applyNanos() + stats.get().listenerNanos()) / NANOS_PER_SECOND);
     addCounter(
         "state_snapshots", "Full states fetched", () -> (double) stats.get().snapshotCount());
+  }
+
+  public void addHealthMetrics(AdminContext context) {
+    registry.register(new HealthMetrics(context));
   }
 
   public void addMasterMetrics(Supplier<MasterStats> stats) {
@@ -239,11 +260,18 @@ public final class NodeMetrics implements RequestObserver {
   }
 
   @Override
-  public void onRequestCompleted(String method, String route, int status, long durationNanos) {
+  public void onRequestCompleted(String method, String route, RestResponse response, long durationNanos) {
     // Without a route the method is the client's text, and would make the label set unbounded.
     requestDurations
-        .labelValues(route.isEmpty() ? "" : method, route, Integer.toString(status))
+        .labelValues(route.isEmpty() ? "" : method, route, Integer.toString(response.status()))
         .observe((double) durationNanos / NANOS_PER_SECOND);
+    PartialFailure failure = response.partialFailure();
+    for (int status : failure.itemStatuses()) {
+      failedItems.labelValues(method, route, Integer.toString(status)).inc();
+    }
+    if (failure.partialSearchCount() > 0) {
+      partialSearches.inc(failure.partialSearchCount());
+    }
   }
 
   private byte[] renderMetrics() {

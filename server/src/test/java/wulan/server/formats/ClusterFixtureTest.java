@@ -40,6 +40,8 @@ class ClusterFixtureTest {
       assertThat(health.path("status").asText()).isEqualTo("red");
       assertThat(health.path("waiting_for").toString())
           .contains("finalized", "[" + lateNode.name() + "]");
+      assertThat(health.at("/unfinalized_upgrade/format_version").asInt()).isEqualTo(2);
+      assertThat(health.at("/unfinalized_upgrade/blockers/0").asText()).contains(lateNode.name());
       for (String path : List.of("/_search", "/any/_doc/1")) {
         NodeClient.Response refusal = cluster.sendRequest("GET", path, null);
         assertThat(refusal.status()).isEqualTo(503);

@@ -29,6 +29,7 @@ import wulan.state.witness.WalWitnesses;
  * @param replaying whether this process has yet to apply the logs that it found to its stores
  * @param walWitnesses those of this process, and of each earlier one that the disk has yet to be
  *     compared with
+ * @param problems what this process has last reported, or else what it is assumed to have
  */
 public record NodeInfo(
     NodeIdentity identity,
@@ -47,7 +48,8 @@ public record NodeInfo(
     @Since(value = 2, defaultValue = "1") int maxFormatVersion,
     @Since(2) boolean slow,
     @Since(2) boolean replaying,
-    @Since(3) List<WalWitnesses> walWitnesses) {
+    @Since(3) List<WalWitnesses> walWitnesses,
+    @Since(value = 4, defaultValue = "NONE") NodeProblems problems) {
 
   /** Describes a node that has not joined yet. */
   public NodeInfo(
@@ -76,7 +78,8 @@ public record NodeInfo(
         FormatVersions.getLatest(),
         false,
         false,
-        List.of());
+        List.of(),
+        NodeProblems.NONE);
   }
 
   public NodeId getId() {
@@ -149,7 +152,8 @@ public record NodeInfo(
         maxFormatVersion,
         slow,
         replaying,
-        walWitnesses);
+        walWitnesses,
+        problems);
   }
 
   /** Returns this node with the outcome of the first join of its process. */
@@ -172,15 +176,20 @@ public record NodeInfo(
         maxFormatVersion,
         slow,
         replaying,
-        walWitnesses);
+        walWitnesses,
+        problems);
   }
 
   public NodeInfo withSlow(boolean newSlow) {
-    return withCondition(newSlow, replaying, walWitnesses);
+    return withCondition(newSlow, replaying, walWitnesses, problems);
   }
 
   public NodeInfo withReplaying(boolean newReplaying) {
-    return withCondition(slow, newReplaying, walWitnesses);
+    return withCondition(slow, newReplaying, walWitnesses, problems);
+  }
+
+  public NodeInfo withProblems(NodeProblems newProblems) {
+    return withCondition(slow, replaying, walWitnesses, newProblems);
   }
 
   /** Replaces the witnesses of the process {@code bootId}, or removes them if they are null. */
@@ -191,7 +200,8 @@ public record NodeInfo(
         Stream.concat(
                 walWitnesses.stream().filter(other -> other.bootId() != bootId),
                 Stream.ofNullable(witnesses))
-            .toList());
+            .toList(),
+        problems);
   }
 
   /** Takes the witnesses of this process and of its {@link #earlierBoots} from {@code previous}. */
@@ -204,11 +214,12 @@ public record NodeInfo(
                 witnesses ->
                     witnesses.bootId() == identity.bootId()
                         || findEarlierBoot(witnesses.bootId()) != null)
-            .toList());
+            .toList(),
+        problems);
   }
 
   private NodeInfo withCondition(
-      boolean newSlow, boolean newReplaying, List<WalWitnesses> newWalWitnesses) {
+      boolean newSlow, boolean newReplaying, List<WalWitnesses> newWalWitnesses, NodeProblems newProblems) {
     return new NodeInfo(
         identity,
         name,
@@ -226,7 +237,8 @@ public record NodeInfo(
         maxFormatVersion,
         newSlow,
         newReplaying,
-        newWalWitnesses);
+        newWalWitnesses,
+        newProblems);
   }
 
   public NodeInfo withShuttingDown() {
@@ -252,6 +264,7 @@ public record NodeInfo(
         maxFormatVersion,
         slow,
         replaying,
-        walWitnesses);
+        walWitnesses,
+        problems);
   }
 }
