@@ -20,7 +20,7 @@ test("shows the progress and the remaining time of a throttled catch-up", async 
     index: "photos",
     body: { settings: { number_of_shards: 1, number_of_replicas: 0 } },
   });
-  for (let batch = 0; batch < 15; batch++) {
+  for (let batch = 0; batch < 60; batch++) {
     const body = Array.from({ length: 100 }, () => [
       { index: {} },
       { digest: randomBytes(500).toString("hex") },
@@ -28,7 +28,7 @@ test("shows the progress and the remaining time of a throttled catch-up", async 
     await client.bulk({ index: "photos", body: body.flat() });
   }
   await client.cluster.putSettings({
-    body: { transient: { "indices.recovery.max_bytes_per_sec": "50kb" } },
+    body: { transient: { "indices.recovery.max_bytes_per_sec": "300kb" } },
   });
   await openPage();
 
@@ -79,7 +79,7 @@ test("is red and says so without a master", async () => {
   cluster.sendSignal("master-1", "SIGKILL");
 
   await waitForText("#health", "red, no master");
-  await waitForText("#warnings", "There is no master");
+  await waitForText("#warnings", "No failover is possible: no master");
   assert.equal(await page.title(), "Wulan Search: red, no master");
 });
 

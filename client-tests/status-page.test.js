@@ -159,7 +159,7 @@ test("counts the failed items of bulk requests to a blocked index", async () => 
   const waiting = waitForText("#write-figures", /\d+ failures\/s/).finally(() => (shown = true));
   while (!shown) {
     const { body } = await client.bulk({ index: "status-blocked", body: [{ index: {} }, {}] });
-    assert.equal(body.items[0].index.status, 403);
+    assert.equal(body.items[0].index?.status, 403);
   }
   await waiting;
 });
@@ -202,8 +202,9 @@ for (const shardCount of [1, 100]) {
       nodes: Array(shardCount).fill([0]),
     }));
     await page.addInitScript(() => {
-      const { fillText } = globalThis.CanvasRenderingContext2D.prototype;
-      globalThis.CanvasRenderingContext2D.prototype.fillText = function (text, x, y) {
+      const { prototype } = globalThis.CanvasRenderingContext2D;
+      const { fillText } = prototype;
+      prototype.fillText = function (text, x, y) {
         this.canvas.setAttribute(`data-label-${y}`, text);
         fillText.call(this, text, x, y);
       };

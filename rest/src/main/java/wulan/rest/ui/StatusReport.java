@@ -78,7 +78,7 @@ record StatusReport(
     ClusterState state = map.state();
     List<String> warnings = new ArrayList<>();
     if (!masterReachable) {
-      warnings.add("There is no master, so no failover is possible: " + isolation + ".");
+      warnings.add("No failover is possible: " + isolation + ".");
     } else if (isolation != null) {
       warnings.add("This node serves no client: " + isolation + ".");
     }
