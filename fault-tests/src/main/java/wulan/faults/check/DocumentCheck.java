@@ -114,7 +114,7 @@ final class DocumentCheck {
         Write other =
             writesByPosition.put(
                 new Position(
-                    write.revision().computeGeneration(), shardNumber, write.revision().seqNo()),
+                    write.revision().generation(), shardNumber, write.revision().seqNo()),
                 write);
         if (other != null) {
           violations.add(

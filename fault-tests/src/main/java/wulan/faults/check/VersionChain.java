@@ -240,7 +240,7 @@ final class VersionChain {
     Revision revision = write.revision();
     if (write.kind() == WriteKind.COMPARE_AND_SET
         && revision != null
-        && revision.computeGeneration() != write.expectedGeneration()) {
+        && revision.generation() != write.expectedGeneration()) {
       violations.add(
           Violation.createViolation(
               Rule.WRONG_WRITE_RESULT,

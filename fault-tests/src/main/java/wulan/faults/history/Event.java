@@ -69,7 +69,7 @@ public sealed interface Event {
    *
    * @param expectedVersion the version whose sequence number a compare-and-set names, or that a
    *     no-op reported; otherwise 0
-   * @param expectedGeneration the {@link Revision#computeGeneration} of the revision that a
+   * @param expectedGeneration the {@link Revision#generation} of the revision that a
    *     compare-and-set names; otherwise 0
    * @param refreshed whether the request had {@code refresh} and no copy was reported as failed
    * @param revision non-null if the write was acknowledged and applied

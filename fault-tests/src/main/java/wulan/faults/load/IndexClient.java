@@ -379,7 +379,7 @@ final class IndexClient {
             edit.writeId,
             edit.kind,
             unchanged ? parseRevision(json).version() : expectedVersion,
-            edit.expected == null ? 0 : edit.expected.computeGeneration(),
+            edit.expected == null ? 0 : edit.expected.generation(),
             outcome,
             !refresh.equals("false") && hasNoShardFailure(json),
             revision));
@@ -390,7 +390,7 @@ final class IndexClient {
     return liveReindex
         && call.isVersionConflict()
         && edit.expected != null
-        && edit.expected.computeGeneration()
+        && edit.expected.generation()
             < LiveReindexClient.parseGeneration(json.at("/error/index").asText());
   }
 
@@ -454,6 +454,7 @@ final class IndexClient {
     return new Revision(
         json.path("_version").asLong(),
         json.path("_seq_no").asLong(),
-        json.path("_primary_term").asLong());
+        json.path("_primary_term").asLong(),
+ LiveReindexClient.parseGeneration(json.path("_index").asText()));
   }
 }

@@ -59,7 +59,7 @@ class HistoryCheckerTest {
   private static final Write FIRST = createWrite(1, 101, INDEX, APPLIED_TO_ABSENT, 1);
   private static final Write SECOND = createWrite(2, 102, INDEX, APPLIED_TO_EXISTING, 2);
   private static final Document OTHER_DOCUMENT =
-      new Document(new Key(KEY.group(), 1), new Revision(1, 2, 1), 102, 102, true);
+      new Document(new Key(KEY.group(), 1), new Revision(1, 2, 1, 0), 102, 102, true);
   private static final Write OTHER_WRITE =
       new Write(
           createCall(1, 200),
@@ -431,9 +431,9 @@ class HistoryCheckerTest {
 
   @Test
   void acceptsAnotherSequenceNumberOfAWriteOnlyAfterAnAliasSwap() {
-    assertValid(FIRST, createGetOfFirst(new Revision(1, 77, 10_001)));
-    assertViolates(Rule.REPEATED_WRITE, FIRST, createGetOfFirst(new Revision(1, 77, 2)));
-    assertViolates(Rule.REPEATED_WRITE, FIRST, createGetOfFirst(new Revision(2, 77, 10_001)));
+    assertValid(FIRST, createGetOfFirst(new Revision(1, 77, 10_001, 1)));
+    assertViolates(Rule.REPEATED_WRITE, FIRST, createGetOfFirst(new Revision(1, 77, 2, 0)));
+    assertViolates(Rule.REPEATED_WRITE, FIRST, createGetOfFirst(new Revision(2, 77, 10_001, 1)));
   }
 
   @Test
@@ -628,7 +628,7 @@ class HistoryCheckerTest {
   }
 
   private static Revision createRevision(long version) {
-    return version == 0 ? null : new Revision(version, version, 1);
+    return version == 0 ? null : new Revision(version, version, 1, 0);
   }
 
   private static Document createDocument(long writeId, long version) {
@@ -673,7 +673,7 @@ class HistoryCheckerTest {
         expectedGeneration,
         APPLIED_TO_EXISTING,
         false,
-        new Revision(2, 77, 10_001));
+        new Revision(2, 77, 10_001, 1));
   }
 
   private static Write createFailedWrite(WriteKind kind, String errorType) {
