@@ -31,45 +31,43 @@ class WriteMessageCountTest {
   void writeWithOneReplicaTakesFourMessages() {
     createIndex(1);
 
-    assertEachWriteSends("WriteRequest", "Append", "Ack", "WriteResponse");
+    assertThat(listMessagesOfEachWrite())
+        .containsOnly(List.of("Ack", "Append", "WriteRequest", "WriteResponse"));
   }
 
-  /** Each replica learns of the other's fsync in a second round trip. */
+  /**
+   * Each replica learns of the other's fsync in a second round trip. One that does so before its own
+   * fsync has ended sends one acknowledgement for both.
+   */
   @Test
-  void writeWithTwoReplicasTakesTenMessages() {
+  void writeWithTwoReplicasTakesAtMostTenMessages() {
     createIndex(2);
 
-    assertEachWriteSends(
-        "WriteRequest",
-        "Append",
-        "Append",
-        "Ack",
-        "Ack",
-        "Append",
-        "Append",
-        "Ack",
-        "Ack",
-        "WriteResponse");
+    assertThat(listMessagesOfEachWrite())
+        .extracting(kinds -> String.join(" ", kinds))
+        .allMatch(kinds -> kinds.matches("(Ack ){3,4}(Append ){4}WriteRequest WriteResponse"));
   }
 
-  /** The first write of each node to the shard, and one after a minute, cost as much as any. */
-  private void assertEachWriteSends(String... expectedKinds) {
+  /**
+   * Returns the sorted kinds of message of the first write of each master to the shard, and of one
+   * after a minute.
+   */
+  private List<List<String>> listMessagesOfEachWrite() {
+    simulation.runFor(Nanos.ofSeconds(60));
+    Set<String> idleKinds = new HashSet<>(sentKinds);
+    List<List<String>> messages = new ArrayList<>();
     for (long idleNanos : List.of(Nanos.ofSeconds(1), Nanos.ofSeconds(60))) {
       for (SimulatedNode coordinator : checked.cluster.listMasters()) {
-        sentKinds.clear();
         simulation.runFor(idleNanos);
-        Set<String> idleKinds = new HashSet<>(sentKinds);
-        assertThat(idleKinds).doesNotContain(expectedKinds);
         sentKinds.clear();
 
         sendWrite(coordinator.getProcess());
         simulation.runFor(Nanos.ofMillis(500));
 
-        assertThat(sentKinds)
-            .filteredOn(kind -> !idleKinds.contains(kind))
-            .containsExactlyInAnyOrder(expectedKinds);
+        messages.add(sentKinds.stream().filter(kind -> !idleKinds.contains(kind)).sorted().toList());
       }
     }
+    return messages;
   }
 
   private void sendWrite(NodeProcess process) {
