@@ -6,11 +6,9 @@ import java.util.function.Supplier;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
-import wulan.runtime.NodeRuntime;
-import wulan.runtime.task.Scheduler;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Feature;
-import wulan.runtime.network.Lane;
+import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
@@ -46,7 +44,8 @@ final class ProblemReporter {
 
   /** Callable from any thread. */
   void startReporting(Scheduler dataLoop) {
-    dataLoop.executeTask(() -> dataLoop.scheduleRepeating(CHECK_INTERVAL_NANOS, this::reportChange));
+    dataLoop.executeTask(
+        () -> dataLoop.scheduleRepeating(CHECK_INTERVAL_NANOS, this::reportChange));
   }
 
   private void reportChange() {

@@ -1,8 +1,8 @@
 package wulan.replication;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.io.IOException;
 import wulan.engineapi.document.DocumentProcessor;
 import wulan.engineapi.document.FilterCompiler;
 import wulan.engineapi.store.ShardStoreProvider;

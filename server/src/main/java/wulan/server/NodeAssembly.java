@@ -170,7 +170,11 @@ final class NodeAssembly implements Closeable {
     return searcher;
   }
 
-  private void registerRoutes(ProcessRuntime runtime, NodeOptions options, IndexSchemas schemas, AdminContext adminContext) {
+  private void registerRoutes(
+      ProcessRuntime runtime,
+      NodeOptions options,
+      IndexSchemas schemas,
+      AdminContext adminContext) {
     ClusterView view = clusterService.getClusterView();
     MasterClient masterClient = services.getAdminClient();
     SearchCoordinator searches = services.getSearchCoordinator();

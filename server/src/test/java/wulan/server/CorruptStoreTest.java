@@ -224,7 +224,8 @@ class CorruptStoreTest {
   }
 
   @Test
-  void healthIsYellowUntilTheCorruptDocumentOfAShardWithoutReplicasIsOverwritten() throws Exception {
+  void healthIsYellowUntilTheCorruptDocumentOfAShardWithoutReplicasIsOverwritten()
+      throws Exception {
     int primary = createIndex(0);
     corruptFile(primary, SOURCE_42, 12, 1);
     assertThat(cluster.sendRequest("GET", "/ads/_doc/42", null).status()).isEqualTo(500);

@@ -96,7 +96,8 @@ class DataDirectoryFixtureTest {
           .contains("listings")
           .doesNotContain("newer");
       assertThat(health.has("unfinalized_upgrade")).isFalse();
-      assertThat(cluster.sendOk("GET", "/_cluster/health/newer", null).has("old_analysis")).isFalse();
+      assertThat(cluster.sendOk("GET", "/_cluster/health/newer", null).has("old_analysis"))
+          .isFalse();
       assertThat(cluster.sendOk("GET", "/_ui/status", null).path("warnings").toString())
           .contains("analysis rules", "listings");
     }

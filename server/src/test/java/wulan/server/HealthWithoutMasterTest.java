@@ -33,7 +33,8 @@ class HealthWithoutMasterTest {
       assertThat(fetchLocalHealth(cluster).at("/indices/listings/status").asText())
           .isEqualTo("green");
       assertThat(cluster.sendRequest(1, "GET", "/_metrics", null).body())
-          .contains("wulan_cluster_status{status=\"red\"} 1.0", "wulan_cluster_master_reachable 0.0");
+          .contains(
+              "wulan_cluster_status{status=\"red\"} 1.0", "wulan_cluster_master_reachable 0.0");
       assertThat(cluster.sendOk(1, "GET", "/_ready", null).path("status").asText())
           .isEqualTo("ready");
 

@@ -40,7 +40,8 @@ class OutageMetricsTest {
     cluster.sendOk("GET", "/_cluster/health?wait_for_nodes=1", null);
     cluster.sendOk("GET", "/cars/_search", null);
     cluster.sendOk("GET", "/cars/_count", null);
-    cluster.sendExpecting(200, "POST", "/_msearch", "{'index':'cars'}\n{}\n{'index':'absent'}\n{}\n");
+    cluster.sendExpecting(
+        200, "POST", "/_msearch", "{'index':'cars'}\n{}\n{'index':'absent'}\n{}\n");
 
     assertThat(listSamples())
         .contains(
@@ -83,10 +84,13 @@ class OutageMetricsTest {
         "GET", "/_cluster/health/cars?wait_for_status=green&wait_for_nodes=2&timeout=90s", null);
 
     JsonNode health =
-        cluster.sendExpecting(408, "GET", "/_cluster/health?wait_for_status=green&timeout=1s", null);
+        cluster.sendExpecting(
+            408, "GET", "/_cluster/health?wait_for_status=green&timeout=1s", null);
 
     assertThat(health.path("status").asText()).isEqualTo("yellow");
-    assertThat(health.path("missing_voters")).extracting(JsonNode::asText).containsExactly("node-1");
+    assertThat(health.path("missing_voters"))
+        .extracting(JsonNode::asText)
+        .containsExactly("node-1");
     assertThat(cluster.sendRequest("GET", "/_cat/health?h=status", null).body())
         .isEqualToIgnoringWhitespace("yellow");
     assertThat(listSamples())

@@ -36,8 +36,8 @@ class WriteMessageCountTest {
   }
 
   /**
-   * Each replica learns of the other's fsync in a second round trip. One that does so before its own
-   * fsync has ended sends one acknowledgement for both.
+   * Each replica learns of the other's fsync in a second round trip. One that does so before its
+   * own fsync has ended sends one acknowledgement for both.
    */
   @Test
   void writeWithTwoReplicasTakesAtMostTenMessages() {
@@ -64,7 +64,8 @@ class WriteMessageCountTest {
         sendWrite(coordinator.getProcess());
         simulation.runFor(Nanos.ofMillis(500));
 
-        messages.add(sentKinds.stream().filter(kind -> !idleKinds.contains(kind)).sorted().toList());
+        messages.add(
+            sentKinds.stream().filter(kind -> !idleKinds.contains(kind)).sorted().toList());
       }
     }
     return messages;

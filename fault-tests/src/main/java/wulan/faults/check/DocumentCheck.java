@@ -113,8 +113,7 @@ final class DocumentCheck {
       if (shardNumber != null && write.revision() != null) {
         Write other =
             writesByPosition.put(
-                new Position(
-                    write.revision().generation(), shardNumber, write.revision().seqNo()),
+                new Position(write.revision().generation(), shardNumber, write.revision().seqNo()),
                 write);
         if (other != null) {
           violations.add(

@@ -455,6 +455,6 @@ final class IndexClient {
         json.path("_version").asLong(),
         json.path("_seq_no").asLong(),
         json.path("_primary_term").asLong(),
- LiveReindexClient.parseGeneration(json.path("_index").asText()));
+        LiveReindexClient.parseGeneration(json.path("_index").asText()));
   }
 }

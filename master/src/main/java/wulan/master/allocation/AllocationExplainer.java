@@ -59,7 +59,8 @@ final class AllocationExplainer {
                   decision,
                   reason
                       + "; "
-                      + Math.ceilDiv(dueNanos - context.getScheduler().getNanos(), Nanos.ofSeconds(1))
+                      + Math.ceilDiv(
+                          dueNanos - context.getScheduler().getNanos(), Nanos.ofSeconds(1))
                       + " s remain");
           case ShardDemand.AddCopy _ when hasTarget ->
               new ShardDemand.Blocked(

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import wulan.master.DeclaredZones;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
 import wulan.runtime.IndexUuid;
@@ -256,10 +257,13 @@ public final class MetadataComponent implements MasterComponent {
     for (Settings changes : List.of(request.persistentChanges(), request.transientChanges())) {
       ClusterSettings.REGISTRY.validateSettings(changes);
     }
-    return List.of(
+    StateBuilder trial = new StateBuilder(state);
+    trial.applyChange(
         new StateChange.PutSettings(
             state.persistentSettings().applyChanges(request.persistentChanges()),
             state.transientSettings().applyChanges(request.transientChanges())));
+    DeclaredZones.checkUpdate(state, trial.getState());
+    return trial.getChanges();
   }
 
   private static List<IndexMetadata> requireMetadata(ClusterState state, List<IndexUuid> uuids) {

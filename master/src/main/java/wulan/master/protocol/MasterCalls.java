@@ -1,6 +1,5 @@
 package wulan.master.protocol;
 
-import wulan.state.node.ReportProblemsRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
@@ -30,6 +29,7 @@ import wulan.state.node.ForgetNodeRequest;
 import wulan.state.node.MarkReplayedRequest;
 import wulan.state.node.MarkShuttingDownRequest;
 import wulan.state.node.RecordShutdownRequest;
+import wulan.state.node.ReportProblemsRequest;
 import wulan.state.shard.ShardRequest;
 import wulan.state.witness.WalWitnessRequest;
 

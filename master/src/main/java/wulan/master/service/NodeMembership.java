@@ -2,9 +2,6 @@ package wulan.master.service;
 
 import static java.util.Objects.requireNonNull;
 
-import wulan.runtime.codec.Feature;
-import wulan.state.node.NodeProblems;
-import wulan.state.node.ReportProblemsRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +12,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
+import wulan.master.DeclaredZones;
 import wulan.master.MasterComponent;
 import wulan.master.protocol.JoinRequest;
 import wulan.runtime.Ids;
@@ -22,6 +20,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
@@ -36,7 +35,9 @@ import wulan.state.node.ForgetNodeRequest;
 import wulan.state.node.MarkReplayedRequest;
 import wulan.state.node.MarkShuttingDownRequest;
 import wulan.state.node.NodeInfo;
+import wulan.state.node.NodeProblems;
 import wulan.state.node.RecordShutdownRequest;
+import wulan.state.node.ReportProblemsRequest;
 import wulan.state.shard.AnnounceRemovalRequest;
 
 /** Decides the changes to the registered nodes: joins, offline marks and removals. */
@@ -230,6 +231,7 @@ final class NodeMembership implements MasterComponent {
     NodeInfo registered = state.getNode(node.getId());
     long version = builder.getBaseState().version() + 1;
     FormatUpgrade.checkJoin(state, node);
+    DeclaredZones.checkJoin(state, node, registered);
     if (join.clusterUuid() != state.clusterUuid()) {
       throw WulanException.createIllegalArgument(
           "node " + node.name() + " belongs to cluster " + Ids.formatId(join.clusterUuid()));

@@ -1,14 +1,13 @@
 package wulan.rest.admin;
 
-import wulan.state.UpgradeBlockers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
+import wulan.state.UpgradeBlockers;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
@@ -56,7 +55,8 @@ public final class ClusterWarnings {
   public static List<DamagedShard> listDamagedShards(
       ClusterState state, Collection<IndexState> indices) {
     List<DamagedShard> shards = new ArrayList<>();
-    if (state.nodes().values().stream().allMatch(node -> node.problems().damagedShards().isEmpty())) {
+    if (state.nodes().values().stream()
+        .allMatch(node -> node.problems().damagedShards().isEmpty())) {
       return shards;
     }
     for (IndexState index : indices) {

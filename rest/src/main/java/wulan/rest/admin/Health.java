@@ -1,12 +1,12 @@
 package wulan.rest.admin;
 
-import wulan.runtime.ShardId;
-import java.util.stream.Stream;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexState;
@@ -96,7 +96,9 @@ public record Health(
       if (node != null
           && !node.problems().damagedShards().isEmpty()
           && copy.isInSync()
-          && node.problems().damagedShards().contains(new ShardId(index.metadata().uuid(), number))) {
+          && node.problems()
+              .damagedShards()
+              .contains(new ShardId(index.metadata().uuid(), number))) {
         nodes = Stream.concat(nodes.stream(), Stream.of(node)).toList();
       }
     }

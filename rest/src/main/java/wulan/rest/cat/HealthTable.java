@@ -70,7 +70,8 @@ record HealthTable(AdminContext context) implements CatTable<HealthTable.Row> {
             List.of(
                 new Row(
                     state,
-                    context.qualifyClusterHealth(state, Health.ofIndices(state, state.indices().values())))));
+                    context.qualifyClusterHealth(
+                        state, Health.ofIndices(state, state.indices().values())))));
   }
 
   @Override

@@ -1,22 +1,23 @@
 package wulan.rest.cluster;
 
-import wulan.state.UpgradeBlockers;
-import wulan.rest.admin.FinalizationGuard;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import wulan.master.shard.ShardDescriptions;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.ClusterWarnings;
 import wulan.rest.admin.CopyView;
+import wulan.rest.admin.FinalizationGuard;
 import wulan.rest.admin.Health;
 import wulan.rest.admin.Nodes;
 import wulan.runtime.ShardId;
-import wulan.runtime.codec.FormatVersions;
 import wulan.state.ClusterState;
+import wulan.state.UpgradeBlockers;
 import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
 
-/** The fields of {@code _cluster/health} that OpenSearch lacks. Each is absent unless it applies. */
+/**
+ * The fields of {@code _cluster/health} that OpenSearch lacks. Each is absent unless it applies.
+ */
 record HealthExplanation(AdminContext context, ClusterState state, List<IndexState> indices) {
   private static final int MAX_EXPLAINED_SHARDS = 10;
   private static final int MAX_LISTED_INDICES = 100;

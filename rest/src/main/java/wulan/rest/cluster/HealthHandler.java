@@ -1,13 +1,9 @@
 package wulan.rest.cluster;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Locale;
-import wulan.master.shard.ShardDescriptions;
 import wulan.rest.admin.AdminContext;
-import wulan.rest.admin.CopyView;
-import wulan.rest.admin.FinalizationGuard;
 import wulan.rest.admin.Health;
 import wulan.rest.admin.Nodes;
 import wulan.rest.http.RestHandler;
@@ -17,7 +13,6 @@ import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -26,7 +21,6 @@ import wulan.state.backup.StagedIndex;
 import wulan.state.index.IndexOptions;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
-import wulan.state.node.NodeInfo;
 
 /** {@code GET /_cluster/health}. */
 public record HealthHandler(AdminContext context) implements RestHandler {

@@ -1,6 +1,5 @@
 package wulan.rest.document;
 
-import wulan.rest.http.PartialFailure;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import wulan.api.write.WriteResult;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.rest.http.Access;
 import wulan.rest.http.FailureWriter;
+import wulan.rest.http.PartialFailure;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
@@ -80,7 +80,7 @@ final class BulkHandler implements RestHandler {
                                   writeResponse(
                                       generator, items, outcomes, options.refresh(), tookMillis))
                           .withFailurePaths(listFailurePaths(items, outcomes))
-.withPartialFailure(describeFailures(items, outcomes)));
+                          .withPartialFailure(describeFailures(items, outcomes)));
                 }));
   }
 
@@ -100,7 +100,8 @@ final class BulkHandler implements RestHandler {
         || outcomes.stream().anyMatch(outcome -> outcome.result() instanceof WriteResult.Failed);
   }
 
-  private static PartialFailure describeFailures(List<BulkItem> items, List<WriteOutcome> outcomes) {
+  private static PartialFailure describeFailures(
+      List<BulkItem> items, List<WriteOutcome> outcomes) {
     if (!hasFailure(items, outcomes)) {
       return PartialFailure.NONE;
     }

@@ -60,7 +60,13 @@ public sealed interface RestResponse {
 
   default RestResponse withAdmittedBytes(long byteCount) {
     return this instanceof JsonBody body
-        ? new JsonBody(status(), body.writer(), byteCount, body.location(), body.failurePaths(), body.partialFailure())
+        ? new JsonBody(
+            status(),
+            body.writer(),
+            byteCount,
+            body.location(),
+            body.failurePaths(),
+            body.partialFailure())
         : this;
   }
 
@@ -70,14 +76,25 @@ public sealed interface RestResponse {
    */
   default RestResponse withFailurePaths(List<String> paths) {
     return this instanceof JsonBody body
-        ? new JsonBody(status(), body.writer(), body.admittedBytes(), body.location(), paths, body.partialFailure())
+        ? new JsonBody(
+            status(),
+            body.writer(),
+            body.admittedBytes(),
+            body.location(),
+            paths,
+            body.partialFailure())
         : this;
   }
 
   default RestResponse withPartialFailure(PartialFailure failure) {
     return this instanceof JsonBody body
         ? new JsonBody(
-            status(), body.writer(), body.admittedBytes(), body.location(), body.failurePaths(), failure)
+            status(),
+            body.writer(),
+            body.admittedBytes(),
+            body.location(),
+            body.failurePaths(),
+            failure)
         : this;
   }
 

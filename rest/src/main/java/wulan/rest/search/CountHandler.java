@@ -59,14 +59,15 @@ final class CountHandler implements RestHandler {
                 response ->
                     callback.onSuccess(
                         RestResponse.ofJson(
-                            200,
-                            generator -> {
-                              generator.writeStartObject();
-                              SearchResponseWriter.writeTermination(generator, response);
-                              generator.writeNumberField("count", response.hits().totalCount());
-                              SearchResponseWriter.writeShards(
-                                  generator, response.shardCount(), response.failures());
-                              generator.writeEndObject();
-                            }).withPartialFailure(SearchResponseWriter.describeFailures(response)))));
+                                200,
+                                generator -> {
+                                  generator.writeStartObject();
+                                  SearchResponseWriter.writeTermination(generator, response);
+                                  generator.writeNumberField("count", response.hits().totalCount());
+                                  SearchResponseWriter.writeShards(
+                                      generator, response.shardCount(), response.failures());
+                                  generator.writeEndObject();
+                                })
+                            .withPartialFailure(SearchResponseWriter.describeFailures(response)))));
   }
 }

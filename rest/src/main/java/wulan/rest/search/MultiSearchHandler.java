@@ -1,6 +1,5 @@
 package wulan.rest.search;
 
-import wulan.rest.http.PartialFailure;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import wulan.dsl.json.UnknownNames;
 import wulan.dsl.search.SearchBodyParser;
 import wulan.dsl.search.SearchBodyParser.ParsedBody;
 import wulan.rest.http.FailureWriter;
+import wulan.rest.http.PartialFailure;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
@@ -297,7 +297,7 @@ final class MultiSearchHandler implements RestHandler {
                   })
               .withAdmittedBytes(admittedBytes)
               .withFailurePaths(failedStatuses.isEmpty() ? List.of() : FAILURE_PATHS)
-.withPartialFailure(new PartialFailure(failedStatuses, partialCount)));
+              .withPartialFailure(new PartialFailure(failedStatuses, partialCount)));
     }
   }
 }

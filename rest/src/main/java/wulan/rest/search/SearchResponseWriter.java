@@ -1,6 +1,5 @@
 package wulan.rest.search;
 
-import wulan.rest.http.PartialFailure;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import wulan.api.search.ShardFailure;
 import wulan.rest.aggregation.AggregationWriter;
 import wulan.rest.http.FailureWriter;
 import wulan.rest.http.FilterPath;
+import wulan.rest.http.PartialFailure;
 import wulan.rest.http.ResponseStream;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;

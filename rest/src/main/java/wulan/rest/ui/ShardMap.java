@@ -1,6 +1,5 @@
 package wulan.rest.ui;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import wulan.rest.admin.CopyView;
 import wulan.rest.admin.Health;
 import wulan.runtime.IndexUuid;
@@ -26,7 +26,11 @@ import wulan.state.node.NodeInfo;
  * @param recoveries the first {@link #MAX_RECOVERY_COUNT} copies that are being built
  */
 record ShardMap(
- ClusterState state, Health health, byte[] json, Map<NodeId, Integer> activeCounts, List<Recovery> recoveries) {
+    ClusterState state,
+    Health health,
+    byte[] json,
+    Map<NodeId, Integer> activeCounts,
+    List<Recovery> recoveries) {
   private static final int MAX_RECOVERY_COUNT = 100;
 
   /** A copy that is being built on {@code target}, from the active primary on {@code source}. */
@@ -75,6 +79,10 @@ record ShardMap(
       }
     }
     return new ShardMap(
-        state, Health.ofIndices(state, state.indices().values()), Json.toBytes(json), activeCounts, recoveries);
+        state,
+        Health.ofIndices(state, state.indices().values()),
+        Json.toBytes(json),
+        activeCounts,
+        recoveries);
   }
 }

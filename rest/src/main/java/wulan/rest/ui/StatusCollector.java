@@ -1,12 +1,12 @@
 package wulan.rest.ui;
 
-import java.util.stream.Stream;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.CopyStatsRequest;
 import wulan.rest.admin.AdminContext;
@@ -108,7 +108,10 @@ final class StatusCollector {
     List<ShardMap.Recovery> recoveries = map.recoveries();
     pollNodes(
         recoveries.stream()
-            .flatMap(recovery -> Stream.concat(Stream.of(recovery.target()), Stream.ofNullable(recovery.source())))
+            .flatMap(
+                recovery ->
+                    Stream.concat(
+                        Stream.of(recovery.target()), Stream.ofNullable(recovery.source())))
             .filter(node -> versions.containsKey(node.getId()))
             .distinct()
             .toList(),
@@ -123,7 +126,9 @@ final class StatusCollector {
                   map,
                   context.runtime().getIdentity().id(),
                   context.hasMaster(),
-                  context.hasMaster() && context.hasStateLease() ? null : context.describeIsolation(),
+                  context.hasMaster() && context.hasStateLease()
+                      ? null
+                      : context.describeIsolation(),
                   context.qualifyClusterHealth(map.state(), map.health()),
                   versions,
                   copyStats);

@@ -1,17 +1,17 @@
 package wulan.rest.ui;
 
-import wulan.rest.admin.Nodes;
-import wulan.rest.admin.ClusterWarnings;
-import java.util.ArrayList;
-import java.util.List;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.CopyStatsResponse;
+import wulan.rest.admin.ClusterWarnings;
 import wulan.rest.admin.Health;
+import wulan.rest.admin.Nodes;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;

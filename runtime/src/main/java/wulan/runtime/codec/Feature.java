@@ -28,6 +28,8 @@ public enum Feature {
   JOB_CREDENTIALS(4),
   /** Nodes report lost documents and a missing vote in {@code NodeInfo.problems}. */
   NODE_PROBLEMS(4),
+  /** Every master refuses a node whose zone is not in {@code cluster.zones}. */
+  DECLARED_ZONES(4),
   ;
 
   private final int firstVersion;

@@ -1,6 +1,5 @@
 package wulan.server.metrics;
 
-import wulan.state.index.IndexState;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -12,6 +11,7 @@ import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.ClusterWarnings;
 import wulan.rest.admin.Health;
 import wulan.state.ClusterState;
+import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
 
 /** The health of the cluster as this node knows it, from one state version in each scrape. */
@@ -60,8 +60,7 @@ final class HealthMetrics implements MultiCollector {
             "master_reachable",
             "1 while an elected master answers this node",
             context.hasMaster() ? 1 : 0),
-        createGauge(
-            "voters", "Masters that can vote", ClusterWarnings.countAvailableVoters(state)),
+        createGauge("voters", "Masters that can vote", ClusterWarnings.countAvailableVoters(state)),
         createGauge(
             "missing_voters",
             "Masters that are offline or cannot vote",

@@ -1,8 +1,6 @@
 package wulan.server.metrics;
 
 import io.prometheus.metrics.core.metrics.Counter;
-import wulan.rest.admin.AdminContext;
-import wulan.rest.http.PartialFailure;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
@@ -23,7 +21,9 @@ import wulan.coordinator.search.shard.ShardSearchService;
 import wulan.engine.store.file.BlockCache;
 import wulan.master.service.MasterStats;
 import wulan.replication.ReplicationStats;
+import wulan.rest.admin.AdminContext;
 import wulan.rest.http.Access;
+import wulan.rest.http.PartialFailure;
 import wulan.rest.http.RequestObserver;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestResponse;
@@ -260,7 +260,8 @@ public final class NodeMetrics implements RequestObserver {
   }
 
   @Override
-  public void onRequestCompleted(String method, String route, RestResponse response, long durationNanos) {
+  public void onRequestCompleted(
+      String method, String route, RestResponse response, long durationNanos) {
     // Without a route the method is the client's text, and would make the label set unbounded.
     requestDurations
         .labelValues(route.isEmpty() ? "" : method, route, Integer.toString(response.status()))

@@ -219,7 +219,10 @@ public record NodeInfo(
   }
 
   private NodeInfo withCondition(
-      boolean newSlow, boolean newReplaying, List<WalWitnesses> newWalWitnesses, NodeProblems newProblems) {
+      boolean newSlow,
+      boolean newReplaying,
+      List<WalWitnesses> newWalWitnesses,
+      NodeProblems newProblems) {
     return new NodeInfo(
         identity,
         name,

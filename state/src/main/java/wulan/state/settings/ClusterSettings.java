@@ -46,6 +46,10 @@ public final class ClusterSettings {
       REGISTRY.registerSetting(Setting.ofBoolean("action.destructive_requires_name", false));
 
   // Placement.
+  /** The zones that nodes may name. If it is empty, every name is a zone. */
+  public static final Setting<List<String>> ZONES =
+      REGISTRY.registerSetting(ofList("cluster.zones", ""));
+
   public static final Setting<String> LAYOUT =
       REGISTRY.registerSetting(
           ofChoice("cluster.routing.allocation.layout", "grid", "grid", "mirrored", "spread"));
