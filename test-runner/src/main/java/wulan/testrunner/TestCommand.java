@@ -93,7 +93,9 @@ public final class TestCommand {
           if (argument.startsWith("--")) {
             throw new IllegalArgumentException("unknown option " + argument);
           }
-          (argument.startsWith("-") ? jvmOptions : selectors).add(argument);
+          // As in Maven, a property without a value is true.
+          String option = argument.matches("-D[^=]+") ? argument + "=true" : argument;
+          (argument.startsWith("-") ? jvmOptions : selectors).add(option);
         }
       }
     }
