@@ -30,6 +30,8 @@ final class BodyBudget {
   /** Clients that hold little can exceed the limit by this part of it, so no client takes all. */
   private static final int RESERVE_DIVISOR = 8;
 
+  final IndexShares indexShares = new IndexShares();
+
   private final long maxContentLength;
 
   private final AtomicLong reservedHeapBytes = new AtomicLong();

@@ -12,6 +12,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -23,6 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.FairShares;
 import wulan.runtime.memory.MemoryPool;
 
 /** One request, from its headers to its rendered response. One thread uses it at a time. */
@@ -39,15 +42,21 @@ final class HttpExchange {
   private static final Pattern JSON_CONTENT_TYPE =
       Pattern.compile("(?i)application/(vnd\\.opensearch\\+)?(json|x-ndjson)\\s*(;.*)?");
 
+  /** The paths on which a POST only reads. */
+  private static final Pattern READ_PATH = Pattern.compile("/[^/]+/_(search|msearch|mget)/?");
+
   private static final AsciiString OPAQUE_ID = AsciiString.cached("X-Opaque-Id");
 
   private final HttpServer server;
   private final RequestBody body;
   private final MemoryPool.Reservation responseMemory = MemoryPool.RESPONSES.createReservation();
+  private final IndexShares indexShares;
+  private final List<FairShares<String>.Claim> claims = new ArrayList<>(0);
   private final HttpRequest request;
   private final long startNanos;
   private Map<String, String> parameters = Map.of();
   private String path = "";
+  private String firstIndex = "";
   private RestRouter.@Nullable Route route;
   private Authorizer authorizer = Authorizer.ANONYMOUS;
   private ResponseFormat format = ResponseFormat.DEFAULT;
@@ -57,6 +66,7 @@ final class HttpExchange {
   HttpExchange(HttpServer server, BodyBudget budget, HttpRequest request) {
     this.server = server;
     this.body = new RequestBody(budget);
+    this.indexShares = budget.indexShares;
     this.request = request;
     this.startNanos = server.dataLoop().getNanos();
     try {
@@ -134,6 +144,7 @@ final class HttpExchange {
   void releaseMemory() {
     body.releaseMemory();
     responseMemory.close();
+    claims.forEach(claim -> claim.close());
   }
 
   /** Moves off the event loop if the body is longer than {@code maxBodyLength}. */
@@ -223,6 +234,11 @@ final class HttpExchange {
     format = ResponseFormat.parseFormat(restRequest);
     RestHandler.Action action = handler.prepareAction(restRequest);
     restRequest.checkFullyRead();
+    firstIndex = restRequest.getFirstIndex();
+    // A request without an index can be the one that ends a fault.
+    if (!firstIndex.isEmpty() && content.length > 0) {
+      claims.add(indexShares.claimBody(firstIndex, body.getReservedBytes()));
+    }
     requireNonNull(route).precondition().run();
     return action;
   }
@@ -245,6 +261,12 @@ final class HttpExchange {
       addHeaders(response, rendered.headers());
       long addedBytes = rendered.content().capacity() - responseMemory.getHeldBytes();
       try {
+        int renderedBytes = rendered.content().capacity();
+        if (!firstIndex.isEmpty() && renderedBytes > MemoryPool.UNPOOLED_BYTES) {
+          claims.add(
+              indexShares.claimResponse(
+                  firstIndex, renderedBytes, response.status() < 300 && isRepeatableRead()));
+        }
         if (rejectable && addedBytes > MIN_REJECTED_RESPONSE_BYTES) {
           responseMemory.reserveBytes(addedBytes);
         } else {
@@ -268,6 +290,12 @@ final class HttpExchange {
       return renderResponse(
           RestResponse.ofFailure(convertException(exception).getFailure()), allocator);
     }
+  }
+
+  /** Returns whether the request has changed nothing, unlike a write or the start of a scroll. */
+  private boolean isRepeatableRead() {
+    return (request.method().equals(HttpMethod.GET) || READ_PATH.matcher(path).matches())
+        && !parameters.containsKey("scroll");
   }
 
   private void addHeaders(RestResponse response, HttpHeaders headers) {

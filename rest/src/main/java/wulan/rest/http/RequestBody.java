@@ -45,6 +45,10 @@ final class RequestBody {
     return length;
   }
 
+  long getReservedBytes() {
+    return reservedBytes;
+  }
+
   /** Throws a 413 or a 429 if the budget has no room for {@code chunk}. */
   void appendChunk(ByteBuf chunk) {
     int newLength = length + chunk.readableBytes();

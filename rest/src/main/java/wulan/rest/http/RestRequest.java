@@ -30,6 +30,7 @@ public final class RestRequest {
   private final Authorizer authorizer;
   private final BooleanSupplier cancelled;
   private boolean bodyRead;
+  private @Nullable String firstIndex;
 
   public RestRequest(
       String method,
@@ -66,6 +67,16 @@ public final class RestRequest {
    */
   public boolean isCancelled() {
     return cancelled.getAsBoolean();
+  }
+
+  /** Names the index toward whose share of memory the request counts, if the path can lack it. */
+  public void setFirstIndex(String index) {
+    firstIndex = index;
+  }
+
+  /** Returns the index expression that the request counts toward; empty if it has none. */
+  String getFirstIndex() {
+    return firstIndex != null ? firstIndex : parameters.getOrDefault("index", "");
   }
 
   public String getMethod() {

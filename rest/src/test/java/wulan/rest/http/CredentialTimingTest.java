@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.util.ReferenceCountUtil;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -47,6 +52,8 @@ class CredentialTimingTest {
   private final List<EmbeddedChannel> channels = new ArrayList<>();
   private final BodyBudget budget = new BodyBudget(100 << 20);
   private final long defaultRequestMemory = Limit.REQUEST_MEMORY.getValue();
+  private final long defaultResponseMemory = Limit.RESPONSE_MEMORY.getValue();
+  private final List<ChannelPromise> unfinishedWrites = new ArrayList<>();
   private boolean leased = true;
   private HttpServer server;
 
@@ -121,7 +128,9 @@ class CredentialTimingTest {
   @AfterEach
   void closeChannels() {
     completeActions();
+    unfinishedWrites.forEach(ChannelPromise::setSuccess);
     channels.forEach(EmbeddedChannel::finishAndReleaseAll);
+    Limit.RESPONSE_MEMORY.setValue(defaultResponseMemory);
     Limit.REQUEST_MEMORY.setValue(defaultRequestMemory);
   }
 
@@ -235,6 +244,54 @@ class CredentialTimingTest {
 
     assertThat(readStatuses(same)).containsExactly(429);
     assertThat(readStatuses(other)).containsExactly(200);
+  }
+
+  @Test
+  void servesOtherIndicesWhileTheRequestsOfOneAreUnanswered() {
+    Limit.REQUEST_MEMORY.setValue(1 << 20);
+    String body = "[" + "0,".repeat(100) + "0]";
+    List<EmbeddedChannel> waitingSenders = new ArrayList<>();
+    while (waitingSenders.size() < 100) {
+      waitingSenders.add(
+          openChannel(formatHeaders("PUT /listings/_doc", "admin", body.length()) + body));
+    }
+
+    EmbeddedChannel other =
+        openChannel(formatHeaders("PUT /sellers/_doc", "admin", body.length()) + body);
+    completeActions();
+
+    assertThat(waitingSenders).flatMap(sender -> readStatuses(sender)).containsOnly(200, 429);
+    assertThat(readStatuses(other)).containsExactly(200);
+  }
+
+  @Test
+  void servesOtherIndicesWhileTheResponsesOfOneAreUnread() {
+    Limit.RESPONSE_MEMORY.setValue(16 << 20);
+    RestResponse response = RestResponse.ofText(200, "x".repeat(2 << 20));
+    List<Integer> statuses = new ArrayList<>();
+    for (int count = 0; count <= 20; count++) {
+      String requestLine = count < 20 ? "GET /listings/_doc" : "GET /sellers/_doc";
+      EmbeddedChannel channel = openChannel(formatHeaders(requestLine, "admin", 0));
+      channel
+          .pipeline()
+          .addBefore(
+              channel.pipeline().context(HttpConnection.class).name(),
+              "client that does not read",
+              new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void write(
+                    ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                  statuses.add(((HttpResponse) message).status().code());
+                  ReferenceCountUtil.release(message);
+                  unfinishedWrites.add(promise);
+                }
+              });
+      startedActions.removeFirst().onSuccess(response);
+      channel.runPendingTasks();
+    }
+
+    assertThat(statuses.subList(0, 20)).containsOnly(200, 429);
+    assertThat(statuses.get(20)).isEqualTo(200);
   }
 
   @Test
