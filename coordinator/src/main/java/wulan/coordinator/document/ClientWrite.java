@@ -3,6 +3,7 @@ package wulan.coordinator.document;
 import java.util.Map;
 import wulan.api.document.RequestAuthorization;
 import wulan.api.document.WriteOptions;
+import wulan.coordinator.admission.Permit;
 import wulan.runtime.Failure;
 
 /**
@@ -15,5 +16,6 @@ record ClientWrite(
     WriteOptions options,
     long deadlineNanos,
     boolean imported,
+    Permit permit,
     RequestAuthorization authorization,
     Map<String, Failure> creationFailures) {}

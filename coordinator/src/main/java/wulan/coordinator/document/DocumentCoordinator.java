@@ -10,6 +10,8 @@ import wulan.api.document.RequestAuthorization;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.WriteItem;
+import wulan.coordinator.admission.AdmissionController;
+import wulan.coordinator.admission.RequestKind;
 import wulan.replication.protocol.MaintenanceRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
@@ -22,10 +24,12 @@ import wulan.runtime.WulanException;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
 import wulan.runtime.network.Request;
+import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexResolver;
+import wulan.state.node.NodeInfo;
 
 /**
  * Routes writes and gets to their primaries, and retries them across failovers. Data loop only.
@@ -42,22 +46,30 @@ public final class DocumentCoordinator {
 
   private static final int MIN_IMPORT_BYTES = 48 << 10;
 
+  /** An estimate of the heap that an item holds, besides its source, while it is in flight. */
+  private static final int ITEM_OVERHEAD_BYTES = 512;
+
+  /** The same while it waits for admission, without a batch, a message or a result. */
+  private static final int WAITING_ITEM_OVERHEAD_BYTES = 192;
+
+  /** One flow gets three quarters of the memory. */
+  private static final int SHARE_FACTOR = 3;
+
+  /** A source of this size is about as much work as a further item. */
+  private static final int BYTES_PER_ITEM = 2048;
+
   private final ClusterView clusterView;
   private final DispatchContext context;
   private final IndexAutoCreator autoCreator;
   private final NewIndexGate newIndexGate;
-  private final ImportLimiter importLimiter;
-  private final RequestAdmission admission;
+  private final AdmissionController admission;
 
   public DocumentCoordinator(
       NodeRuntime runtime, ClusterView clusterView, MasterClient masterClient) {
     this(runtime, clusterView, masterClient, DEFAULT_MAX_IN_FLIGHT_BYTES);
   }
 
-  /**
-   * A request that would exceed {@code maxInFlightBytes} waits or is a 429, unless it is the only
-   * one.
-   */
+  /** {@code maxInFlightBytes} is the capacity of the {@link AdmissionController}. */
   public DocumentCoordinator(
       NodeRuntime runtime,
       ClusterView clusterView,
@@ -65,7 +77,9 @@ public final class DocumentCoordinator {
       long maxInFlightBytes) {
     Lane lane = runtime.getLane(Lane.Kind.DATA);
     this.clusterView = clusterView;
-    admission = new RequestAdmission(lane.scheduler(), maxInFlightBytes);
+    admission =
+        new AdmissionController(
+            lane.scheduler(), clusterView::getState, maxInFlightBytes, SHARE_FACTOR);
     newIndexGate = new NewIndexGate(lane.scheduler(), clusterView, masterClient);
     context =
         new DispatchContext(
@@ -76,21 +90,39 @@ public final class DocumentCoordinator {
             newIndexGate,
             new LinkedHashSet<>());
     autoCreator = new IndexAutoCreator(lane.scheduler(), masterClient);
-    importLimiter = new ImportLimiter(lane.scheduler());
     clusterView.addListener(
-        (_, _, _) ->
-            List.copyOf(context.activeDispatches()).forEach(PrimaryDispatch::handleNewState));
+        (previous, current, _) -> {
+          if (previous.nodes() != current.nodes()
+              && countOnlineNodes(previous) != countOnlineNodes(current)) {
+            admission.recordFailover();
+          }
+          List.copyOf(context.activeDispatches()).forEach(PrimaryDispatch::handleNewState);
+        });
+  }
+
+  private static long countOnlineNodes(ClusterState state) {
+    return state.nodes().values().stream().filter(NodeInfo::online).count();
   }
 
   /**
-   * Throws a 429 if a request of at least {@code itemCount} items and about {@code byteCount}
-   * bytes, whose first item addresses {@code index}, would be rejected as an import. That saves the
-   * caller parsing it. Thread-safe.
+   * Throws a 429 if a request of about {@code itemCount} items and {@code byteCount} bytes, whose
+   * first item addresses {@code index}, would be refused. That saves the caller parsing it.
+   * Thread-safe.
    */
-  public void checkImportCapacity(String index, int itemCount, long byteCount) {
-    if (isImport(itemCount, byteCount)) {
-      importLimiter.checkCapacity(index);
-    }
+  public void precheckWrites(String index, int itemCount, long byteCount) {
+    admission.precheckRequest(
+        isImport(itemCount, byteCount) ? RequestKind.IMPORT : RequestKind.WRITE, index);
+  }
+
+  private static AdmissionController.Request describeRequest(
+      RequestKind kind, String index, int itemCount, long sourceBytes, long timeoutNanos) {
+    return new AdmissionController.Request(
+        kind,
+        index,
+        (int) Math.max(itemCount, sourceBytes / BYTES_PER_ITEM),
+        sourceBytes + (long) ITEM_OVERHEAD_BYTES * itemCount,
+        sourceBytes + (long) WAITING_ITEM_OVERHEAD_BYTES * itemCount,
+        timeoutNanos / 2);
   }
 
   private static boolean isImport(int itemCount, long byteCount) {
@@ -117,22 +149,16 @@ public final class DocumentCoordinator {
       sourceBytes += write.action().countSourceBytes();
     }
     boolean imported = isImport(writes.size(), sourceBytes);
-    Callback<List<WriteOutcome>> limited;
-    try {
-      limited =
-          imported ? importLimiter.admitImport(writes.getFirst().index(), callback) : callback;
-    } catch (WulanException rejection) {
-      callback.onFailure(rejection);
-      return;
-    }
     long deadlineNanos = context.scheduler().getNanos() + options.timeoutNanos();
     admission.admitRequest(
-        sourceBytes,
-        writes.size(),
-        imported,
-        options.timeoutNanos() / 2,
-        limited,
-        admitted ->
+        describeRequest(
+            imported ? RequestKind.IMPORT : RequestKind.WRITE,
+            writes.isEmpty() ? "" : writes.getFirst().index(),
+            writes.size(),
+            sourceBytes,
+            options.timeoutNanos()),
+        callback,
+        (permit, admitted) ->
             prepareIndices(
                 writes,
                 authorization,
@@ -144,7 +170,10 @@ public final class DocumentCoordinator {
                                 new ClientWrite(
                                     options,
                                     deadlineNanos,
-                                    imported,
+                                    // An overloaded index yields to the others, whatever the size
+                                    // of its requests.
+                                    imported || permit.isOverloaded(),
+                                    permit,
                                     authorization,
                                     creationFailures),
                                 writes,
@@ -194,16 +223,20 @@ public final class DocumentCoordinator {
   public void readDocuments(List<DocumentRead> reads, Callback<List<ReadOutcome>> callback) {
     long deadlineNanos = context.scheduler().getNanos() + READ_TIMEOUT_NANOS;
     admission.admitRequest(
-        0,
-        reads.size(),
-        false,
-        0,
+        describeRequest(
+            RequestKind.GET,
+            reads.isEmpty() ? "" : reads.getFirst().index(),
+            reads.size(),
+            0,
+            READ_TIMEOUT_NANOS),
         callback,
-        admitted ->
+        (permit, admitted) ->
             clusterView.awaitLease(
                 READ_TIMEOUT_NANOS,
                 admitted.onResult(
-                    _ -> new ReadDispatch(context, deadlineNanos, admitted).startReads(reads))));
+                    _ ->
+                        new ReadDispatch(context, deadlineNanos, permit, admitted)
+                            .startReads(reads))));
   }
 
   /** Creates a request for the current attempt of a call. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.SourceFilter;
+import wulan.coordinator.admission.Permit;
 import wulan.engineapi.store.StoredDocument;
 import wulan.replication.protocol.GetRequest;
 import wulan.replication.protocol.GetResponse;
@@ -33,6 +34,7 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
   private static final int MAX_FILTER_COUNT = 8;
 
   private final Callback<List<ReadOutcome>> callback;
+  private final Permit permit;
   private final ResponseBudget budget = new ResponseBudget();
   private ReadOutcome[] outcomes = {};
 
@@ -42,8 +44,13 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
   /** For each shard with a corrupt document, how many of its first items an attempt carries. */
   private final Map<ShardId, Integer> maxItemCounts = new HashMap<>();
 
-  ReadDispatch(DispatchContext context, long deadlineNanos, Callback<List<ReadOutcome>> callback) {
+  ReadDispatch(
+      DispatchContext context,
+      long deadlineNanos,
+      Permit permit,
+      Callback<List<ReadOutcome>> callback) {
     super(context, deadlineNanos);
+    this.permit = permit;
     this.callback = budget.closeBefore(callback);
   }
 
@@ -62,6 +69,12 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
       }
     }
     startDelivery();
+  }
+
+  /** A get that is not queued takes far less than the target delay, so all its time counts. */
+  @Override
+  protected void recordRoundTrip(GetResponse response, long roundTripNanos) {
+    permit.recordDelay(roundTripNanos);
   }
 
   @Override
@@ -195,6 +208,7 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
               reroutedReads.keySet().forEach(itemIndex -> outcomes[itemIndex] = remaining.next());
               callback.onSuccess(Arrays.asList(outcomes));
             });
-    new ReadDispatch(context, deadlineNanos, merge).startReads(List.copyOf(reroutedReads.values()));
+    new ReadDispatch(context, deadlineNanos, permit, merge)
+        .startReads(List.copyOf(reroutedReads.values()));
   }
 }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.WriteResult;
+import wulan.coordinator.admission.Permit;
 import wulan.engineapi.store.StoredDocument;
 import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Callback;
@@ -85,7 +86,11 @@ final class ReturnedSources {
                   .forEach(i -> outcomes[i] = replaceSource(outcomes[i], unreadable));
               onComplete.run();
             });
-    new ReadDispatch(context, context.scheduler().getNanos() + computeTimeoutNanos(), callback)
+    new ReadDispatch(
+            context,
+            context.scheduler().getNanos() + computeTimeoutNanos(),
+            Permit.createUntracked(),
+            callback)
         .startReads(List.copyOf(readsByItemIndex.values()));
   }
 

@@ -285,6 +285,14 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     return batch.commitPointTerm < shard.historyId() ? -1 : batch.commitPoint;
   }
 
+  /** Format version 3 has no service time, so a wait for a refresh would count as a delay. */
+  @Override
+  protected void recordRoundTrip(WriteResponse response, long roundTripNanos) {
+    if (response.serviceNanos() > 0 || request.options().refresh() == RefreshPolicy.NONE) {
+      request.permit().recordDelay(roundTripNanos - response.serviceNanos());
+    }
+  }
+
   @Override
   protected void handleOutcome(
       ShardBatch<WriteItem> batch, WriteResponse response, int outcomeIndex) {
@@ -301,7 +309,12 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
         batch.commitPointTerm = batch.primaryTerm;
         batch.prepared = true;
       }
-      case WriteResponse.NotExecuted(Failure failure) -> handleRefusal(batch, failure);
+      case WriteResponse.NotExecuted(Failure failure) -> {
+        if (ShardFailures.isOverloaded(failure)) {
+          request.permit().recordRejection();
+        }
+        handleRefusal(batch, failure);
+      }
       case WriteResponse.Unknown(Failure failure) -> markAttemptLost(batch, failure.reason());
       case WriteResponse.RetryUnverified _ -> {
         if (!resumeAbandonedAttempt(batch)) {

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.KeyFormatter;
 import wulan.api.query.Query;
 import wulan.api.search.SearchResponse;
-import wulan.coordinator.search.admission.SearchAdmission;
+import wulan.coordinator.admission.AdmissionController;
+import wulan.coordinator.admission.Permit;
+import wulan.coordinator.admission.RequestKind;
 import wulan.coordinator.search.context.ContextId;
 import wulan.coordinator.search.context.PageDeliveries;
 import wulan.coordinator.search.context.SearchContexts;
@@ -55,8 +57,25 @@ public final class SearchCoordinator {
   /** The timeout of a read of the cluster state from the master, which covers an election. */
   public static final long STATE_READ_TIMEOUT_NANOS = Nanos.ofSeconds(3);
 
+  /** The most searches that one node coordinates at once. */
+  static final int MAX_RUNNING_COUNT = 2_000;
+
+  /** One index gets half of them, which is what the search queue of a data node takes. */
+  private static final int SHARE_FACTOR = 1;
+
+  /** The longest wait for admission, and for the state lease. */
   private static final long LEASE_TIMEOUT_NANOS = Nanos.ofSeconds(5);
+
   private static final long SELECT_TIMEOUT_NANOS = Nanos.ofSeconds(10);
+
+  /** For admission, a search is as much work as this many written documents. */
+  private static final int ITEMS_PER_SEARCH = 8;
+
+  /** Runs on the search loop, under the state lease. It throws only before it uses {@code done}. */
+  @FunctionalInterface
+  private interface AdmittedAction<T> {
+    void runAction(ClusterState state, Permit permit, Callback<T> done);
+  }
 
   /** The part of a search that follows its admission. It does not throw. */
   @FunctionalInterface
@@ -72,6 +91,7 @@ public final class SearchCoordinator {
 
   private final Function<JsonNode, Query> filterParser;
   private final SearchServices services;
+  private final AdmissionController admission;
   private final SearchContexts contexts;
   private final PageDeliveries deliveries;
   private final SlowQueryLog slowQueryLog;
@@ -101,7 +121,6 @@ public final class SearchCoordinator {
                 runtime.getIdentity().id(), clusterView, lane.scheduler(), offlinePeers),
             offlinePeers,
             new StateConfirmer(this.clusterView, stateReader),
-            new SearchAdmission(lane.scheduler()),
             new SearchTasks(lane.scheduler(), runtime.getIdentity().bootId()),
             new RestartQueue(lane.scheduler()),
             runtime.getExecutor(NodeRuntime.Pool.REQUEST, lane.scheduler()),
@@ -112,7 +131,9 @@ public final class SearchCoordinator {
     this.contexts = new SearchContexts(runtime.getIdentity().id(), services, this.clusterView);
     this.deliveries = new PageDeliveries(lane);
     this.slowQueryLog = new SlowQueryLog(lane.scheduler());
-    this.clusterView.addIndexListener(services.admission()::removeDeletedIndices);
+    this.admission =
+        new AdmissionController(
+            lane.scheduler(), clusterView::getState, MAX_RUNNING_COUNT, SHARE_FACTOR);
   }
 
   private SearchCoordinator(SearchCoordinator original) {
@@ -121,6 +142,7 @@ public final class SearchCoordinator {
     clusterView = original.clusterView;
     filterParser = original.filterParser;
     services = original.services;
+    admission = original.admission;
     contexts = original.contexts;
     deliveries = original.deliveries;
     slowQueryLog = original.slowQueryLog;
@@ -150,7 +172,7 @@ public final class SearchCoordinator {
 
   /** Throws a 429 if a search of {@code indexExpression} is not worth parsing now. */
   public void precheckSearch(String indexExpression) {
-    services.admission().precheckSearch(indexExpression);
+    admission.precheckRequest(RequestKind.SEARCH, indexExpression);
   }
 
   public void executeSearch(SearchRequest request, Callback<SearchResponse> callback) {
@@ -345,15 +367,14 @@ public final class SearchCoordinator {
       Callback<SearchResponse> callback,
       SearchAction action) {
     admitSearch(
+        request.scope().toIndexExpression(),
         request.timeoutNanos(),
         callback,
-        (state, done) -> {
+        (state, permit, done) -> {
           SearchTargets targets =
               SearchTargets.resolveTargets(state, request.scope(), filterParser);
           targets.checkResultWindow(request.body().hits(), scroll);
-          Callback<SearchResponse> admitted =
-              services.admission().admitToIndex(request.scope(), targets, done);
-          SearchTask task = new SearchTask();
+          SearchTask task = new SearchTask(permit);
           action.runSearch(
               task,
               targets.withPreference(
@@ -364,7 +385,7 @@ public final class SearchCoordinator {
                       task,
                       request.scope()::toIndexExpression,
                       isAbandoned,
-                      slowQueryLog.timeSearch(targets, request, admitted)));
+                      slowQueryLog.timeSearch(targets, request, done)));
         });
   }
 
@@ -408,30 +429,35 @@ public final class SearchCoordinator {
     return callbackLoop == null ? callback : callback.dispatchOn(callbackLoop);
   }
 
-  /**
-   * Runs {@code action} on the search loop, under the state lease. It throws only before it uses
-   * its callback.
-   */
+  /** Admits a request that queries no shard from this node, or only those of a context. */
   private <T> void admitSearch(
       long timeoutNanos, Callback<T> callback, BiConsumer<ClusterState, Callback<T>> action) {
-    lane.scheduler().executeTask(() -> runAdmitted(timeoutNanos, bindCallback(callback), action));
+    admitSearch("", timeoutNanos, callback, (state, _, done) -> action.accept(state, done));
   }
 
-  private <T> void runAdmitted(
-      long timeoutNanos, Callback<T> callback, BiConsumer<ClusterState, Callback<T>> action) {
-    Callback<T> done;
-    try {
-      done = services.admission().admitToNode(callback);
-    } catch (WulanException rejection) {
-      callback.onFailure(rejection);
-      return;
-    }
+  private <T> void admitSearch(
+      String indexExpression, long timeoutNanos, Callback<T> callback, AdmittedAction<T> action) {
+    long waitNanos = Math.min(timeoutNanos, LEASE_TIMEOUT_NANOS);
+    AdmissionController.Request request =
+        new AdmissionController.Request(
+            RequestKind.SEARCH, indexExpression, ITEMS_PER_SEARCH, 1, 1, waitNanos);
+    lane.scheduler()
+        .executeTask(
+            () ->
+                admission.admitRequest(
+                    request,
+                    bindCallback(callback),
+                    (permit, done) -> runUnderLease(waitNanos, permit, done, action)));
+  }
+
+  private <T> void runUnderLease(
+      long timeoutNanos, Permit permit, Callback<T> done, AdmittedAction<T> action) {
     clusterView.awaitLease(
-        Math.min(timeoutNanos, LEASE_TIMEOUT_NANOS),
+        timeoutNanos,
         done.onResult(
             state -> {
               try {
-                action.accept(state, done);
+                action.runAction(state, permit, done);
               } catch (RuntimeException | StackOverflowError exception) {
                 done.onFailure(WulanException.convertException(exception));
               }

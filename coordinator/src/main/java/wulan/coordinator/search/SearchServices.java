@@ -3,7 +3,6 @@ package wulan.coordinator.search;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import wulan.api.aggregation.KeyFormatter;
-import wulan.coordinator.search.admission.SearchAdmission;
 import wulan.coordinator.search.phase.RestartQueue;
 import wulan.coordinator.search.routing.CopyDirectory;
 import wulan.coordinator.search.routing.HedgePolicy;
@@ -17,7 +16,6 @@ public record SearchServices(
     CopyDirectory directory,
     OfflinePeers offlinePeers,
     StateConfirmer stateConfirmer,
-    SearchAdmission admission,
     SearchTasks tasks,
     RestartQueue restartQueue,
     BlockingExecutor reductionExecutor,

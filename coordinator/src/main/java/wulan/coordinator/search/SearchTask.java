@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import wulan.coordinator.admission.Permit;
 import wulan.runtime.WulanException;
 import wulan.runtime.network.Rpc;
 
@@ -14,6 +15,20 @@ public final class SearchTask {
   private final Set<Consumer<WulanException>> endListeners = new LinkedHashSet<>();
   private @Nullable WulanException cancellation;
   private boolean ended;
+  private final Permit permit;
+
+  /** Creates the task of a search whose delays do not affect admission. */
+  public SearchTask() {
+    this(Permit.createUntracked());
+  }
+
+  public SearchTask(Permit permit) {
+    this.permit = permit;
+  }
+
+  public Permit getPermit() {
+    return permit;
+  }
 
   /** Returns whether the search is cancelled or answered, so that it needs no further call. */
   public boolean isEnded() {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,7 +86,7 @@ class DocumentCoordinatorTest {
     }
 
     void sendReply(WriteResponse.Outcome outcome) {
-      reply.onSuccess(new WriteResponse(List.of(outcome), 0));
+      reply.onSuccess(new WriteResponse(List.of(outcome), 0, 0));
     }
   }
 
@@ -389,7 +390,7 @@ class DocumentCoordinatorTest {
         .reply()
         .onSuccess(
             new WriteResponse(
-                List.of(new WriteResponse.Completed(List.of(CREATED))), firstTime + skewMicros));
+                List.of(new WriteResponse.Completed(List.of(CREATED))), firstTime + skewMicros, 0));
     awaitResult();
 
     submitWrite();
@@ -1155,25 +1156,56 @@ class DocumentCoordinatorTest {
   }
 
   @Test
-  void rejectsWholeImportsButNoSmallWriteAfterOverload() {
+  void refusesWholeBulksUnderOverloadButNoRequestOfAnotherKind() {
+    sendBulksFasterThanTheyComplete(50, 1);
+
+    assertThat(refusals).isNotEmpty().allMatch(failure -> failure.status() == 429);
+    assertThat(outcomes).allMatch(outcome -> outcome.result().equals(CREATED));
+    assertThat(attempts.getFirst().request().imported()).isFalse();
+    assertThat(attempts.getLast().request().imported()).isTrue();
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, 100).forEach(_ -> coordinator.precheckWrites("listings", 50, 0)))
+        .hasMessageContaining("overloaded");
+    int attemptCount = attempts.size();
+    coordinator.precheckWrites("listings", 100, 0);
+    submitWrites(100);
+    assertThat(attempts).hasSize(attemptCount + 1);
+  }
+
+  @Test
+  void refusesWholeImportsUnderOverloadButNoSmallWrite() {
+    sendBulksFasterThanTheyComplete(100, 1);
+
+    assertThat(refusals).isNotEmpty().allMatch(failure -> failure.status() == 429);
+    int attemptCount = attempts.size();
+    coordinator.precheckWrites("listings", 1, 1 << 20);
+    submitWrite();
+    assertThat(attempts).hasSize(attemptCount + 1);
+    assertThat(attempts.getLast().request().imported()).isFalse();
+  }
+
+  @Test
+  void refusesNoWriteThatThePrimaryHasNotQueued() {
+    sendBulksFasterThanTheyComplete(50, Nanos.ofSeconds(10));
+
+    assertThat(refusals).isEmpty();
+    assertThat(attempts).hasSize(600);
+  }
+
+  /** The primary answers one bulk in three, and reports {@code serviceNanos} for each. */
+  private void sendBulksFasterThanTheyComplete(int itemCount, long serviceNanos) {
     coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master);
     promoteCopy(0, 1);
-    for (int count = 0; count < 10; count++) {
-      submitWrites(100);
+    WriteResponse.Outcome outcome =
+        new WriteResponse.Completed(Collections.nCopies(itemCount, CREATED));
+    for (int attemptIndex = 0; attemptIndex < 200; attemptIndex++) {
+      IntStream.range(0, 3).forEach(_ -> submitWrites(itemCount));
+      awaitAttempt(attemptIndex)
+          .reply()
+          .onSuccess(new WriteResponse(List.of(outcome), 0, serviceNanos));
     }
-    coordinator.checkImportCapacity("listings", 100, 0);
-
-    awaitAttempt(0)
-        .sendReply(new WriteResponse.NotExecuted(ShardFailures.createOverloaded(SHARD_ID, 200)));
     simulation.runFor(Nanos.ofMillis(5));
-
-    assertThatThrownBy(() -> coordinator.checkImportCapacity("listings", 100, 0))
-        .hasMessageContaining("overloaded");
-    coordinator.checkImportCapacity("listings", 1, 1 << 20);
-    submitWrites(100);
-    submitWrite();
-    assertThat(refusals).extracting(Failure::status).containsExactly(429);
-    assertThat(attempts).hasSize(11);
   }
 
   @Test

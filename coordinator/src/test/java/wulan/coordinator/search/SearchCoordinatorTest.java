@@ -29,7 +29,6 @@ import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
-import wulan.coordinator.search.admission.SearchAdmission;
 import wulan.coordinator.search.context.ContextId;
 import wulan.coordinator.search.protocol.ContextMessages;
 import wulan.coordinator.search.protocol.SearchMessages;
@@ -269,7 +268,7 @@ class SearchCoordinatorTest {
     for (Node node : cluster.nodes) {
       IntStream.range(0, SHARD_COUNT).forEach(node.unreadableShards::add);
       cluster.simulation.scheduleEvent(Nanos.ofSeconds(1), node.unreadableShards::clear);
-      for (int i = 0; i < SearchAdmission.MAX_RUNNING_COUNT; i++) {
+      for (int i = 0; i < SearchCoordinator.MAX_RUNNING_COUNT; i++) {
         node.runtime
             .getLane(Lane.Kind.DATA)
             .scheduler()

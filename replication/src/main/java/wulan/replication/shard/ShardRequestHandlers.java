@@ -120,6 +120,7 @@ public final class ShardRequestHandlers {
             new AttemptTable.Origin(sender.bootId(), callId, request.stateVersion()),
             computeDeadline(request.timeoutNanos()));
     long startNanos = context.scheduler.getNanos();
+    call.queueEndNanos = startNanos;
     boolean hasItems = request.shards().stream().anyMatch(shard -> !shard.items().isEmpty());
     gatherOutcomes(
         request.shards(),
@@ -153,7 +154,11 @@ public final class ShardRequestHandlers {
           }
           call.responseBudget
               .closeAfterReply(context.dataLane, sender.address(), reply)
-              .onSuccess(new WriteResponse(outcomes, call.latestRequestTime));
+              .onSuccess(
+                  new WriteResponse(
+                      outcomes,
+                      call.latestRequestTime,
+                      context.scheduler.getNanos() - call.queueEndNanos));
         });
   }
 

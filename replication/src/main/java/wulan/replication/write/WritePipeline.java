@@ -276,6 +276,9 @@ public final class WritePipeline {
       } else if (!acknowledger.hasRequiredCopies(write)) {
         refuseAsNotPrimary(write, acknowledger.describeShortage(write));
       } else {
+        if (write.nextItemIndex == 0) {
+          write.call.queueEndNanos = nowNanos;
+        }
         batch.add(write);
         bytes += write.bytes;
       }

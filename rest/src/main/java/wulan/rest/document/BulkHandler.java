@@ -54,7 +54,11 @@ final class BulkHandler implements RestHandler {
     }
     List<BulkItem> items =
         new BulkParser(request.getBody(), defaults)
-            .parseItems(index -> checkCapacity(index, request.getBody()));
+            .parseItems(
+                index -> {
+                  request.setFirstIndex(index);
+                  checkCapacity(index, request.getBody());
+                });
     List<DocumentWrite> writes = new ArrayList<>(items.size());
     Set<String> authorizedIndices = new HashSet<>();
     for (BulkItem item : items) {
@@ -92,7 +96,7 @@ final class BulkHandler implements RestHandler {
         lineCount++) {
       offset = ByteSearch.findLineEnd(body, offset) + 1;
     }
-    coordinator.checkImportCapacity(index, lineCount / 2, body.length);
+    coordinator.precheckWrites(index, lineCount / 2, body.length);
   }
 
   private static boolean hasFailure(List<BulkItem> items, List<WriteOutcome> outcomes) {

@@ -1,2 +1,2 @@
-/** Limits and orders the searches that a node has in progress. */
+/** Orders and bounds the searches that wait for the search pool of a data node. */
 package wulan.coordinator.search.admission;

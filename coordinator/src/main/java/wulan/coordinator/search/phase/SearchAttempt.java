@@ -44,7 +44,7 @@ final class SearchAttempt {
   final SearchExecution execution;
   final SearchServices services;
   final SearchRequest request;
-  final SearchTask task = new SearchTask();
+  final SearchTask task;
   final ResponseBudget budget = new ResponseBudget();
   final QueryPhase queryPhase = new QueryPhase(this);
 
@@ -75,6 +75,7 @@ final class SearchAttempt {
 
   SearchAttempt(SearchExecution execution, SearchTargets targets, ShardSearchRequest shardRequest) {
     this.execution = execution;
+    this.task = new SearchTask(execution.task.getPermit());
     this.services = execution.services;
     this.request = execution.request;
     this.targets = targets;

@@ -168,12 +168,11 @@ public final class ScatterRound {
     completed = true;
     hedgeTimer.cancelTask();
     RoundOutcome outcome = tracker.takeOutcome();
-    services
-        .admission()
-        .recordRound(
-            plan.targets(),
-            outcome.parts().size(),
-            outcome.hasFailure(FailureKind.REJECTED) ? Long.MAX_VALUE : maxDelayNanos);
+    if (outcome.hasFailure(FailureKind.REJECTED)) {
+      task.getPermit().recordRejection();
+    } else {
+      task.getPermit().recordDelay(maxDelayNanos);
+    }
     listener.accept(outcome);
   }
 

@@ -1,0 +1,37 @@
+package wulan.coordinator.admission;
+
+/** An admitted request's means of reporting how long it was queued. Its loop only. */
+public final class Permit {
+  private final boolean overloaded;
+  final long startNanos;
+
+  /** The longest reported delay, or -1. A request without a report does not affect the limit. */
+  long delayNanos = -1;
+
+  boolean rejected;
+
+  Permit(long startNanos, boolean overloaded) {
+    this.startNanos = startNanos;
+    this.overloaded = overloaded;
+  }
+
+  /** Returns a permit for work that is not admitted. Its reports have no effect. */
+  public static Permit createUntracked() {
+    return new Permit(0, false);
+  }
+
+  /** Returns whether requests of this index and kind were being refused when this one started. */
+  public boolean isOverloaded() {
+    return overloaded;
+  }
+
+  /** Reports the time that one call to a data node has spent in queues and on the network. */
+  public void recordDelay(long nanos) {
+    delayNanos = Math.max(delayNanos, Math.max(0, nanos));
+  }
+
+  /** Reports that a data node has rejected a call because its queue is full. */
+  public void recordRejection() {
+    rejected = true;
+  }
+}

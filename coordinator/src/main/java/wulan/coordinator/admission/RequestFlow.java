@@ -1,0 +1,233 @@
+package wulan.coordinator.admission;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
+import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
+
+/**
+ * The running and the waiting requests of one kind and one index on this node. Its controller's
+ * loop only, unless noted.
+ */
+final class RequestFlow {
+  record Key(RequestKind kind, String indexName) {}
+
+  /** A request that has not started. */
+  static final class Waiter {
+    final AdmissionController.Request request;
+    final long arrivalNanos;
+    final Runnable start;
+    final Consumer<WulanException> refuse;
+    Cancellable timeout = () -> {};
+
+    Waiter(
+        AdmissionController.Request request,
+        long arrivalNanos,
+        Runnable start,
+        Consumer<WulanException> refuse) {
+      this.request = request;
+      this.arrivalNanos = arrivalNanos;
+      this.start = start;
+      this.refuse = refuse;
+    }
+  }
+
+  /**
+   * The headroom of all nodes together, in items and at least in requests. Each node gets its
+   * share, so the sum of the limits does not grow with the number of nodes.
+   */
+  private static final double CLUSTER_HEADROOM_ITEM_COUNT = 256;
+
+  private static final double MIN_CLUSTER_HEADROOM = 4;
+
+  /** The limit is removed when no request has reached it for this long. */
+  private static final long LIMIT_EXPIRY_NANOS = Nanos.ofSeconds(1);
+
+  /**
+   * A request that runs this long, and this many mean latencies, waits for an unavailable shard.
+   */
+  private static final long MIN_BLOCKED_NANOS = Nanos.ofSeconds(1);
+
+  private static final int BLOCKED_LATENCY_FACTOR = 4;
+  private static final long MAX_PACING_NANOS = Nanos.ofSeconds(2);
+  private static final double ITEM_COUNT_SMOOTHING_FACTOR = 0.1;
+
+  final Key key;
+
+  /** The sum of {@link AdmissionController.Request#waitingWeight} over the waiters. */
+  long waitingWeight;
+
+  private final ConcurrencyLimit limit;
+  private final OverloadDetector detector = new OverloadDetector();
+  private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
+
+  /** The running requests that count toward the limit, oldest first. A blocked one does not. */
+  private final SequencedSet<Permit> countedPermits = new LinkedHashSet<>();
+
+  /** Under overload, the number of further requests that can expect to start or wait. */
+  private final AtomicInteger openSlotCount = new AtomicInteger();
+
+  private volatile boolean prechecksRequests;
+  private int runningCount;
+  private double meanItemCount;
+  private long limitReachedNanos;
+
+  /** A limit below 1 leaves a pause after each request, which ends at this time. */
+  private long pauseEndNanos;
+
+  RequestFlow(Key key, long nowNanos) {
+    this.key = key;
+    limit = new ConcurrencyLimit(nowNanos);
+  }
+
+  boolean isOverloaded() {
+    return detector.isOverloaded();
+  }
+
+  /** Returns whether {@link #updateLimit} and the waiters need a timer. */
+  boolean isCongested() {
+    return limit.isLimited() || !waiters.isEmpty();
+  }
+
+  boolean isUnused() {
+    return runningCount == 0 && !isCongested();
+  }
+
+  @Nullable Waiter findFirstWaiter() {
+    return waiters.isEmpty() ? null : waiters.getFirst();
+  }
+
+  /** Returns whether the limit lets one more request start. */
+  boolean hasFreePermit(long nowNanos) {
+    if (!limit.isLimited()
+        || (countedPermits.size() < limit.getLimit() && nowNanos >= pauseEndNanos)) {
+      return true;
+    }
+    limit.recordLimitReached();
+    limitReachedNanos = nowNanos;
+    return false;
+  }
+
+  /** Under overload, only as many requests wait as keep the permits in use. */
+  boolean isQueueFull() {
+    return isOverloaded() && waiters.size() >= getOverloadQueueLength();
+  }
+
+  /** Returns false if a request that arrives now would be refused anyway. Thread-safe. */
+  boolean tryPassPrecheck() {
+    return !prechecksRequests || openSlotCount.getAndDecrement() > 0;
+  }
+
+  void addWaiter(Waiter waiter) {
+    waiters.add(waiter);
+    waitingWeight += waiter.request.waitingWeight();
+    publishOpenSlots();
+  }
+
+  void removeWaiter(Waiter waiter) {
+    waiters.remove(waiter);
+    waiter.timeout.cancelTask();
+    waitingWeight -= waiter.request.waitingWeight();
+    if (waiters.isEmpty()) {
+      detector.forgetGrowth();
+    }
+    publishOpenSlots();
+  }
+
+  Permit acquirePermit(int itemCount, long nowNanos) {
+    Permit permit = new Permit(nowNanos, isOverloaded());
+    countedPermits.add(permit);
+    runningCount++;
+    meanItemCount +=
+        (meanItemCount == 0 ? 1 : ITEM_COUNT_SMOOTHING_FACTOR) * (itemCount - meanItemCount);
+    publishOpenSlots();
+    return permit;
+  }
+
+  /** {@code toleratesGrowth} is set while a growing backlog has another cause than overload. */
+  void releasePermit(Permit permit, long nowNanos, ClusterState state, boolean toleratesGrowth) {
+    runningCount--;
+    countedPermits.remove(permit);
+    if (permit.rejected || permit.delayNanos >= 0) {
+      long latencyNanos = nowNanos - permit.startNanos;
+      long targetDelayNanos = key.kind.getTargetDelayNanos(state);
+      if (permit.rejected) {
+        limit.recordRejected();
+      } else {
+        limit.recordServed(latencyNanos, permit.delayNanos, targetDelayNanos);
+      }
+      if (limit.isRoundOver(nowNanos)) {
+        finishRound(nowNanos, state, toleratesGrowth);
+      }
+      double pauseNanos = (double) latencyNanos * (1 / limit.getLimit() - 1);
+      pauseEndNanos = nowNanos + Math.clamp((long) pauseNanos, 0, MAX_PACING_NANOS);
+    }
+    publishOpenSlots();
+  }
+
+  /** Applies what depends only on the time. */
+  void updateLimit(long nowNanos, ClusterState state) {
+    uncountBlockedPermits(nowNanos);
+    if (key.kind.getMaxWaitNanos(state) < 0
+        || (waiters.isEmpty() && nowNanos - limitReachedNanos > LIMIT_EXPIRY_NANOS)) {
+      limit.removeLimit();
+      detector.endOverload();
+    }
+    publishOpenSlots();
+  }
+
+  String describeRequests() {
+    return key.kind.getPluralName() + " of [" + key.indexName + "]";
+  }
+
+  private void finishRound(long nowNanos, ClusterState state, boolean toleratesGrowth) {
+    int nodeCount = Math.max(1, state.nodes().size());
+    double headroom =
+        Math.max(MIN_CLUSTER_HEADROOM, CLUSTER_HEADROOM_ITEM_COUNT / Math.max(1, meanItemCount))
+            / nodeCount;
+    if (!limit.isLimited()) {
+      limitReachedNanos = nowNanos;
+    }
+    uncountBlockedPermits(nowNanos);
+    limit.finishRound(
+        nowNanos, countedPermits.size(), key.kind.getTargetDelayNanos(state), headroom);
+    if (toleratesGrowth) {
+      detector.forgetGrowth();
+    } else if (limit.isLimited() && !waiters.isEmpty()) {
+      int backlog = runningCount + waiters.size();
+      detector.recordRound(
+          nowNanos,
+          backlog,
+          backlog > key.kind.getToleratedCount(nodeCount)
+              && nowNanos - waiters.getFirst().arrivalNanos > key.kind.getMaxWaitNanos(state));
+    }
+  }
+
+  private void uncountBlockedPermits(long nowNanos) {
+    long blockedNanos =
+        Math.max(MIN_BLOCKED_NANOS, BLOCKED_LATENCY_FACTOR * limit.getMeanLatencyNanos());
+    while (!countedPermits.isEmpty()
+        && nowNanos - countedPermits.getFirst().startNanos > blockedNanos) {
+      countedPermits.removeFirst();
+    }
+  }
+
+  private int getOverloadQueueLength() {
+    return (int) Math.ceil(limit.getLimit() / 2);
+  }
+
+  private void publishOpenSlots() {
+    if (isOverloaded()) {
+      int freePermitCount = Math.max(0, (int) Math.ceil(limit.getLimit()) - countedPermits.size());
+      openSlotCount.set(freePermitCount + getOverloadQueueLength() - waiters.size());
+      prechecksRequests = true;
+    } else if (prechecksRequests) {
+      prechecksRequests = false;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+# One admission mechanism
+
+## Problem
+
+Three limiters each covered a part: `SearchAdmission` the searches, `ImportLimiter` the bulks of 64 items or more, and `RequestAdmission` the
+memory. Bulks of 50, which the main job sends, fell between them. At three times the capacity they were queued for 17 s at the
+median, goodput was 18%, and gets of another index took 4.7 s. The search limiter never went below 8 searches for each coordinator, which is 3,200 on 400 nodes.
+Writes that waited for one unavailable shard took the whole memory budget, and 75 of 75 writes to a healthy index failed.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Treat every bulk as an import | It moves the main job to the threads of lower priority, and leaves single writes and gets uncovered. |
+| Data nodes publish a share of requests to admit | Independent of the node count, but it refuses a fixed pool of bulk clients, many of which do not retry. Not built. |
+| A window that always applies, as in TCP | It reacts fastest, but calls to a frozen node fill it and block the healthy shards. Not built. |
+| A limit from the latency above its minimum | It takes a slow disk or `refresh=wait_for` for a queue, and the minimum rises under lasting overload. Not built. |
+| **A limit from the reported delay, only while requests are delayed; refusal only while the backlog grows** | Chosen. Below capacity it does nothing. |
+
+Primaries now report their service time, as searches already did, so the delay is the round trip minus that. The limit is Little's law
+with the target delay, plus a headroom. I first thought of multiplicative decrease, but at the start of a tenfold overload the running requests
+are a second of work, and halving once a round trip takes seconds; the measured throughput gives the right value in one round. The headroom is what makes flows
+converge to equal throughput, and it is divided by the node count. A limit below 1 becomes a pause after each request.
+
+Waiting and refusing are separate decisions. A backlog that shrinks (after a pause) or is constant (a pool of clients) only waits.
+
+## What failed
+
+- The backlog first counted only the requests that count toward the limit. After a pause of 3 s the old ones had stopped counting, so their
+  draining was invisible, the backlog seemed to grow, and writes were refused at 80% of capacity. It now counts all.
+- A target of 100 ms for imports gave another index a p99 of 832 ms in the queue model; 40 ms gave 274 ms, with the same goodput.
+- Giving one index 1,500 of a node's 2,000 searches made every search of a simulated burst fail, because a data node queues 1,000 of one
+  index and each search lost some part. It stays at half.
+
+## Measured
+
+The queue model of `AdmissionControllerTest`: one FIFO queue with 8 threads, in virtual time, and another index at 5% of the capacity.
+The figures leave out the first 2 or 3 s of the overload, and 10 s on 400 nodes; the longest latency includes them.
+
+| nodes | requests | overload | goodput of both indices | p99 served | p99 of the other index | longest latency |
+|---|---|---|---|---|---|---|
+| 3 | searches | 10x | 100% | 238 ms | 157 ms | 1.0 s |
+| 3 | bulks of 50 | 3x | 100% | 226 ms | 153 ms | 0.6 s |
+| 3 | bulks of 50 | 10x | 100% | 233 ms | 145 ms | 1.3 s |
+| 40 | bulks of 50 | 10x | 100% | 163 ms | 94 ms | 2.0 s |
+| 400 | searches | 3x | 100% | 172 ms | 90 ms | 3.5 s |
+
+The onset is the weak point: no limit applies before the first delayed responses, and every coordinator has to see some. On 400 nodes at 10x, 2 searches
+were still refused more than 1 s after the overload had ended. `docs/overload.md` has the figures of real nodes.
+
+## Memory
+
+`FairShares` gives a holder a multiple of what is free, as the buffers of a network switch do. A fixed half would have halved the budget of a cluster with one index,
+and two stalled indices would have taken all. The HTTP budgets need shares of their own, because their estimate of a request is 3 to 20 times the coordinator's.
