@@ -24,6 +24,7 @@ import wulan.rest.http.RestRouter;
 import wulan.rest.indices.BlockHandler;
 import wulan.rest.indices.CreateIndexHandler;
 import wulan.rest.indices.DeleteIndexHandler;
+import wulan.rest.indices.FieldCapabilitiesHandler;
 import wulan.rest.indices.GetAliasesHandler;
 import wulan.rest.indices.GetFieldMappingHandler;
 import wulan.rest.indices.GetIndexHandler;
@@ -70,7 +71,13 @@ public final class AdminRoutes {
   }
 
   private static void registerIndexRoutes(RestRouter router, AdminContext context) {
-    router.registerRoute("PUT", Access.ADMIN, new CreateIndexHandler(context), "/{index}");
+    router.registerRoute("PUT", Access.WRITE, new CreateIndexHandler(context), "/{index}");
+    router.registerRoute(
+        "GET,POST",
+        Access.SEARCH,
+        new FieldCapabilitiesHandler(context),
+        "/_field_caps",
+        "/{index}/_field_caps");
     router.registerRoute("DELETE", Access.ADMIN, new DeleteIndexHandler(context), "/{index}");
     router.registerRoute(
         "GET",
@@ -165,9 +172,9 @@ public final class AdminRoutes {
         new GetAliasesHandler(context),
         "/_alias",
         "/_aliases",
-        "/_alias/{name}",
         "/{index}/_alias",
         "/{index}/_alias/{name}");
+    router.registerRoute("GET,HEAD", null, new GetAliasesHandler(context), "/_alias/{name}");
     router.registerRoute(
         "POST",
         null,

@@ -99,6 +99,33 @@ class SecurityTest {
   }
 
   @Test
+  void letsAFeedFindItsIndexAndAliasWithTheWriteRole() throws Exception {
+    startCluster(1);
+    sendRequest(adminCredential, "PUT", "/feed-1", "{\"aliases\":{\"feed\":{},\"other\":{}}}");
+    String key =
+        "sink:"
+            + sendRequest(
+                    adminCredential,
+                    "PUT",
+                    "/_security/credentials/sink",
+                    "{\"write\":[\"feed*\"]}")
+                .body()
+                .path("secret")
+                .asText();
+
+    NodeClient.Response existing = sendRequest(key, "PUT", "/feed-1", null);
+    assertThat(existing.body().at("/error/type").asText())
+        .isEqualTo("resource_already_exists_exception");
+    assertThat(sendRequest(key, "PUT", "/feed-2", null).status()).isEqualTo(403);
+    assertThat(sendRequest(adminCredential, "HEAD", "/feed-2", null).status()).isEqualTo(404);
+    assertThat(sendRequest(key, "GET", "/_alias/feed", null).body().toString())
+        .isEqualTo("{\"feed-1\":{\"aliases\":{\"feed\":{}}}}");
+    for (String path : List.of("/_alias/other", "/_alias/*", "/_alias/feed,other", "/_alias")) {
+      assertThat(sendRequest(key, "GET", path, null).status()).as(path).isEqualTo(403);
+    }
+  }
+
+  @Test
   void scoresSearchesOfConfinedKeyByItsOwnDocuments() throws Exception {
     startCluster(2);
     sendRequest(

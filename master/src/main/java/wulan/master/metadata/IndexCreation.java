@@ -4,8 +4,6 @@ import java.util.List;
 import java.util.function.Function;
 import wulan.master.DeferredRequestException;
 import wulan.master.MasterContext;
-import wulan.runtime.Failure;
-import wulan.runtime.IndexUuid;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -13,7 +11,6 @@ import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexNames;
-import wulan.state.index.IndexState;
 import wulan.state.index.IndexValidator;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
@@ -60,17 +57,7 @@ public final class IndexCreation {
   /** Throws a 400 unless a new index can have {@code name}. */
   static void checkName(ClusterState state, String name) {
     IndexNames.validateIndexName(name);
-    IndexState existing = state.getIndex(name);
-    if (existing != null) {
-      IndexUuid uuid = existing.metadata().uuid();
-      throw new Failure(
-              400,
-              "resource_already_exists_exception",
-              "index [" + name + "/" + uuid + "] already exists")
-          .withDetail("index", name)
-          .withDetail("index_uuid", uuid.toString())
-          .toException();
-    }
+    IndexNames.checkNotExisting(state, name);
     if (state.aliasIndices().containsKey(name)) {
       throw IndexNames.createInvalidIndexName(name, "already exists as alias");
     }

@@ -90,7 +90,7 @@ public final class RestRouter {
     List<String> segments = splitPath(rawPath);
     Set<String> allowedMethods = new TreeSet<>();
     Route route = searchRoute(root, method, segments, 0, allowedMethods);
-    if (route != null && isAbsentEndpoint(method, route, segments)) {
+    if (isAbsentEndpoint(method, route, segments)) {
       route = null;
       allowedMethods.clear();
     }
@@ -120,9 +120,12 @@ public final class RestRouter {
   }
 
   /** Returns whether an endpoint such as {@code GET /_recovery} has been taken for an index. */
-  private static boolean isAbsentEndpoint(String method, Route route, List<String> segments) {
+  private boolean isAbsentEndpoint(String method, @Nullable Route route, List<String> segments) {
     return !method.equals("PUT")
-        && route.path().equals("/{index}")
+        && segments.size() == 1
+        && (route == null
+            ? !root.literalChildren.containsKey(segments.getFirst())
+            : route.path().equals("/{index}"))
         && segments.getFirst().startsWith("_")
         && !segments.getFirst().equals("_all");
   }

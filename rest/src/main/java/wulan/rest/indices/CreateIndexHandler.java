@@ -49,6 +49,18 @@ public record CreateIndexHandler(AdminContext context) implements RestHandler {
     int requiredCount =
         requiresAll ? Integer.MAX_VALUE : request.getInt("wait_for_active_shards", 1);
     long timeoutNanos = AdminContext.parseTimeout(request);
+    try {
+      request.getAuthorizer().authorizeRequest(Access.ADMIN, name);
+    } catch (WulanException refusal) {
+      // A feed's sink first creates its index, and continues only if it learns that the index
+      // exists.
+      return context.prepareAction(
+          request,
+          (state, callback) -> {
+            IndexNames.checkNotExisting(state, name);
+            callback.onFailure(refusal);
+          });
+    }
     return context.prepareUpdate(
         request,
         state -> {

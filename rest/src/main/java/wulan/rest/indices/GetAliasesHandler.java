@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.IndexJson;
+import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
@@ -22,6 +23,9 @@ public record GetAliasesHandler(AdminContext context) implements RestHandler {
   public Action prepareAction(RestRequest request) {
     var resolveIndices = IndexParameters.parseIndices(request, IndexOptions.STRICT_WITH_HIDDEN);
     List<String> patterns = request.getList("name");
+    request
+        .getAuthorizer()
+        .authorizeRequest(Access.READ, request.getString("index", String.join(",", patterns)));
     boolean existenceCheck = request.getMethod().equals("HEAD");
     return context.prepareAction(
         request,

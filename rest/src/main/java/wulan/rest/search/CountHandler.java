@@ -1,7 +1,6 @@
 package wulan.rest.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import wulan.api.query.Query;
 import wulan.coordinator.search.SearchCoordinator;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
@@ -9,7 +8,6 @@ import wulan.dsl.search.SearchBodyParser;
 import wulan.rest.http.RestHandler;
 import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
-import wulan.runtime.WulanException;
 
 /** Serves {@code _count}. */
 final class CountHandler implements RestHandler {
@@ -23,14 +21,7 @@ final class CountHandler implements RestHandler {
 
   @Override
   public Action prepareAction(RestRequest request) {
-    ObjectNode json = request.getJsonBody();
-    json.fieldNames()
-        .forEachRemaining(
-            key -> {
-              if (!key.equals("query")) {
-                throw WulanException.createParsingError("request does not support [" + key + "]");
-              }
-            });
+    ObjectNode json = QueryRequest.parseBody(request);
     json.put("size", 0)
         .put("min_score", request.getString("min_score"))
         .put("terminate_after", request.getString("terminate_after"));
@@ -38,18 +29,17 @@ final class CountHandler implements RestHandler {
   }
 
   private ThreadSafeAction prepareCount(RestRequest request, ObjectNode json) {
-    Query uriQuery = SearchParameters.parseUriQuery(request);
     SearchScope scope = SearchParameters.parseScope(request);
     SearchRequest search =
         new SearchRequest(
             scope,
             SearchParameters.authorizeSearch(
-                request, scope, null, SearchBodyParser.parseBody(json, uriQuery, true).body()),
+                request, scope, null, SearchBodyParser.parseBody(json, null, true).body()),
             SearchRequest.getClientTimeoutNanos(),
             !SearchResponseWriter.parseParameters(request).hidesFailures()
                 && coordinator.allowsPartialResultsByDefault(),
             false,
-            SearchParameters.getSource(request, json));
+            json);
 
     return callback ->
         coordinator.executeSearch(

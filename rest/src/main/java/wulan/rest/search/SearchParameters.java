@@ -188,6 +188,12 @@ public final class SearchParameters {
 
   /** Parses {@code q} and its companion URL parameters; returns null without {@code q}. */
   public static @Nullable Query parseUriQuery(RestRequest request) {
+    JsonNode json = convertUriQuery(request);
+    return json == null ? null : QueryParser.parseQuery(json);
+  }
+
+  /** As {@link #parseUriQuery}, but returns the equivalent JSON. */
+  static @Nullable JsonNode convertUriQuery(RestRequest request) {
     String text = request.getString("q");
     if (text == null) {
       return null;
@@ -200,6 +206,6 @@ public final class SearchParameters {
     if (request.getString("lenient") != null) {
       options.put("lenient", request.getBoolean("lenient", false));
     }
-    return QueryParser.parseQuery(Json.createObject().set("query_string", options));
+    return Json.createObject().set("query_string", options);
   }
 }

@@ -5,7 +5,7 @@ import wulan.coordinator.search.SearchCoordinator;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestRouter;
 
-/** The routes of search, multi-search, count, scroll and point in time. */
+/** The routes of search, multi-search, count, explain, validation, scroll and point in time. */
 public final class SearchRoutes {
   private SearchRoutes() {}
 
@@ -27,6 +27,14 @@ public final class SearchRoutes {
         new CountHandler(searches, lookups),
         "/_count",
         "/{index}/_count");
+    router.registerRoute(
+        "GET,POST", Access.SEARCH, new ExplainHandler(searches, lookups), "/{index}/_explain/{id}");
+    router.registerRoute(
+        "GET,POST",
+        Access.SEARCH,
+        new ValidateQueryHandler(searches, lookups),
+        "/_validate/query",
+        "/{index}/_validate/query");
     ContextHandlers contexts = new ContextHandlers(searches);
     String[] scrollPaths = {"/_search/scroll", "/_search/scroll/{scroll_id}"};
     router.registerRoute("GET,POST", null, contexts::prepareContinueScroll, scrollPaths);

@@ -28,7 +28,8 @@ class RecordedRequestsTest {
         "core",
         "values",
         "edge-cases",
-        "definitions"
+        "definitions",
+        "diagnosis"
       })
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 2)) {

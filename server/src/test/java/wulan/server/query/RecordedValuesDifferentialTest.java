@@ -18,7 +18,7 @@ import wulan.engine.cases.JsonComparison;
 @EnabledIfSystemProperty(named = SearchServer.PEER_PROPERTY, matches = ".+")
 class RecordedValuesDifferentialTest {
   @ParameterizedTest
-  @ValueSource(strings = {"values", "edge-cases", "definitions"})
+  @ValueSource(strings = {"values", "edge-cases", "definitions", "diagnosis"})
   void peerReturnsTheRecordedResponses(String name) throws IOException {
     SearchServer peer =
         new SearchServer(URI.create(System.getProperty(SearchServer.PEER_PROPERTY)));

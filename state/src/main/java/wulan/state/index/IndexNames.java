@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Failure;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.WulanException;
+import wulan.state.ClusterState;
 
 /** The rules for index and alias names. */
 public final class IndexNames {
@@ -63,5 +65,20 @@ public final class IndexNames {
     return byteCount > MAX_NAME_BYTES
         ? "index name is too long, (" + byteCount + " > " + MAX_NAME_BYTES + ")"
         : null;
+  }
+
+  /** Throws a 400 if {@code state} has an index with {@code name}. */
+  public static void checkNotExisting(ClusterState state, String name) {
+    IndexState existing = state.getIndex(name);
+    if (existing != null) {
+      IndexUuid uuid = existing.metadata().uuid();
+      throw new Failure(
+              400,
+              "resource_already_exists_exception",
+              "index [" + name + "/" + uuid + "] already exists")
+          .withDetail("index", name)
+          .withDetail("index_uuid", uuid.toString())
+          .toException();
+    }
   }
 }

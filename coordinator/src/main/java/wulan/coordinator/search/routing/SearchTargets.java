@@ -122,7 +122,8 @@ public record SearchTargets(
                         + (scroll
                             ? "]. Scroll batch sizes cost as much memory as result windows so they are controlled by"
                             : "]. See the scroll api for a more efficient way to request large data sets. This limit can be set by changing")
-                        + " the [index.max_result_window] index level setting.")
+                        + " the [index.max_result_window] index level setting."
+                        + (scroll ? "" : " To page further, use [search_after]."))
                 .getFailure();
         throw SearchFailures.createSearchFailure(
             List.of(new Shard(index, 0).toFailure(null, reason)), 1);
