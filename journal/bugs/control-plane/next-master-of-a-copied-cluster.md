@@ -12,3 +12,5 @@ because the move of a follower would then fail a backup.
 **Cost.** If a follower is moved during a snapshot and is elected before its end, that snapshot ends without a commit, as after the move of the elected master.
 
 **Tests.** `SnapshotScenarioTest.nextMasterOfACopyCommitsNoSnapshotThatRanDuringTheCopy` and `movedFollowersFailNoSnapshotAndChangeTheOwnerAfterIt`.
+
+Release 0.4.0 replaces this mechanism by [an owner token](../../decisions/retention-ownership.md).

@@ -17,3 +17,5 @@ elected master ends without a commit, and stays `IN_PROGRESS` for a week.
 
 **Tests.** `SnapshotScenarioTest.expiresNoEarlierSnapshotAfterAStartFromCopiedDirectories` and `neitherCommitsNorFailsASnapshotThatRanDuringTheCopy`, and
 `DataDirectoryTest.directoryIdSurvivesWritesButNotACopyToTheSamePath`.
+
+Release 0.4.0 replaces this mechanism by [an owner token](../../decisions/retention-ownership.md).

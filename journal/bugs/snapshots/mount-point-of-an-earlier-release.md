@@ -1,4 +1,6 @@
-# A mount point that 0.2.0 registered can pass for a new repository (open)
+# A mount point that 0.2.0 registered can pass for a new repository
+
+This bug was open in 0.3.0, and is [fixed](repository-without-a-root.md).
 
 **Found by** a code review of the [fix for the first snapshot](first-snapshot-without-a-mount.md). If a `location` is the mount point itself, and loses its mount before the
 finalized cluster has read a root in it, a snapshot goes to the local disk.

@@ -17,3 +17,5 @@ start of a policy counts as another cluster's, and is failed only [after a week]
 A forgotten running snapshot stays `IN_PROGRESS` for a week, unless it is deleted.
 
 **Tests.** `SnapshotScenarioTest.expiresNoSnapshotThatACloneOfTheClusterHasStarted`, `keepsExpiringSnapshotsWhileACloneExpiresItsOwn` and `SharedRepositoryTest.failsNoSnapshotThatACloneOfTheClusterIsTaking`.
+
+Release 0.4.0 replaces this mechanism by [an owner token](../../decisions/retention-ownership.md).

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import wulan.runtime.WulanException;
@@ -179,14 +177,11 @@ public final class BlobStores implements BlobStore.Factory {
         settings.profile.equals(DEFAULT_CLIENT)
             ? DefaultCredentialsProvider.builder().build()
             : ProfileCredentialsProvider.create(settings.profile);
-    // The repository has its own checksums, and many compatible servers lack those of the SDK.
-    return S3Client.builder()
+    return S3BlobStore.createClientBuilder()
         .credentialsProvider(credentials)
         .region(Region.of(settings.region))
         .endpointOverride(settings.endpoint)
         .forcePathStyle(settings.pathStyle)
-        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
         .overrideConfiguration(
             configuration -> configuration.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
         .build();

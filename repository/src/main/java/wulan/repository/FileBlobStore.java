@@ -52,11 +52,6 @@ final class FileBlobStore implements BlobStore {
   }
 
   @Override
-  public boolean hasLocation() {
-    return Files.isDirectory(root);
-  }
-
-  @Override
   public void writeBlob(String name, byte[] bytes, int length) throws IOException {
     Path path = root.resolve(name);
     Path directory = requireNonNull(path.getParent());

@@ -3,6 +3,7 @@ package wulan.repository;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -12,14 +13,19 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
 import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.DeleteObjectsResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 import wulan.snapshot.repository.BlobStore;
 
 /**
@@ -35,13 +41,27 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
     T runCall() throws IOException;
   }
 
+  /**
+   * Returns a builder whose requests carry {@code Content-MD5}. Many compatible servers lack the
+   * SDK's own checksums, and require that header for a deletion, as S3 does for an upload under
+   * Object Lock.
+   */
+  static S3ClientBuilder createClientBuilder() {
+    return S3Client.builder()
+        .addPlugin(LegacyMd5Plugin.create())
+        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+  }
+
   @Override
   public void writeBlob(String name, byte[] bytes, int length) throws IOException {
     callServer(
         name,
         () ->
             client.putObject(
-                request -> request.bucket(bucket).key(prefix + name), createBody(bytes, length)));
+                request ->
+                    request.bucket(bucket).key(prefix + name).contentMD5(computeMd5(bytes, length)),
+                createBody(bytes, length)));
   }
 
   @Override
@@ -137,6 +157,7 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
                     request
                         .bucket(bucket)
                         .key(prefix + name)
+                        .contentMD5(computeMd5(bytes, bytes.length))
                         .ifMatch(expectedTag)
                         .ifNoneMatch(expectedTag == null ? "*" : null),
                 createBody(bytes, bytes.length));
@@ -159,6 +180,15 @@ record S3BlobStore(S3Client client, String bucket, String prefix) implements Blo
   private ResponseBytes<GetObjectResponse> readObject(String name) throws IOException {
     return callServer(
         name, () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name)));
+  }
+
+  /** The plugin covers only the requests for which S3 requires a checksum, which omits uploads. */
+  private static String computeMd5(byte[] bytes, int length) {
+    try {
+      return Md5Utils.md5AsBase64(new ByteArrayInputStream(bytes, 0, length));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private static RequestBody createBody(byte[] bytes, int length) {

@@ -122,6 +122,20 @@ class BlobStoreTest {
   }
 
   @Test
+  void storesNoUploadThatIsCorruptedInTransit() throws IOException {
+    BlobStore store = memoryServer.openStore();
+    memoryServer.corruptsBodies = true;
+
+    assertThatThrownBy(() -> store.writeBlob("shards/blob", new byte[10], 5))
+        .hasMessageContaining("BadDigest");
+    assertThatThrownBy(() -> store.replaceRegister("root", null, new byte[10]))
+        .hasMessageContaining("BadDigest");
+
+    assertThat(store.listBlobs("shards")).isEmpty();
+    assertThat(store.readRegister("root")).isNull();
+  }
+
+  @Test
   void reservesSpaceBesideTheRootOfADirectory() throws IOException {
     BlobStore store = new FileBlobStore(directory);
     byte[] bytes = new byte[1 << 20];

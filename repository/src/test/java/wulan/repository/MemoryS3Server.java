@@ -17,13 +17,13 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * The requests of {@link S3BlobStore} on one bucket, served by one thread on the loopback address.
+ * It requires {@code Content-MD5} on each upload and deletion.
  */
 final class MemoryS3Server implements AutoCloseable {
   static final String BUCKET = "backups";
@@ -35,18 +35,19 @@ final class MemoryS3Server implements AutoCloseable {
   /** Whether each ranged response ends in the middle of its body. */
   volatile boolean truncatesBodies;
 
+  /** Whether one byte of each request body is inverted before the server reads it. */
+  volatile boolean corruptsBodies;
+
   MemoryS3Server() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/" + BUCKET, this::handleRequest);
     server.start();
     client =
-        S3Client.builder()
+        S3BlobStore.createClientBuilder()
             .credentialsProvider(AnonymousCredentialsProvider.create())
             .region(Region.US_EAST_1)
             .endpointOverride(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
             .forcePathStyle(true)
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .build();
   }
 
@@ -64,6 +65,16 @@ final class MemoryS3Server implements AutoCloseable {
     try (exchange) {
       String key = exchange.getRequestURI().getPath().replaceFirst("^/" + BUCKET + "/?", "");
       byte[] body = exchange.getRequestBody().readAllBytes();
+      if (corruptsBodies && body.length > 0) {
+        body[0] ^= -1;
+      }
+      String digest = exchange.getRequestHeaders().getFirst("Content-MD5");
+      if (!exchange.getRequestMethod().equals("GET")
+          && !Md5Utils.md5AsBase64(body).equals(digest)) {
+        String code = digest == null ? "MissingContentMD5" : "BadDigest";
+        sendXml(exchange, 400, "<Error><Code>" + code + "</Code></Error>");
+        return;
+      }
       switch (exchange.getRequestMethod()) {
         case "PUT" -> putObject(exchange, key, body);
         case "POST" -> {

@@ -43,13 +43,14 @@ class SharedRepositoryTest {
   private SnapshotWriter second;
 
   @BeforeEach
-  void openRepository(@TempDir Path temporaryDirectory) {
+  void openRepository(@TempDir Path temporaryDirectory) throws IOException {
     directory = temporaryDirectory;
     repository =
         new Repository(
             new RepositoryDefinition("backups", "fs", Settings.EMPTY),
             new FileBlobStore(directory),
             FormatVersions.BASE);
+    repository.createRoot();
     first = new SnapshotWriter(repository, 1, VALUE_COUNT);
     second = new SnapshotWriter(repository, 2, VALUE_COUNT);
   }
@@ -174,7 +175,8 @@ class SharedRepositoryTest {
     first.takeSnapshot();
     repository.failAbandonedSnapshots(ClusterState.EMPTY, 0);
     runSweep(new RepositorySweep(repository));
-    second.commitSnapshot(abandoned, outcome);
+    assertThatThrownBy(() -> second.commitSnapshot(abandoned, outcome))
+        .hasMessageContaining("abandoned");
 
     assertThat(repository.readRoot().findRun(abandoned.id()).getState())
         .isEqualTo(SnapshotEntry.State.FAILED);
@@ -200,7 +202,21 @@ class SharedRepositoryTest {
     first.takeSnapshot();
     repository.store().deleteRegister("root");
 
-    assertThatThrownBy(first::takeSnapshot).hasMessageContaining("its root is missing");
+    assertThatThrownBy(first::takeSnapshot).hasMessageContaining("the root is missing");
+    assertThatThrownBy(repository::createRoot).hasMessageContaining("its root is missing");
+  }
+
+  @Test
+  void reportsNoSuccessIfACloneOfTheClusterHasCommittedItsOwnUpload() throws IOException {
+    BackupRun.Snapshot run = first.registerSnapshot();
+    ShardOutcome outcome = first.uploadShard(run);
+    ShardOutcome cloneOutcome = second.uploadShard(run);
+    second.commitSnapshot(run, cloneOutcome);
+
+    assertThatThrownBy(() -> first.commitSnapshot(run, outcome))
+        .hasMessageContaining("another cluster");
+    second.commitSnapshot(run, cloneOutcome);
+    assertThat(second.verifySnapshot(run.id())).isEqualTo(VALUE_COUNT);
   }
 
   @Test

@@ -35,7 +35,6 @@ import wulan.rest.indices.PutIndexSettingsHandler;
 import wulan.rest.indices.PutMappingHandler;
 import wulan.rest.indices.TemplateRoutes;
 import wulan.rest.indices.UpdateAliasesHandler;
-import wulan.state.admin.FinalizeUpgradeRequest;
 import wulan.state.index.Template;
 
 /** The endpoints that manage indices and the cluster. */
@@ -235,10 +234,5 @@ public final class AdminRoutes {
         "GET", Access.ADMIN, new DrainStatusHandler(context), "/_cluster/drain/{node}");
     router.registerRoute(
         "GET", Access.READ, new UpgradeStatusHandler(context), "/_cluster/upgrade");
-    router.registerRoute(
-        "POST",
-        Access.ADMIN,
-        request -> context.prepareUpdate(request, _ -> new FinalizeUpgradeRequest()),
-        "/_cluster/upgrade/_finalize");
   }
 }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.runtime.codec.FormatVersions;
 import wulan.server.runtime.DataDirectory;
-import wulan.server.runtime.FileDisk;
 
 /** The data directories that a node refuses to open. */
 class DataDirectoryTest {
@@ -26,18 +25,6 @@ class DataDirectoryTest {
     checksum.update(content.slice(0, 4));
     checksum.update(content.slice(8, content.limit() - 8));
     Files.write(file, content.putInt(4, (int) checksum.getValue()).array());
-  }
-
-  @Test
-  void directoryIdSurvivesWritesButNotACopyToTheSamePath(@TempDir Path parent) throws IOException {
-    Path path = parent.resolve("raft");
-    long originalId = FileDisk.createDisk(path).readDirectoryId();
-
-    Files.createFile(path.resolve("log"));
-    assertThat(new FileDisk(path).readDirectoryId()).isEqualTo(originalId);
-
-    Files.copy(Files.move(path, parent.resolve("original")), path);
-    assertThat(new FileDisk(path).readDirectoryId()).isNotEqualTo(originalId);
   }
 
   /** A cyclic link makes each access fail, as an I/O error does. */

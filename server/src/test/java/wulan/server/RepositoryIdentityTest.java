@@ -14,6 +14,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.repository.BlobStores;
+import wulan.runtime.codec.FormatVersions;
+import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.RetentionRegister;
+import wulan.snapshot.repository.SnapshotEntry;
+import wulan.state.backup.RepositoryDefinition;
+import wulan.state.settings.Settings;
 
 /** One repository under two names, and a copy of a repository under the original's name. */
 class RepositoryIdentityTest {
@@ -207,6 +214,68 @@ class RepositoryIdentityTest {
           .as(request)
           .contains("not mounted");
     }
+  }
+
+  @Test
+  void reportsAForeignOwnerTokenUntilTheRepositoryIsClaimed() throws Exception {
+    String policyPath = "/_plugins/_sm/policies/yearly";
+    backups.send(
+        201,
+        "POST",
+        policyPath,
+        "{'creation':{'schedule':{'cron':{'expression':'0 3 1 1 *'}}},'snapshot_config':{'repository':'backups'}}");
+    backups.takeSnapshot("backups/tuesday", "cars");
+    TestCluster.waitUntil(() -> findRetentionRegister() != null);
+    RetentionRegister register = findRetentionRegister();
+    register.replaceContent(
+        register.readContent(), new RetentionRegister.Content(1, false, 0, List.of()));
+
+    backups.takeSnapshot("backups/wednesday", "cars");
+    TestCluster.waitUntil(
+        () -> backups.send(200, "GET", policyPath, null).path("repository_contested").asBoolean());
+    assertThat(backups.send(200, "GET", policyPath, null).path("last_failure").asText())
+        .contains("POST /_snapshot/backups/_claim");
+
+    backups.send(200, "POST", "/_snapshot/backups/_claim", null);
+
+    assertThat(backups.send(200, "GET", policyPath, null).path("last_failure").isNull()).isTrue();
+    assertThat(backups.listSnapshots("backups")).containsExactly("monday", "tuesday", "wednesday");
+  }
+
+  @Test
+  void listsTheDeletionTimeOfAMarkedSnapshot() throws IOException {
+    Repository repository = openRepository();
+    SnapshotEntry entry = repository.readRoot().listSnapshots().getFirst();
+    // The flag keeps the master from replacing the marks of this unknown token.
+    new RetentionRegister(repository, entry.clusterUuid())
+        .replaceContent(
+            null,
+            new RetentionRegister.Content(
+                1, true, 0, List.of(new RetentionRegister.Mark(entry.runId(), 1, 60_000))));
+
+    assertThat(
+            backups
+                .send(200, "GET", "/_snapshot/backups/monday", null)
+                .at("/snapshots/0/metadata/sm_deletion_time")
+                .asText())
+        .isEqualTo("1970-01-01T00:01:00Z");
+  }
+
+  private RetentionRegister findRetentionRegister() throws IOException {
+    Repository repository = openRepository();
+    RetentionRegister register =
+        new RetentionRegister(repository, repository.readRoot().entries().getFirst().clusterUuid());
+    return register.readContent() == null ? null : register;
+  }
+
+  private Repository openRepository() throws IOException {
+    RepositoryDefinition definition =
+        new RepositoryDefinition(
+            "backups", "fs", Settings.EMPTY.withSetting("location", "backups"));
+    return new Repository(
+        definition,
+        new BlobStores(backups.repositoryPath).openStore(definition),
+        FormatVersions.getLatest());
   }
 
   @Test

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -50,11 +52,26 @@ class RestoreResultTest {
           backups.cluster.getDataDirectory(0).resolve("shards"), directory.resolve("removed"));
       backups.cluster.startNode(0);
 
-      // Only the shard that never had a document can start.
-      backups.send(200, "GET", "/_cluster/health?wait_for_active_shards=1&timeout=60s", null);
+      TestCluster.waitUntil(
+          () ->
+              backups
+                  .cluster
+                  .sendRequest("GET", "/_cluster/allocation/explain", null)
+                  .body()
+                  .toLowerCase(Locale.ROOT)
+                  .contains("\"failed\""));
       JsonNode health =
-          backups.send(408, "GET", "/_cluster/health?wait_for_status=yellow&timeout=3s", null);
+          backups.send(408, "GET", "/_cluster/health?wait_for_active_shards=1&timeout=3s", null);
       assertThat(health.path("status").asText()).isEqualTo("red");
+
+      backups.cluster.stopNode(0);
+      Files.move(
+          directory.resolve("removed"),
+          backups.cluster.getDataDirectory(0).resolve("shards"),
+          StandardCopyOption.REPLACE_EXISTING);
+      backups.cluster.startNode(0);
+      backups.cluster.waitForGreen();
+      assertThat(backups.listIds("cars")).containsExactly("first");
     }
   }
 

@@ -23,7 +23,6 @@ public final class SimulatedDisk {
 
   private final Directory root = new Directory();
   private int operationsUntilPowerLoss = -1;
-  private int copyDepth;
   private boolean full;
   private boolean copyOnWrite;
   private boolean nextSyncFails;
@@ -85,7 +84,6 @@ public final class SimulatedDisk {
   /** Returns a disk with the current content, all of it durable: a backup to restore later. */
   public SimulatedDisk copyDisk() {
     SimulatedDisk copy = new SimulatedDisk();
-    copy.copyDepth = copyDepth + 1;
     root.copyTo(copy.root);
     return copy;
   }
@@ -172,11 +170,6 @@ public final class SimulatedDisk {
     @Override
     public Directory openDirectory(String name) {
       return subdirectories.computeIfAbsent(name, _ -> new Directory());
-    }
-
-    @Override
-    public long readDirectoryId() {
-      return copyDepth;
     }
 
     @Override

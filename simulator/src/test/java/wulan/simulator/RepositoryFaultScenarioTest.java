@@ -219,6 +219,7 @@ class RepositoryFaultScenarioTest {
     RepositoryDefinition stalled = defineDirectory("stalled");
     submitRequest(new BackupRequest.PutRepository(2, "stalled", stalled));
     checked.cluster.getRepository().stallRepository("stalled");
+    checked.cluster.getRepository().setMounted(false); // The new directory is empty.
     SnapshotService service = getClient().services().getSnapshotService();
 
     Unit result =
@@ -237,8 +238,7 @@ class RepositoryFaultScenarioTest {
                           }
                           service
                               .getRegistrationCheck()
-                              .prepareRegistration(
-                                  defineDirectory("new"), getState().backups(), true, done);
+                              .prepareRegistration(getState(), defineDirectory("new"), true, done);
                         }),
             Nanos.ofSeconds(6));
 
@@ -358,6 +358,7 @@ class RepositoryFaultScenarioTest {
         getClient(),
         checked.admin.describeIndex("listings", SHARD_COUNT, 0, Settings.EMPTY),
         _ -> {});
+    checked.cluster.getRepository().createRoot(DEFINITION);
     submitRequest(new BackupRequest.PutRepository(1, DEFINITION.name(), DEFINITION));
     checked.waitUntilGreen(_ -> true);
   }

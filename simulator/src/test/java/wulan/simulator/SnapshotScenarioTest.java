@@ -5,24 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Callback;
+import wulan.runtime.Ids;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.runtime.NodeRuntime;
+import wulan.runtime.Unit;
 import wulan.runtime.codec.FormatVersions;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.RetentionRegister;
 import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
@@ -41,6 +42,9 @@ class SnapshotScenarioTest {
       new RepositoryDefinition("backups", "memory", Settings.EMPTY);
   private static final long MINUTE_NANOS = Nanos.ofSeconds(60);
 
+  /** The snapshots of a policy that are in their grace period at a time. */
+  private static final int GRACE_COUNT = 2;
+
   private final CheckedCluster checked =
       new CheckedCluster(new Simulation(1), ClusterShape.createShape(2, 1));
 
@@ -50,6 +54,7 @@ class SnapshotScenarioTest {
     checked.waitUntilGreen(_ -> true);
     checked.admin.createIndex(
         getClient(), checked.admin.describeIndex("listings", 2, 0, Settings.EMPTY), _ -> {});
+    checked.cluster.getRepository().createRoot(DEFINITION);
     submitRequest(new BackupRequest.PutRepository(1, DEFINITION.name(), DEFINITION));
     checked.waitUntilGreen(_ -> true);
   }
@@ -58,13 +63,15 @@ class SnapshotScenarioTest {
   void keepsTheLatestSnapshotsOfAPolicyThroughElections() throws IOException {
     putPolicy(3, Long.MAX_VALUE);
 
-    for (int minute = 0; minute < 6; minute++) {
+    for (int minute = 0; minute < 8; minute++) {
       checked.simulation.runFor(MINUTE_NANOS);
       checked.cluster.findLeader().node().getMachine().killProcess();
     }
     checked.simulation.runFor(MINUTE_NANOS / 3);
 
-    List<SnapshotEntry> snapshots = listSnapshots();
+    assertThat(listSnapshots()).hasSize(3 + GRACE_COUNT);
+    assertThat(isContested()).isFalse();
+    List<SnapshotEntry> snapshots = listRetained();
     assertThat(snapshots)
         .hasSize(3)
         .allMatch(entry -> entry.getState() == SnapshotEntry.State.SUCCESS);
@@ -73,7 +80,7 @@ class SnapshotScenarioTest {
     assertThat(
             checked.cluster.getRepository().listBlobNames().stream()
                 .filter(name -> name.endsWith("-started")))
-        .hasSize(3);
+        .hasSize(3 + GRACE_COUNT);
   }
 
   @Test
@@ -106,7 +113,8 @@ class SnapshotScenarioTest {
 
     checked.simulation.runFor(8 * MINUTE_NANOS);
 
-    assertThat(listSnapshots()).hasSize(4);
+    assertThat(listRetained()).hasSize(4);
+    assertThat(listSnapshots()).hasSize(4 + GRACE_COUNT);
   }
 
   @Test
@@ -140,156 +148,222 @@ class SnapshotScenarioTest {
     checked.simulation.runFor(6 * MINUTE_NANOS);
 
     assertThat(withData).hasSize(2);
-    assertThat(listSnapshots()).containsAll(withData).hasSizeBetween(4, 5);
+    assertThat(listRetained()).containsAll(withData).hasSizeBetween(4, 5);
   }
 
+  /** A crash, or a move of the directories, leaves the cluster as the only holder of its token. */
   @Test
-  void expiresNoSnapshotThatACloneOfTheClusterHasStarted() throws IOException {
+  void keepsExpiringAfterEveryNodeHasRestartedFromACopy() throws IOException {
     putPolicy(1, Long.MAX_VALUE);
-    checked.simulation.runFor(MINUTE_NANOS);
-    SnapshotEntry shared = listSnapshots().getLast();
-    takeSnapshotOfClone(99);
-    checked.simulation.runFor(MINUTE_NANOS);
-    SnapshotEntry firstAfterCopy = listSnapshots().getLast();
-
-    checked.simulation.runFor(3 * MINUTE_NANOS);
-
-    assertThat(listSnapshots())
-        .extracting(SnapshotEntry::name)
-        .hasSize(4)
-        .startsWith(shared.name(), "foreign-99", firstAfterCopy.name());
-  }
-
-  @Test
-  void keepsExpiringSnapshotsWhileACloneExpiresItsOwn() throws IOException {
-    putPolicy(1, Long.MAX_VALUE);
-    checked.simulation.runFor(MINUTE_NANOS);
-    for (long runId = 1; runId <= 5; runId++) {
-      takeSnapshotOfClone(runId).dropSnapshots(runId > 2 ? Set.of(runId - 1) : Set.of());
-      checked.simulation.runFor(MINUTE_NANOS);
-    }
-
-    assertThat(listSnapshots()).filteredOn(entry -> entry.name().startsWith("minutely")).hasSize(3);
-  }
-
-  @Test
-  void expiresNoEarlierSnapshotAfterAStartFromCopiedDirectories() throws IOException {
-    putPolicy(1, Long.MAX_VALUE);
-    checked.simulation.runFor(MINUTE_NANOS);
-    SnapshotEntry original = listSnapshots().getLast();
-
-    restartMastersFromCopies();
-    checked.simulation.runFor(4 * MINUTE_NANOS);
-
-    assertThat(listSnapshots()).hasSize(2).startsWith(original);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A block-level clone at the same addresses has the same inputs as a restart.",
-      withExceptions = AssertionError.class)
-  void expiresNoEarlierSnapshotAfterAStartFromClonedDisks() throws IOException {
-    putPolicy(1, Long.MAX_VALUE);
-    checked.simulation.runFor(MINUTE_NANOS);
-    SnapshotEntry original = listSnapshots().getLast();
-
-    checked.cluster.listNodes().forEach(node -> node.getMachine().losePower());
     checked.simulation.runFor(2 * MINUTE_NANOS);
+    SnapshotEntry earlier = listSnapshots().getLast();
 
-    assertThat(listSnapshots()).contains(original);
+    for (SimulatedNode node : checked.cluster.listNodes()) {
+      node.getMachine().killProcess();
+      node.getMachine().replaceDisk(node.getMachine().getDisk().copyDisk());
+    }
+    checked.simulation.runFor(5 * MINUTE_NANOS);
+
+    assertThat(isContested()).isFalse();
+    assertThat(listSnapshots()).hasSize(1 + GRACE_COUNT).doesNotContain(earlier);
   }
 
-  @Test
-  void neitherCommitsNorFailsASnapshotThatRanDuringTheCopy() throws IOException {
-    holdTransfers(true);
+  /** A write can take effect although it fails, so the previous and the next token are both own. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.02, 0.1})
+  void contestsNoOwnTokenWhileWritesAndMastersFail(double failureProbability) throws IOException {
     putPolicy(1, Long.MAX_VALUE);
-    checked.simulation.runFor(MINUTE_NANOS);
-    SnapshotEntry original = listSnapshots().getLast();
-
-    restartMastersFromCopies();
-    holdTransfers(false);
-    checked.simulation.runFor(3 * MINUTE_NANOS);
-
-    assertThat(original.getState()).isEqualTo(SnapshotEntry.State.IN_PROGRESS);
-    assertThat(listSnapshots()).hasSize(2).startsWith(original);
-  }
-
-  /** The elected master of a copy can fail before it has recorded its own fingerprint. */
-  @Test
-  void nextMasterOfACopyCommitsNoSnapshotThatRanDuringTheCopy() throws IOException {
-    SnapshotEntry original = restartFollowersFromCopiesDuringASnapshot();
-
-    SimulatedNode leader = checked.cluster.findLeader().node();
-    var _ = checked.supervisor.holdNode(leader);
-    leader.getMachine().killProcess();
-    holdTransfers(false);
-    checked.simulation.runFor(3 * MINUTE_NANOS);
-
-    assertThat(listSnapshots()).hasSizeGreaterThan(1).startsWith(original);
-  }
-
-  @Test
-  void movedFollowersFailNoSnapshotAndChangeTheOwnerAfterIt() throws IOException {
-    SnapshotEntry original = restartFollowersFromCopiesDuringASnapshot();
-
-    holdTransfers(false);
-    checked.simulation.runFor(3 * MINUTE_NANOS);
-
-    assertThat(listSnapshots())
-        .hasSize(2)
-        .allMatch(entry -> entry.getState() == SnapshotEntry.State.SUCCESS)
-        .anyMatch(entry -> entry.runId() == original.runId());
-  }
-
-  private SnapshotEntry restartFollowersFromCopiesDuringASnapshot() throws IOException {
-    holdTransfers(true);
-    putPolicy(1, Long.MAX_VALUE);
-    checked.simulation.runFor(MINUTE_NANOS);
-    SimulatedNode leader = checked.cluster.findLeader().node();
-    for (SimulatedNode node : checked.cluster.listMasters()) {
-      if (!node.equals(leader)) {
-        restartFromCopy(node);
-        checked.simulation.runFor(Nanos.ofSeconds(20));
+    checked.cluster.getRepository().setFailureProbability(failureProbability);
+    for (int step = 0; step < 40; step++) {
+      checked.simulation.runFor(Nanos.ofSeconds(29));
+      SimulatedNode master = checked.cluster.drawElement(checked.cluster.listMasters());
+      if (master.getMachine().isRunning()) {
+        master.getMachine().killProcess();
       }
     }
-    assertThat(listSnapshots().getLast().getState()).isEqualTo(SnapshotEntry.State.IN_PROGRESS);
-    return listSnapshots().getLast();
+    checked.cluster.getRepository().setFailureProbability(0);
+    checked.simulation.runFor(5 * MINUTE_NANOS);
+
+    assertThat(isContested()).isFalse();
+    assertThat(listRetained()).hasSize(1);
   }
 
-  private void holdTransfers(boolean held) {
-    checked
-        .cluster
-        .listDataNodes()
-        .forEach(node -> node.getMachine().setPoolStalled(NodeRuntime.Pool.REPOSITORY, held));
+  /**
+   * The clone is a second simulation with the same seed and history, so it has the same disks,
+   * addresses and paths. The original is down when the clone first applies its retention.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70})
+  void cloneExpiresNoSnapshotIfTheOriginalReturnsWithinTheGracePeriod(int delaySeconds)
+      throws IOException {
+    SnapshotScenarioTest clone = startClone();
+    List<SnapshotEntry> shared = listRetained();
+
+    clone.checked.simulation.runFor(Nanos.ofSeconds(delaySeconds));
+    runTogether(clone, 6 * MINUTE_NANOS);
+
+    assertThat(listSnapshots()).containsAll(shared).hasSizeGreaterThan(10);
+    assertThat(isContested()).isTrue();
+    assertThat(clone.isContested()).isTrue();
   }
 
-  private void restartMastersFromCopies() {
-    checked.cluster.listMasters().forEach(SnapshotScenarioTest::restartFromCopy);
+  @Test
+  void lateCloneExpiresNothingUntilTheOperatorClaimsTheRepository() throws IOException {
+    SnapshotScenarioTest clone = startClone();
+    checked.simulation.runFor(3 * MINUTE_NANOS);
+    List<SnapshotEntry> original = listSnapshots();
+
+    clone.checked.simulation.runFor(5 * MINUTE_NANOS);
+    checked.simulation.runFor(5 * MINUTE_NANOS);
+    assertThat(listSnapshots()).containsAll(original).hasSizeGreaterThan(10);
+    assertThat(isContested()).isTrue();
+
+    claimRepository();
+    checked.simulation.runFor(MINUTE_NANOS + Nanos.ofSeconds(5));
+    assertThat(listSnapshots()).containsAll(original);
+    checked.simulation.runFor(3 * MINUTE_NANOS);
+    assertThat(isContested()).isFalse();
+    assertThat(listSnapshots()).hasSize(1 + GRACE_COUNT);
   }
 
-  private static void restartFromCopy(SimulatedNode node) {
-    node.getMachine().killProcess();
-    node.getMachine().replaceDisk(node.getMachine().getDisk().copyDisk());
+  @Test
+  void cloneExpiresNoSnapshotOfAPolicyThatTheOriginalHasDeleted() throws IOException {
+    SnapshotScenarioTest clone = startClone();
+    List<SnapshotEntry> shared = listRetained();
+    submitRequest(new BackupRequest.PutPolicy(3, "minutely", null, false));
+
+    runTogether(clone, 6 * MINUTE_NANOS);
+
+    assertThat(listSnapshots()).containsAll(shared);
+    assertThat(clone.isContested()).isTrue();
   }
 
-  private Repository takeSnapshotOfClone(long runId) throws IOException {
+  /**
+   * This cluster is a copy that rehearses an upgrade, and the original still runs release 0.3.0.
+   */
+  @Test
+  void expiresNoSnapshotBesideAnOriginalThatWritesNoToken() throws IOException {
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(2 * MINUTE_NANOS + Nanos.ofSeconds(5));
+    List<SnapshotEntry> shared = listSnapshots();
     ClusterState state = checked.checker.getLatestState();
+    SnapshotSpec spec = state.backups().policies().get("minutely").spec();
     BackupRun.Snapshot foreign =
         new BackupRun.Snapshot(
-            runId,
-            "foreign-" + runId,
-            state.backups().policies().get("minutely").spec(),
+            99,
+            "foreign",
+            spec,
             "minutely",
-            listSnapshots().getLast().startMillis() + 1000,
+            shared.getLast().startMillis(),
             state.version(),
             new TreeMap<>(),
             0,
             new TreeMap<>());
+
+    new Repository(DEFINITION, checked.cluster.getRepository(), FormatVersions.getLatest())
+        .registerSnapshot(foreign, state.clusterUuid());
+    checked.simulation.runFor(5 * MINUTE_NANOS);
+
+    assertThat(listSnapshots()).containsAll(shared).hasSize(shared.size() + 6);
+    assertThat(isContested()).isTrue();
+  }
+
+  @Test
+  void retainsAMarkedSnapshotAgainAfterThePolicyIsRaised() throws IOException {
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(4 * MINUTE_NANOS + Nanos.ofSeconds(5));
+    List<SnapshotEntry> listed = listSnapshots();
+    assertThat(listRetained()).hasSize(1);
+
+    putPolicy(100, Long.MAX_VALUE);
+    checked.simulation.runFor(4 * MINUTE_NANOS);
+
+    assertThat(listRetained()).containsAll(listed);
+  }
+
+  @Test
+  void endsNoGracePeriodByOneJumpOfTheClock() throws IOException {
+    putPolicy(1, Long.MAX_VALUE);
+    checked.simulation.runFor(2 * MINUTE_NANOS + Nanos.ofSeconds(5));
+    List<SnapshotEntry> listed = listSnapshots();
+
+    shiftClocks(Duration.ofDays(8));
+    checked.simulation.runFor(Nanos.ofSeconds(5));
+
+    assertThat(listSnapshots()).hasSize(3).containsAll(listed);
+  }
+
+  /**
+   * Returns a cluster with this one's state and a policy, which from now on shares its repository.
+   */
+  private SnapshotScenarioTest startClone() {
+    SnapshotScenarioTest clone = new SnapshotScenarioTest();
+    clone.startCluster();
+    for (SnapshotScenarioTest cluster : List.of(this, clone)) {
+      cluster.putPolicy(1, Long.MAX_VALUE);
+      cluster.checked.simulation.runFor(2 * MINUTE_NANOS + Nanos.ofSeconds(5));
+    }
+    assertThat(clone.checked.checker.getLatestState().backups())
+        .isEqualTo(checked.checker.getLatestState().backups());
+    clone.checked.cluster.getRepository().shareContent(checked.cluster.getRepository());
+    clone.checked.cluster.listNodes().forEach(node -> node.getMachine().losePower());
+    return clone;
+  }
+
+  private void runTogether(SnapshotScenarioTest clone, long nanos) {
+    for (long elapsedNanos = 0; elapsedNanos < nanos; elapsedNanos += Nanos.ofSeconds(1)) {
+      clone.checked.simulation.runFor(Nanos.ofSeconds(1));
+      checked.simulation.runFor(Nanos.ofSeconds(1));
+    }
+  }
+
+  private void claimRepository() {
+    NodeProcess client = getClient();
+    checked.simulation.<Unit>awaitResult(
+        done ->
+            client.executeTask(
+                () ->
+                    client
+                        .services()
+                        .getSnapshotService()
+                        .claimRepository(
+                            client.getState(), DEFINITION.name(), Nanos.ofSeconds(5), done)),
+        Nanos.ofSeconds(6));
+  }
+
+  private boolean isContested() {
+    return checked
+        .checker
+        .getLatestState()
+        .backups()
+        .retention()
+        .contestedRepositories()
+        .contains(DEFINITION.name());
+  }
+
+  /** Returns the snapshots without a mark. */
+  private List<SnapshotEntry> listRetained() throws IOException {
     Repository repository =
-        new Repository(DEFINITION, checked.cluster.getRepository(), FormatVersions.BASE);
-    long sequence = repository.registerSnapshot(foreign, state.clusterUuid()).sequence();
-    repository.commitSnapshot(foreign.withRegistration(sequence, new TreeMap<>()), state, 1, 0);
-    return repository;
+        new Repository(DEFINITION, checked.cluster.getRepository(), FormatVersions.getLatest());
+    RetentionRegister.Content content =
+        new RetentionRegister(repository, checked.checker.getLatestState().clusterUuid())
+            .readContent()
+            .content();
+    return listSnapshots().stream()
+        .filter(entry -> content.findMark(entry.runId()) == null)
+        .toList();
+  }
+
+  @Test
+  void refusesStorageThatRefusesADeletion() {
+    checked.cluster.getRepository().refuseWrites("deletion");
+    assertThat(verifyRepository()).contains("does not delete", "No space left");
+  }
+
+  @Test
+  void refusesStorageThatIgnoresADeletion() {
+    checked.cluster.getRepository().ignoreDeletions();
+    assertThat(verifyRepository()).contains("does not delete");
   }
 
   @Test
@@ -324,7 +398,9 @@ class SnapshotScenarioTest {
     SnapshotPolicy policy =
         new SnapshotPolicy(
             "minutely", "", spec, "* * * * *", "UTC", 1, maxCount, maxAgeMillis, 0, null);
-    submitRequest(new BackupRequest.PutPolicy(2, policy.name(), policy, true));
+    submitRequest(
+        new BackupRequest.PutPolicy(
+            Ids.generateId(checked.simulation.getRandom()), policy.name(), policy, false));
   }
 
   private void shiftClocks(Duration shift) {

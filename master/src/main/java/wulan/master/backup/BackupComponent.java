@@ -18,7 +18,6 @@ import wulan.master.MasterContext;
 import wulan.runtime.Failure;
 import wulan.runtime.Ids;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.Wildcards;
@@ -43,7 +42,6 @@ import wulan.state.backup.BackupRun;
 import wulan.state.backup.BackupState;
 import wulan.state.backup.RepositoryDefinition;
 import wulan.state.backup.ShardOutcome;
-import wulan.state.backup.SnapshotOwner;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
 import wulan.state.backup.StagedIndex;
@@ -95,13 +93,20 @@ public final class BackupComponent implements MasterComponent {
     ClusterState state = builder.getState();
     switch (backupRequest) {
       case PutRepository put -> builder.applyOnce(put.requestId(), () -> putRepository(state, put));
-      case BackupRequest.RecordRoot(RepositoryDefinition definition) -> {
-        if (definition.equals(state.backups().repositories().get(definition.name()))) {
-          recordRoot(builder, definition.name());
+      // A node of release 0.3.0 repeats a request at once if it succeeds without an effect.
+      case BackupRequest.RecordRoot _, BackupRequest.RecordFingerprint _ ->
+          throw WulanException.createIllegalArgument("this release records no root or fingerprint");
+      case BackupRequest.DrawRetentionToken(long token) -> {
+        if (state.backups().retention().findSuccessor(token).isEmpty()) {
+          long successor = Ids.generateId(context.getScheduler().getRandom());
+          applyChange(builder, new BackupChange.PutRetentionToken(token, successor));
         }
       }
-      case BackupRequest.RecordFingerprint(long fingerprint) ->
-          recordFingerprint(builder, sender.id(), fingerprint);
+      case BackupRequest.RecordContest(RepositoryDefinition definition, boolean contested) -> {
+        if (definition.equals(state.backups().repositories().get(definition.name()))) {
+          applyChange(builder, new BackupChange.SetContested(definition.name(), contested));
+        }
+      }
       case PutPolicy put ->
           builder.applyOnce(put.requestId(), () -> wrapChange(putPolicy(state.backups(), put)));
       case StartSnapshot(long runId, String name, SnapshotSpec spec) ->
@@ -111,7 +116,6 @@ public final class BackupComponent implements MasterComponent {
         if (state.backups().runs().get(runId) instanceof BackupRun.Snapshot run
             && run.sequence() == 0) {
           applyChange(builder, new BackupChange.PutRun(run.withRegistration(sequence, parents)));
-          recordRoot(builder, run.repository());
         }
       }
       case EndSnapshot end -> {
@@ -152,47 +156,6 @@ public final class BackupComponent implements MasterComponent {
     }
   }
 
-  /**
-   * A changed fingerprint is a move or a copy. The original of a copy can still run, so it keeps
-   * the earlier snapshots, and also the running ones if the elected master has changed.
-   */
-  private void recordFingerprint(StateBuilder builder, NodeId nodeId, long fingerprint) {
-    ClusterState state = builder.getState();
-    SnapshotOwner owner = state.backups().owner();
-    Long previous = owner.fingerprints().get(nodeId);
-    if (previous != null
-        && (previous == fingerprint || !SnapshotOwner.canRecordRelocation(state, nodeId))) {
-      return;
-    }
-    SortedMap<NodeId, Long> fingerprints = new TreeMap<>(owner.fingerprints());
-    fingerprints.keySet().retainAll(state.nodes().keySet());
-    fingerprints.put(nodeId, fingerprint);
-    long ownerId = owner.id();
-    if (previous != null) {
-      ownerId = Ids.generateId(context.getScheduler().getRandom());
-      LOG.warn(
-          "master {} has a new address or a moved or copied data directory; no policy expires the earlier snapshots",
-          nodeId);
-    }
-    applyChange(builder, new BackupChange.PutOwner(new SnapshotOwner(ownerId, fingerprints)));
-    if (previous != null && nodeId.equals(state.masterId())) {
-      Failure failure =
-          new Failure(500, "snapshot_exception", "the master was moved or copied while it ran");
-      for (BackupRun run : state.backups().listRuns(BackupRun.Snapshot.class)) {
-        endSnapshot(builder, new EndSnapshot(run.id(), failure));
-      }
-    }
-  }
-
-  /** From now on, a location without a root is a bare mount point and not a new repository. */
-  private static void recordRoot(StateBuilder builder, String name) {
-    ClusterState state = builder.getState();
-    if (!state.backups().repositoriesWithRoot().contains(name)) {
-      applyChange(
-          builder, new BackupChange.PutRepository(name, state.backups().getRepository(name), true));
-    }
-  }
-
   /** A pending deletion is abandoned with its definition, so it never reaches another location. */
   private static List<StateChange> putRepository(ClusterState state, PutRepository put) {
     BackupState backups = state.backups();
@@ -215,10 +178,7 @@ public final class BackupComponent implements MasterComponent {
                 .formatted(policy.name(), name));
       }
     }
-    changes.addAll(wrapChange(new BackupChange.PutRepository(name, put.definition(), false)));
-    if (put.definition() != null && put.definition().needsMarker()) {
-      changes.addAll(wrapChange(new BackupChange.PutMarker(name)));
-    }
+    changes.addAll(wrapChange(new BackupChange.PutRepository(name, put.definition(), true)));
     return changes;
   }
 
@@ -232,12 +192,7 @@ public final class BackupComponent implements MasterComponent {
       return new BackupChange.PutPolicy(put.name(), null);
     }
     backups.getRepository(policy.spec().repository()).checkWritable();
-    SnapshotPolicy previous = backups.policies().get(put.name());
-    return new BackupChange.PutPolicy(
-        put.name(),
-        policy
-            .withStarts(previous == null ? List.of() : previous.starts())
-            .withLastStart(getWallMillis(), null));
+    return new BackupChange.PutPolicy(put.name(), policy.withLastStart(getWallMillis(), null));
   }
 
   private void startScheduledSnapshot(StateBuilder builder, StartScheduledSnapshot start) {
@@ -250,10 +205,6 @@ public final class BackupComponent implements MasterComponent {
     try {
       startSnapshot(state, start.runId(), start.snapshotName(), policy.spec(), policy.name())
           .forEach(builder::applyChange);
-      BackupRun run = builder.getState().backups().runs().get(start.runId());
-      if (run != null) {
-        policy = policy.addStart(new SnapshotPolicy.Start(run.id(), run.startMillis()));
-      }
     } catch (WulanException refusal) {
       failure = refusal.getFailure().reason();
       LOG.warn("policy [{}] cannot start its snapshot: {}", policy.name(), failure);

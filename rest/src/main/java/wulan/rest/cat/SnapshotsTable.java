@@ -64,7 +64,7 @@ record SnapshotsTable(AdminContext context, RepositoryClient client)
     return (state, _, callback) ->
         client.runTask(
             state.backups().getRepository(name),
-            repository -> repository.readMountedRoot(state).listSnapshots(),
+            repository -> repository.readRoot().listSnapshots(),
             callback);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
@@ -13,10 +14,14 @@ import wulan.rest.http.RestRequest;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Ids;
 import wulan.runtime.Json;
+import wulan.runtime.disk.CorruptDataException;
+import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.RetentionRegister;
 import wulan.snapshot.repository.SnapshotEntry;
 import wulan.snapshot.service.RepositoryClient;
 import wulan.snapshot.service.SnapshotService;
 import wulan.state.ClusterState;
+import wulan.state.backup.SnapshotOwner;
 
 /** {@code GET /_snapshot/{repository}/{snapshot}}. */
 record GetSnapshotsHandler(AdminContext context, SnapshotService service) implements RestHandler {
@@ -31,12 +36,14 @@ record GetSnapshotsHandler(AdminContext context, SnapshotService service) implem
             repository -> {
               ObjectNode json = Json.createObject();
               ArrayNode snapshots = json.putArray("snapshots");
+              List<RetentionRegister.Mark> marks =
+                  verbose ? readMarks(repository, state) : List.of();
               SnapshotRoutes.selectSnapshots(
-                      repositoryName,
-                      repository.readMountedRoot(state).listSnapshots(),
-                      patterns,
-                      required)
-                  .forEach(entry -> snapshots.add(renderSnapshot(entry, verbose)));
+                      repositoryName, repository.readRoot().listSnapshots(), patterns, required)
+                  .forEach(
+                      entry ->
+                          snapshots.add(
+                              addDeletionTime(renderSnapshot(entry, verbose), entry, marks)));
               return RestResponse.ofJson(200, json);
             };
     return context.prepareAction(
@@ -48,6 +55,29 @@ record GetSnapshotsHandler(AdminContext context, SnapshotService service) implem
                     state.backups().getRepository(repositoryName),
                     createRead.apply(state),
                     callback));
+  }
+
+  /** A corrupt retention record hides no snapshot, and its policies report it. */
+  private static List<RetentionRegister.Mark> readMarks(Repository repository, ClusterState state)
+      throws IOException {
+    try {
+      RetentionRegister.Stored stored =
+          new RetentionRegister(repository, SnapshotOwner.getId(state)).readContent();
+      return stored == null ? List.of() : stored.content().marks();
+    } catch (CorruptDataException _) {
+      return List.of();
+    }
+  }
+
+  private static ObjectNode addDeletionTime(
+      ObjectNode json, SnapshotEntry entry, List<RetentionRegister.Mark> marks) {
+    for (RetentionRegister.Mark mark : marks) {
+      if (mark.runId() == entry.runId()) {
+        json.withObject("/metadata")
+            .put("sm_deletion_time", Instant.ofEpochMilli(mark.deletionMillis()).toString());
+      }
+    }
+    return json;
   }
 
   static ObjectNode renderSnapshot(SnapshotEntry entry, boolean verbose) {

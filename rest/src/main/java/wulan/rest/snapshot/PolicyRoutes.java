@@ -19,6 +19,7 @@ import wulan.runtime.Units;
 import wulan.runtime.WulanException;
 import wulan.snapshot.service.SnapshotSchedules;
 import wulan.state.ClusterState;
+import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.SnapshotPolicy;
 import wulan.state.backup.SnapshotSpec;
@@ -47,8 +48,7 @@ record PolicyRoutes(AdminContext context) {
         (_, callback) ->
             callback.onSuccess(
                 RestResponse.ofJson(
-                    createOnly ? 201 : 200,
-                    renderPolicy(getPolicy(context.clusterView().getState(), name)))));
+                    createOnly ? 201 : 200, renderPolicy(context.clusterView().getState(), name))));
   }
 
   private RestHandler.Action prepareDelete(RestRequest request) {
@@ -66,11 +66,15 @@ record PolicyRoutes(AdminContext context) {
         request,
         state -> {
           if (name != null) {
-            return renderPolicy(getPolicy(state, name));
+            return renderPolicy(state, name);
           }
           ObjectNode json = Json.createObject();
           ArrayNode policies = json.putArray("policies");
-          state.backups().policies().values().forEach(policy -> policies.add(renderPolicy(policy)));
+          state
+              .backups()
+              .policies()
+              .keySet()
+              .forEach(key -> policies.add(renderPolicy(state, key)));
           return json.put("total_policies", policies.size());
         });
   }
@@ -137,7 +141,8 @@ record PolicyRoutes(AdminContext context) {
     return section;
   }
 
-  private static ObjectNode renderPolicy(SnapshotPolicy policy) {
+  private static ObjectNode renderPolicy(ClusterState state, String name) {
+    SnapshotPolicy policy = getPolicy(state, name);
     ObjectNode json = Json.createObject().put("_id", policy.name() + "-sm-policy");
     ObjectNode body =
         json.putObject("sm_policy")
@@ -162,9 +167,16 @@ record PolicyRoutes(AdminContext context) {
         .put("partial", spec.partial())
         .put("include_global_state", spec.includeGlobalState())
         .set("metadata", spec.metadata());
+    boolean contested =
+        state.backups().retention().contestedRepositories().contains(spec.repository());
     return json.put(
             "next_start_time",
             Instant.ofEpochMilli(SnapshotSchedules.computeNextStartMillis(policy)).toString())
-        .put("last_failure", policy.lastFailure());
+        .put("repository_contested", contested)
+        .put(
+            "last_failure",
+            contested && policy.lastFailure() == null
+                ? BackupFailures.describeContest(spec.repository())
+                : policy.lastFailure());
   }
 }

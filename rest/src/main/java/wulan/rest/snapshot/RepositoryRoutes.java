@@ -14,15 +14,15 @@ import wulan.rest.http.RestRouter;
 import wulan.rest.indices.IndexParameters;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
+import wulan.snapshot.repository.Repository;
 import wulan.snapshot.service.SnapshotService;
 import wulan.state.ClusterState;
 import wulan.state.backup.BackupFailures;
 import wulan.state.backup.BackupRequest;
 import wulan.state.backup.RepositoryDefinition;
-import wulan.state.node.NodeInfo;
 import wulan.state.settings.Settings;
 
-/** Registers, lists, verifies, cleans up and unregisters repositories. */
+/** Registers, lists, verifies, cleans up, claims and unregisters repositories. */
 record RepositoryRoutes(AdminContext context, SnapshotService service) {
   void registerRoutes(RestRouter router) {
     String path = "/_snapshot/{repository}";
@@ -31,6 +31,7 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
     router.registerRoute("DELETE", Access.ADMIN, this::prepareDelete, path);
     router.registerRoute("POST", Access.ADMIN, this::prepareVerify, path + "/_verify");
     router.registerRoute("POST", Access.ADMIN, this::prepareCleanup, path + "/_cleanup");
+    router.registerRoute("POST", Access.ADMIN, this::prepareClaim, path + "/_claim");
   }
 
   private RestHandler.Action preparePut(RestRequest request) {
@@ -48,25 +49,31 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
             request, _ -> new BackupRequest.PutRepository(context.generateId(), name, definition));
     return context.prepareAction(
         request,
-        (state, callback) -> {
-          Callback<List<NodeInfo>> verified =
-              callback.onResult(_ -> register.executeAction(callback));
-          // Opening the store checks the settings, so that no refused one reaches another node.
-          service
-              .getRegistrationCheck()
-              .prepareRegistration(
-                  definition,
-                  state.backups(),
-                  verify,
-                  callback.onResult(
-                      _ -> {
-                        if (verify) {
-                          service.getVerifier().verifyRepository(state, definition, verified);
-                        } else {
-                          verified.onSuccess(List.of());
-                        }
-                      }));
-        });
+        (state, callback) ->
+            service
+                .getRegistrationCheck()
+                .prepareRegistration(
+                    state,
+                    definition,
+                    verify,
+                    callback.onResult(_ -> register.executeAction(callback))));
+  }
+
+  private RestHandler.Action prepareClaim(RestRequest request) {
+    String name = request.getRequiredString("repository");
+    long timeoutNanos = AdminContext.parseMasterTimeout(request);
+    return context.prepareAction(
+        request,
+        (state, callback) ->
+            service.claimRepository(
+                state,
+                name,
+                timeoutNanos,
+                callback.onResult(
+                    _ ->
+                        callback.onSuccess(
+                            RestResponse.ofJson(
+                                200, Json.createObject().put("acknowledged", true))))));
   }
 
   private RestHandler.Action prepareGet(RestRequest request) {
@@ -110,7 +117,7 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
                 .getClient()
                 .runTask(
                     state.backups().getRepository(name),
-                    repository -> repository.readMountedRoot(state),
+                    Repository::readRoot,
                     callback.onResult(
                         _ -> createAction.apply(name).executeAction(state, callback))));
   }

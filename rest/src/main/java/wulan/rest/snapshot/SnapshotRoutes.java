@@ -57,6 +57,11 @@ public final class SnapshotRoutes {
         "/_snapshot/{repository}/_status",
         snapshotPath + "/_status");
     router.registerRoute("GET", Access.READ, new ProgressHandler(context), "/_snapshot/_progress");
+    router.registerRoute(
+        "POST",
+        Access.ADMIN,
+        new FinalizeUpgradeHandler(context, service),
+        "/_cluster/upgrade/_finalize");
   }
 
   /** Returns the snapshots that names and wildcards select. A missing name is a 404 if required. */

@@ -72,7 +72,7 @@ record SnapshotStatusHandler(AdminContext context, SnapshotService service) impl
                           for (SnapshotEntry entry :
                               SnapshotRoutes.selectSnapshots(
                                   repositoryName,
-                                  repository.readMountedRoot(state).listSnapshots(),
+                                  repository.readRoot().listSnapshots(),
                                   names,
                                   required)) {
                             if (runs.stream().noneMatch(run -> run.id() == entry.runId())) {

@@ -30,6 +30,8 @@ public enum Feature {
   NODE_PROBLEMS(4),
   /** Every master refuses a node whose zone is not in {@code cluster.zones}. */
   DECLARED_ZONES(4),
+  /** The cluster state holds the owner tokens without which no policy expires a snapshot. */
+  RETENTION_TOKENS(4),
   ;
 
   private final int firstVersion;

@@ -51,11 +51,6 @@ public interface Disk {
   /** Returns a subdirectory, durably creating it if absent. */
   Disk openDirectory(String name) throws IOException;
 
-  /**
-   * Returns a value that a restart keeps, and that differs for a file-level copy of the directory.
-   */
-  long readDirectoryId() throws IOException;
-
   /** Returns the size and the free space of the file system. */
   Usage getUsage() throws IOException;
 

@@ -116,16 +116,6 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements
     return new FileDisk(directory.resolve(name), reserve);
   }
 
-  /** The device number is omitted, because it can change when the machine restarts. */
-  @Override
-  public long readDirectoryId() throws IOException {
-    long inode =
-        directory.getFileSystem().supportedFileAttributeViews().contains("unix")
-            ? (Long) Files.getAttribute(directory, "unix:ino")
-            : 0;
-    return inode ^ ((long) directory.toRealPath().toString().hashCode() << Integer.SIZE);
-  }
-
   @Override
   public Usage getUsage() throws IOException {
     FileStore store = Files.getFileStore(directory);

@@ -83,6 +83,7 @@ public final class SnapshotClient {
     this.history = history;
     this.checker = checker;
     this.indices = indices;
+    cluster.getRepository().createRoot(DEFINITION);
   }
 
   public void startClient() {

@@ -1,6 +1,7 @@
 package wulan.simulator.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,9 +16,11 @@ import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Nanos;
+import wulan.runtime.codec.FormatVersions;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulator.check.Checks;
 import wulan.snapshot.repository.BlobStore;
+import wulan.snapshot.repository.Repository;
 import wulan.state.backup.RepositoryDefinition;
 
 /** The repository of a simulated cluster. A call can fail before or after it takes effect. */
@@ -31,14 +34,36 @@ public final class MemoryBlobStore implements BlobStore {
   private @Nullable String refusedNamePart;
   private double failureProbability;
   private boolean ignoresConditions;
+  private boolean ignoresDeletions;
   private long nextTag;
 
   MemoryBlobStore(RandomGenerator random) {
     this.random = random;
   }
 
+  /** Writes the root, as the registration of {@code definition} through the REST API does. */
+  public void createRoot(RepositoryDefinition definition) {
+    try {
+      new Repository(definition, this, FormatVersions.getLatest()).createRoot();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Makes each deletion of a register succeed without an effect. */
+  public void ignoreDeletions() {
+    ignoresDeletions = true;
+  }
+
   public void setFailureProbability(double probability) {
     failureProbability = probability;
+  }
+
+  /** Replaces the content by that of {@code other}, so that two simulations use one repository. */
+  public void shareContent(MemoryBlobStore other) {
+    blobs = other.blobs;
+    registers = other.registers;
+    nextTag += 1L << 32;
   }
 
   /** Makes every conditional write succeed, as on a server that lacks them. */
@@ -142,8 +167,11 @@ public final class MemoryBlobStore implements BlobStore {
   }
 
   @Override
-  public void deleteRegister(String name) {
-    registers.remove(name);
+  public void deleteRegister(String name) throws IOException {
+    checkSpace("deletion of " + name);
+    if (!ignoresDeletions) {
+      registers.remove(name);
+    }
   }
 
   private void checkSpace(String name) throws IOException {

@@ -32,11 +32,6 @@ public interface BlobStore {
   /** The content of a register, and a tag that no other content of it has had. */
   record Register(byte[] bytes, String tag) {}
 
-  /** Returns false if the storage is a directory that does not exist. */
-  default boolean hasLocation() throws IOException {
-    return true;
-  }
-
   /** Durably stores the first {@code length} bytes. After a failure, a part of them can exist. */
   void writeBlob(String name, byte[] bytes, int length) throws IOException;
 

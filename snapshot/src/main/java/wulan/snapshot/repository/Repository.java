@@ -43,24 +43,40 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
   /** Each conflict means that another writer has succeeded. */
   private static final int MAX_ROOT_ATTEMPTS = 100;
 
+  /** The blob that release 0.3.0 wrote in place of a root when it registered a directory. */
+  private static final String MARKER_NAME = "registered";
+
   private static final Duration ABANDONED_AGE = Duration.ofDays(7);
 
   /** A registered snapshot; see {@link BackupRun.Snapshot}. */
   public record Registration(long sequence, SortedMap<IndexUuid, String> parents) {}
 
+  /** Returns the root. A location without one is unavailable, as a bare mount point is. */
   public RepositoryRoot readRoot() throws IOException {
-    return decodeRoot(store.readRegister(RepositoryFormat.ROOT_NAME));
+    return decodeRoot(readRootRegister());
   }
 
-  /** As {@link #readRoot()}, but throws if the root is missing and the repository is not new. */
-  public RepositoryRoot readMountedRoot(ClusterState state) throws IOException {
-    RepositoryRoot root = readRoot();
-    if (root.isMissing() && !MountCheck.isNewRepository(this, state.backups())) {
-      // The first snapshot can have replaced the marker by a root since the first read.
-      root = readRoot();
-      root.checkMounted();
+  /** Returns null if the location has no root. */
+  public @Nullable RepositoryRoot findRoot() throws IOException {
+    BlobStore.Register register = findRootRegister();
+    return register == null ? null : decodeRoot(register);
+  }
+
+  /** Writes a root without snapshots, unless the location has a root. */
+  public void createRoot() throws IOException {
+    definition.checkWritable();
+    boolean hasSnapshots =
+        store.listBlobs(RepositoryFormat.SNAPSHOT_DIRECTORY).keySet().stream()
+            .anyMatch(name -> RepositoryFormat.parseSequence(name) > 0);
+    if (store.readRegister(RepositoryFormat.ROOT_NAME) != null) {
+      return;
+    } else if (hasSnapshots) {
+      // A new root would reuse their sequence numbers.
+      throw new CorruptDataException("the repository has snapshots, but its root is missing");
+    } else if (!replaceRoot(null, new RepositoryRoot(1, List.of()))
+        && store.readRegister(RepositoryFormat.ROOT_NAME) == null) {
+      throw new IOException("the storage has refused the conditional write of a new root");
     }
-    return root;
   }
 
   /** Registers {@code run}, and chooses the latest whole snapshot of each index as its parent. */
@@ -75,7 +91,6 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
                             current.entries().stream(),
                             Stream.of(createEntry(current, run, clusterUuid)))
                         .toList());
-    MountCheck.deleteMarker(this);
     SnapshotEntry entry = requireNonNull(root.findRun(run.id()));
     if (!entry.isRunning()) {
       throw createNotRegistered(run);
@@ -98,7 +113,7 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
   public void commitSnapshot(
       BackupRun.Snapshot run, ClusterState state, long attemptId, long endMillis)
       throws IOException {
-    readRoot().checkMounted();
+    readRoot(); // Writes no blob to a bare mount point.
     String contentName = RepositoryFormat.formatAttemptName(run.sequence(), attemptId);
     Map<ShardId, ShardOutcome> outcomes = state.backups().getOutcomes(run.id());
     List<SnapshotEntry.ShardFailure> failures = new ArrayList<>();
@@ -141,11 +156,37 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
                         && current.isRunning()
                     ? current.withEnd(result, 0)
                     : current);
-    root.checkMounted();
     SnapshotEntry entry = root.findRun(run.id());
     if (entry == null || entry.sequence() != run.sequence() || entry.isDeleted()) {
       throw createNotRegistered(run);
+    } else if (!result.equals(entry.result()) && !hasOutcomes(entry, run, outcomes)) {
+      throw BackupFailures.createSnapshotFailure(
+          definition.name(),
+          run.snapshotName(),
+          "was ended by another cluster, which runs on a copy of this one or took the snapshot for abandoned");
     }
+  }
+
+  /**
+   * Returns whether the ended {@code entry} has the uploads of {@code outcomes}, as after an
+   * earlier attempt of this cluster. A shard that has failed since, by the deletion of its index,
+   * is skipped.
+   */
+  private boolean hasOutcomes(
+      SnapshotEntry entry, BackupRun.Snapshot run, Map<ShardId, ShardOutcome> outcomes)
+      throws IOException {
+    String contentName = entry.findContentName();
+    for (IndexUuid index : run.indices().keySet()) {
+      List<ShardOutcome> stored = contentName == null ? null : readShards(contentName, index);
+      for (ShardId shardId : run.listShardIds(index)) {
+        ShardOutcome outcome = requireNonNull(outcomes.get(shardId));
+        if (!outcome.isFailed()
+            && (stored == null || !outcome.equals(stored.get(shardId.number())))) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /**
@@ -172,10 +213,11 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
   private static @Nullable String findAbandonment(
       ClusterState state, RepositoryRoot root, SnapshotEntry entry) {
     boolean sameUuid = entry.clusterUuid() == SnapshotOwner.getId(state);
+    BackupChange.EndRun end = state.backups().findEnd(entry.runId());
     if (state.backups().runs().containsKey(entry.runId())) {
       return null;
-    } else if (!sameUuid || !state.backups().hasStartedRun(entry.runId())) {
-      // A cluster on cloned disks with the same addresses has the same ID.
+    } else if (!sameUuid || end == null) {
+      // A cluster on copied data directories has the same ID.
       long laterCount =
           root.entries().stream()
               .filter(other -> other.sequence() > entry.sequence())
@@ -187,10 +229,7 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
     } else if (entry.startVersion() > state.version()) {
       return null;
     }
-    BackupChange.EndRun end = state.backups().findEnd(entry.runId());
-    return end == null || end.failure() == null
-        ? "it ended without a commit"
-        : end.failure().reason();
+    return end.failure() == null ? "it ended without a commit" : end.failure().reason();
   }
 
   /** Drops snapshots, running or not. {@link RepositorySweep} then deletes their blobs. */
@@ -282,31 +321,52 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
       throws IOException {
     definition.checkWritable();
     for (int attempt = 0; attempt < MAX_ROOT_ATTEMPTS; attempt++) {
-      BlobStore.Register register = store.readRegister(RepositoryFormat.ROOT_NAME);
+      BlobStore.Register register = readRootRegister();
       RepositoryRoot current = decodeRoot(register);
       RepositoryRoot next = new RepositoryRoot(current.generation() + 1, change.apply(current));
       if (next.entries().equals(current.entries())) {
         return current;
-      } else if (register == null
-          && store.listBlobs(RepositoryFormat.SNAPSHOT_DIRECTORY).keySet().stream()
-              .anyMatch(name -> RepositoryFormat.parseSequence(name) > 0)) {
-        // A new root would reuse their sequence numbers, unless another writer has just created it.
-        if (store.readRegister(RepositoryFormat.ROOT_NAME) == null) {
-          throw new CorruptDataException("the repository has snapshots, but its root is missing");
-        }
-      } else if (store.replaceRegister(
-          RepositoryFormat.ROOT_NAME,
-          register == null ? null : register.tag(),
-          RepositoryFormat.encodeRecord(
-              RepositoryFormat.ROOT_NAME,
-              RepositoryFormat.ROOT,
-              next,
-              RepositoryFormat.SHARED_FORMAT_VERSION))) {
+      } else if (replaceRoot(register.tag(), next)) {
         return next;
       }
     }
     throw new IOException(
         "the root changed during each of " + MAX_ROOT_ATTEMPTS + " attempts to write it");
+  }
+
+  private boolean replaceRoot(@Nullable String expectedTag, RepositoryRoot root)
+      throws IOException {
+    return store.replaceRegister(
+        RepositoryFormat.ROOT_NAME,
+        expectedTag,
+        RepositoryFormat.encodeRecord(
+            RepositoryFormat.ROOT_NAME,
+            RepositoryFormat.ROOT,
+            root,
+            RepositoryFormat.SHARED_FORMAT_VERSION));
+  }
+
+  private BlobStore.Register readRootRegister() throws IOException {
+    BlobStore.Register register = findRootRegister();
+    if (register == null) {
+      throw new RepositoryUnavailableException(
+          new IOException(
+              "the root is missing: the location is not mounted on this node, or is empty and must be registered again with verify=false"));
+    }
+    return register;
+  }
+
+  /** Converts the marker of an unused repository of release 0.3.0 to a root. */
+  private BlobStore.@Nullable Register findRootRegister() throws IOException {
+    BlobStore.Register register = store.readRegister(RepositoryFormat.ROOT_NAME);
+    if (register != null || definition.isReadOnly()) {
+      return register;
+    } else if (store.listBlobs("").containsKey(MARKER_NAME)) {
+      createRoot();
+      store.deleteBlobs(List.of(MARKER_NAME));
+    }
+    // Another node can have converted the marker since the first read.
+    return store.readRegister(RepositoryFormat.ROOT_NAME);
   }
 
   private RepositoryRoot replaceEntries(
@@ -341,14 +401,11 @@ public record Repository(RepositoryDefinition definition, BlobStore store, int f
         definition.name(), run.snapshotName(), "was deleted while it ran");
   }
 
-  private static RepositoryRoot decodeRoot(BlobStore.@Nullable Register register)
-      throws IOException {
-    return register == null
-        ? RepositoryRoot.EMPTY
-        : RepositoryFormat.decodeRecord(
-            RepositoryFormat.ROOT_NAME,
-            RepositoryFormat.ROOT,
-            register.bytes(),
-            FormatVersions.getLatest());
+  private static RepositoryRoot decodeRoot(BlobStore.Register register) throws IOException {
+    return RepositoryFormat.decodeRecord(
+        RepositoryFormat.ROOT_NAME,
+        RepositoryFormat.ROOT,
+        register.bytes(),
+        FormatVersions.getLatest());
   }
 }

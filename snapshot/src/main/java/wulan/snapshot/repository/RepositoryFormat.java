@@ -49,6 +49,8 @@ public final class RepositoryFormat {
           "\\d{1,18}-[0-9a-f]{12}-(started|global|(index|metadata)-[0-9a-f]{12}|(file|values|table|manifest)-\\d+)");
 
   static final Codec<RepositoryRoot> ROOT = RecordCodec.getCodec(RepositoryRoot.class);
+  static final Codec<RetentionRegister.Content> RETENTION =
+      RecordCodec.getCodec(RetentionRegister.Content.class);
   static final Codec<IndexContent> INDEX = RecordCodec.getCodec(IndexContent.class);
   static final Codec<GlobalContent> GLOBAL = RecordCodec.getCodec(GlobalContent.class);
   static final Codec<ShardManifest> MANIFEST = RecordCodec.getCodec(ShardManifest.class);

@@ -161,7 +161,7 @@ public final class ShardUpload extends ShardTransfer {
     try {
       repository.store().readBlob(RepositoryFormat.formatMarkerName(run.sequence(), run.id()));
     } catch (NoSuchFileException _) {
-      repository.readRoot().checkMounted();
+      repository.readRoot(); // Throws if the location is not mounted.
       throw new IOException(
           "the repository lacks the marker of the snapshot: the snapshot was deleted, or this node's location is not the one that the master uses");
     }

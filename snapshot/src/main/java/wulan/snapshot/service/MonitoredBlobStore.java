@@ -44,11 +44,6 @@ record MonitoredBlobStore(BlobStore store, AtomicLong callCount) implements Blob
   }
 
   @Override
-  public boolean hasLocation() throws IOException {
-    return runCall(store::hasLocation);
-  }
-
-  @Override
   public void writeBlob(String name, byte[] bytes, int length) throws IOException {
     runAction(() -> store.writeBlob(name, bytes, length));
   }

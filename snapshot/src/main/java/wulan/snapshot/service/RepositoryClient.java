@@ -220,7 +220,7 @@ public final class RepositoryClient {
     }.advanceActions();
   }
 
-  private static String describeException(IOException exception) {
+  static String describeException(IOException exception) {
     return switch (exception) {
       case RepositoryUnavailableException _
           when exception.getCause() instanceof IOException cause ->

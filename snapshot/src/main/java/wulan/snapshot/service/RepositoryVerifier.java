@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +34,9 @@ import wulan.state.backup.RepositoryDefinition;
 import wulan.state.node.NodeInfo;
 
 /**
- * Tests that every online node reaches the same repository, and that its storage honours
- * conditional writes, without which two writers could delete each other's blobs. Data loop only.
+ * Tests that every online node reaches the same repository, that its storage honours conditional
+ * writes, without which two writers could delete each other's blobs, and that it executes
+ * deletions. Data loop only.
  */
 public final class RepositoryVerifier {
   private static final int WRITER_COUNT = 4;
@@ -85,10 +85,12 @@ public final class RepositoryVerifier {
                 client.runTask(
                     request.definition,
                     repository -> {
-                      RepositoryRoot root = repository.readRoot();
-                      return new RootSummary(
-                          root.generation(),
-                          root.entries().stream().map(SnapshotEntry::runId).toList());
+                      RepositoryRoot root = repository.findRoot();
+                      return root == null
+                          ? new RootSummary(0, List.of())
+                          : new RootSummary(
+                              root.generation(),
+                              root.entries().stream().map(SnapshotEntry::runId).toList());
                     },
                     reply));
   }
@@ -104,16 +106,20 @@ public final class RepositoryVerifier {
       return;
     }
     String name = "test-" + Ids.formatId(Ids.generateId(lane.scheduler().getRandom()));
-    Consumer<Runnable> deleteRegister =
-        respond ->
-            client.runAction(
-                definition,
-                repository -> repository.store().deleteRegister(name),
-                Callback.createCallback(_ -> respond.run(), _ -> respond.run()));
+    RepositoryClient.Action deleteRegister = repository -> verifyDeletion(repository.store(), name);
     Callback<List<NodeInfo>> end =
         Callback.createCallback(
-            verified -> deleteRegister.accept(() -> callback.onSuccess(verified)),
-            failure -> deleteRegister.accept(() -> callback.onFailure(failure)));
+            verified ->
+                client.runAction(
+                    definition,
+                    deleteRegister,
+                    callback.onResult(_ -> callback.onSuccess(verified))),
+            failure ->
+                client.runAction(
+                    definition,
+                    deleteRegister,
+                    Callback.createCallback(
+                        _ -> callback.onFailure(failure), _ -> callback.onFailure(failure))));
     raceWriters(
         definition,
         name,
@@ -260,10 +266,26 @@ public final class RepositoryVerifier {
 
   private static void verifyAccess(Repository repository, @Nullable String registerName)
       throws IOException {
-    repository.readRoot();
+    repository.findRoot();
     if (registerName != null && repository.store().readRegister(registerName) == null) {
       throw new IOException(
           "this node does not see what another has written; the location must be shared by all nodes");
+    }
+  }
+
+  private static void verifyDeletion(BlobStore store, String registerName) throws IOException {
+    String reason =
+        "the storage does not delete ["
+            + registerName
+            + "], so deleted snapshots would keep their space";
+    try {
+      store.deleteRegister(registerName);
+    } catch (IOException exception) {
+      throw new IOException(
+          reason + ": " + RepositoryClient.describeException(exception), exception);
+    }
+    if (store.readRegister(registerName) != null) {
+      throw new IOException(reason);
     }
   }
 }

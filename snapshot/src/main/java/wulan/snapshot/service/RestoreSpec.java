@@ -54,7 +54,7 @@ public record RestoreSpec(
       Repository repository, ClusterState state, long runId, long nowMillis) throws IOException {
     String repositoryName = repository.definition().name();
     SnapshotEntry entry =
-        repository.readMountedRoot(state).listSnapshots().stream()
+        repository.readRoot().listSnapshots().stream()
             .filter(candidate -> candidate.name().equals(snapshotName))
             .findAny()
             .orElseThrow(() -> createFailure(repository, "snapshot does not exist"));

@@ -1,23 +1,26 @@
 package wulan.snapshot.service;
 
-import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.consensus.RaftNode;
 import wulan.replication.backup.BackupAccess;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
 import wulan.snapshot.repository.BlobStore;
-import wulan.snapshot.repository.RepositoryRoot;
+import wulan.snapshot.repository.Repository;
 import wulan.snapshot.repository.RepositorySweep;
+import wulan.snapshot.repository.RetentionRegister;
 import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -46,15 +49,12 @@ public final class SnapshotService {
     this.masterClient = masterClient;
     client = new RepositoryClient(runtime, stores);
     verifier = new RepositoryVerifier(lane, client);
-    registrationCheck = new RegistrationCheck(scheduler, client, stores);
+    registrationCheck = new RegistrationCheck(scheduler, client, verifier, stores);
   }
 
-  /** Lets a master-eligible node supervise the snapshots whenever it is elected. Blocks. */
-  public void startSupervisor(ClusterView view) throws IOException {
-    long fingerprint =
-        31 * runtime.getDisk().openDirectory(RaftNode.DIRECTORY_NAME).readDirectoryId()
-            + runtime.getIdentity().address().toString().hashCode();
-    new SnapshotSupervisor(runtime, view, masterClient, this, fingerprint).startTimers();
+  /** Lets a master-eligible node supervise the snapshots whenever it is elected. */
+  public void startSupervisor(ClusterView view) {
+    new SnapshotSupervisor(runtime, view, masterClient, this).startTimers();
   }
 
   /** Lets a data node upload and restore its shards, in at most {@code maxHeapBytes}. */
@@ -82,6 +82,51 @@ public final class SnapshotService {
 
   public boolean isReleasingClients() {
     return releasingClients;
+  }
+
+  /** Ends the contest of a repository. Each expired snapshot then gets a new grace period. */
+  public void claimRepository(
+      ClusterState state, String repositoryName, long timeoutNanos, Callback<Unit> callback) {
+    RepositoryDefinition definition = state.backups().getRepository(repositoryName);
+    Feature.RETENTION_TOKENS.checkEnabled(state.formatVersion(), "a claim");
+    client.runAction(
+        definition,
+        repository -> new RetentionRegister(repository, SnapshotOwner.getId(state)).deleteContent(),
+        callback.onResult(
+            _ ->
+                masterClient.submitRequest(
+                    new BackupRequest.RecordContest(definition, false),
+                    MasterClient.Completion.VISIBLE,
+                    timeoutNanos,
+                    callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)))));
+  }
+
+  /** Calls back with the failure of each repository whose root this node cannot read, by name. */
+  public void listUnavailableRepositories(
+      ClusterState state, Callback<SortedMap<String, String>> callback) {
+    Set<String> pendingNames = new HashSet<>(state.backups().repositories().keySet());
+    SortedMap<String, String> failures = new TreeMap<>();
+    if (pendingNames.isEmpty()) {
+      callback.onSuccess(failures);
+    }
+    for (RepositoryDefinition definition : state.backups().repositories().values()) {
+      Runnable endRead =
+          () -> {
+            pendingNames.remove(definition.name());
+            if (pendingNames.isEmpty()) {
+              callback.onSuccess(failures);
+            }
+          };
+      client.runAction(
+          definition,
+          Repository::readRoot,
+          Callback.createCallback(
+              _ -> endRead.run(),
+              failure -> {
+                failures.put(definition.name(), failure.getFailure().reason());
+                endRead.run();
+              }));
+    }
   }
 
   /** Creates the indices of a restore, and calls back with its run once that is acknowledged. */
@@ -128,14 +173,7 @@ public final class SnapshotService {
     definition.checkWritable();
     client.runTask(
         definition,
-        repository -> {
-          RepositoryRoot root = repository.readMountedRoot(state);
-          if (state.backups().listRuns(BackupRun.Snapshot.class).stream()
-              .anyMatch(run -> run.repository().equals(repositoryName) && run.sequence() > 0)) {
-            root.checkMounted();
-          }
-          return listRunIds(select.apply(root.listSnapshots()));
-        },
+        repository -> listRunIds(select.apply(repository.readRoot().listSnapshots())),
         Callback.createCallback(
             runIds ->
                 dropSnapshots(

@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +26,7 @@ import wulan.runtime.Unit;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
 import wulan.snapshot.repository.Repository;
+import wulan.snapshot.repository.RepositoryRoot;
 import wulan.snapshot.repository.SnapshotEntry;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -51,6 +52,10 @@ final class SnapshotSupervisor {
   private static final long TICK_NANOS = Nanos.ofSeconds(1);
   private static final long CLEANUP_RETRY_NANOS = Nanos.ofSeconds(30);
   private static final long SCAN_NANOS = Nanos.ofSeconds(5);
+
+  /** Below the shortest grace period, which a schedule of one snapshot a minute has. */
+  private static final long OWNER_POLL_NANOS = Nanos.ofSeconds(20);
+
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
   /** Long enough for the restart of a node that has the only copy. */
@@ -81,35 +86,28 @@ final class SnapshotSupervisor {
   }
 
   private final NodeId nodeId;
-  private final long fingerprint;
   private final Scheduler scheduler;
   private final ClusterView view;
   private final MasterClient masterClient;
   private final SnapshotService service;
   private final RepositoryClient client;
+  private final SnapshotRetention retention;
   private final Map<Long, RunState> runStates = new TreeMap<>();
   private final SortedSet<String> dirtyRepositories = new TreeSet<>();
   private final Set<RepositoryDefinition> cleanedRepositories = new HashSet<>();
-  private final Set<String> deferredRepositories = new HashSet<>();
-  private final Set<RepositoryDefinition> probedRepositories = new HashSet<>();
   private List<BackupChange.DropSnapshot> knownDrops = List.of();
   private boolean elected;
   private boolean scheduling;
-  private boolean recordingFingerprint;
 
   SnapshotSupervisor(
-      NodeRuntime runtime,
-      ClusterView view,
-      MasterClient masterClient,
-      SnapshotService service,
-      long fingerprint) {
-    this.fingerprint = fingerprint;
+      NodeRuntime runtime, ClusterView view, MasterClient masterClient, SnapshotService service) {
     nodeId = runtime.getIdentity().id();
     scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.view = view;
     this.masterClient = masterClient;
     this.service = service;
     client = service.getClient();
+    retention = new SnapshotRetention(scheduler, view, masterClient, client);
   }
 
   void startTimers() {
@@ -118,6 +116,7 @@ final class SnapshotSupervisor {
         () -> {
           scheduler.scheduleRepeating(TICK_NANOS, this::startScheduledSnapshot);
           scheduler.scheduleRepeating(SCAN_NANOS, this::failMissingPrimaries);
+          scheduler.scheduleRepeating(OWNER_POLL_NANOS, this::pollOwners);
         });
   }
 
@@ -125,14 +124,7 @@ final class SnapshotSupervisor {
     ClusterState state = view.getState();
     BackupState backups = state.backups();
     boolean wasElected = elected;
-    Long recorded = backups.owner().fingerprints().get(nodeId);
-    boolean relocated = recorded != null && recorded != fingerprint;
-    if ((relocated && SnapshotOwner.canRecordRelocation(state, nodeId))
-        || (recorded == null && !backups.repositories().isEmpty())) {
-      recordFingerprint();
-    }
-    // Until a relocation is recorded, the runs and snapshots of the state can be another cluster's.
-    elected = nodeId.equals(state.masterId()) && !relocated;
+    elected = nodeId.equals(state.masterId());
     if (!elected) {
       runStates.clear();
       return;
@@ -168,51 +160,16 @@ final class SnapshotSupervisor {
       }
     }
     cleanDirtyRepositories(state);
-    backups.repositories().values().stream()
-        .filter(definition -> !backups.repositoriesWithRoot().contains(definition.name()))
-        .forEach(this::probeRoot);
   }
 
-  private void recordFingerprint() {
-    if (!recordingFingerprint) {
-      recordingFingerprint = true;
-      submitRequest(
-          new BackupRequest.RecordFingerprint(fingerprint),
-          () -> {
-            recordingFingerprint = false;
-            advanceRuns();
-          });
+  private void pollOwners() {
+    if (elected) {
+      view.getState().backups().repositories().values().forEach(retention::pollOwner);
     }
-  }
-
-  /** Records a root that another cluster or an earlier release has written. */
-  private void probeRoot(RepositoryDefinition definition) {
-    if (!probedRepositories.add(definition)) {
-      return;
-    }
-    Runnable endProbe =
-        () -> {
-          probedRepositories.remove(definition);
-          advanceRuns();
-        };
-    Runnable scheduleNextProbe = () -> scheduler.scheduleTask(CLEANUP_RETRY_NANOS, endProbe);
-    client.runTask(
-        definition,
-        Repository::readRoot,
-        Callback.createCallback(
-            root -> {
-              if (root.isMissing()) {
-                scheduleNextProbe.run();
-              } else {
-                submitRequest(new BackupRequest.RecordRoot(definition), endProbe);
-              }
-            },
-            _ -> scheduleNextProbe.run()));
   }
 
   private static BackupRequest registerSnapshot(
       Repository repository, BackupRun.Snapshot run, ClusterState state) throws IOException {
-    repository.readMountedRoot(state);
     Repository.Registration registration =
         repository.registerSnapshot(run, SnapshotOwner.getId(state));
     return new BackupRequest.RecordRegistration(
@@ -291,8 +248,7 @@ final class SnapshotSupervisor {
         Callback.createCallback(
             _ -> resume.run(),
             failure -> {
-              LOG.warn(
-                  "cannot delete the expired snapshots of a repository: {}", failure.getMessage());
+              LOG.warn("cannot clean up a repository: {}", failure.getMessage());
               scheduler.scheduleTask(
                   CLEANUP_RETRY_NANOS,
                   () -> {
@@ -300,66 +256,64 @@ final class SnapshotSupervisor {
                     resume.run();
                   });
             });
-    Callback<Unit> deleteExpired =
-        end.onResult(
-            _ ->
-                service.deleteSnapshots(
-                    state,
-                    definition.name(),
-                    snapshots -> listDeletable(state, definition.name(), snapshots),
-                    REQUEST_TIMEOUT_NANOS,
-                    end));
     client.runTask(
         definition,
         repository -> repository.failAbandonedSnapshots(state, nowMillis),
         end.onResult(
             root -> {
               BackupState backups = view.getState().backups();
-              if (root.isMissing()) {
-                deferCleanup(definition.name());
-                end.onSuccess(Unit.INSTANCE);
-              } else if (definition.equals(backups.repositories().get(definition.name()))) {
+              if (definition.equals(backups.repositories().get(definition.name()))) {
                 service.finishDeletions(
                     definition,
                     backups.listPendingDeletions(definition.name()),
                     REQUEST_TIMEOUT_NANOS,
-                    deleteExpired);
+                    end.onResult(_ -> deleteExpired(definition, state, root, end)));
               } else {
                 end.onSuccess(Unit.INSTANCE);
               }
             }));
   }
 
-  /** A repository without a root is either new or not mounted, so its cleanup is repeated. */
-  private void deferCleanup(String name) {
-    if (deferredRepositories.add(name)) {
-      scheduler.scheduleTask(
-          CLEANUP_RETRY_NANOS,
-          () -> {
-            deferredRepositories.remove(name);
-            dirtyRepositories.add(name);
-            advanceRuns();
-          });
-    }
+  /** A failure of the retention keeps every expired snapshot, and delays no other deletion. */
+  private void deleteExpired(
+      RepositoryDefinition definition,
+      ClusterState state,
+      RepositoryRoot root,
+      Callback<Unit> callback) {
+    BiConsumer<Set<Long>, Callback<Unit>> deleteSnapshots =
+        (dueRunIds, deleted) ->
+            service.deleteSnapshots(
+                state,
+                definition.name(),
+                snapshots -> listDeletable(state, definition.name(), snapshots, dueRunIds),
+                REQUEST_TIMEOUT_NANOS,
+                deleted);
+    retention.markExpired(
+        definition,
+        root,
+        Callback.createCallback(
+            dueRunIds -> deleteSnapshots.accept(dueRunIds, callback),
+            failure ->
+                deleteSnapshots.accept(
+                    Set.of(), callback.onResult(_ -> callback.onFailure(failure)))));
   }
 
   /**
-   * Returns the snapshots that a policy no longer retains, and the aborted ones that a repeated
-   * registration has listed again. Those hold nothing, so a copy of the repository loses nothing.
+   * Returns the snapshots of {@code dueRunIds}, and the aborted ones that a repeated registration
+   * has listed again. Those hold nothing, so a copy of the repository loses nothing.
    */
   private static List<SnapshotEntry> listDeletable(
-      ClusterState state, String repository, List<SnapshotEntry> snapshots) {
+      ClusterState state, String repository, List<SnapshotEntry> snapshots, Set<Long> dueRunIds) {
     Set<Long> droppedRunIds =
         state.backups().droppedSnapshots().stream()
             .filter(drop -> drop.repository().equals(repository))
             .map(BackupChange.DropSnapshot::runId)
             .collect(Collectors.toSet());
-    return Stream.concat(
-            snapshots.stream()
-                .filter(entry -> entry.findContentName() == null)
-                .filter(entry -> droppedRunIds.contains(entry.runId())),
-            SnapshotSchedules.listExpired(state, repository, snapshots).stream())
-        .distinct()
+    return snapshots.stream()
+        .filter(
+            entry ->
+                dueRunIds.contains(entry.runId())
+                    || (entry.findContentName() == null && droppedRunIds.contains(entry.runId())))
         .toList();
   }
 

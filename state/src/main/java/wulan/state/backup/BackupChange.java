@@ -8,20 +8,35 @@ import wulan.runtime.codec.TypeId;
 
 /** One change of a {@link BackupState}. */
 public sealed interface BackupChange {
-  /** Registers or replaces a repository, or unregisters it if {@code definition} is null. */
+  /**
+   * Registers or replaces a repository, or unregisters it if {@code definition} is null.
+   *
+   * @param hasRoot read only by release 0.3.0
+   */
   @TypeId(1)
   record PutRepository(
       String name, @Nullable RepositoryDefinition definition, @Since(3) boolean hasRoot)
       implements BackupChange {}
 
-  /** Records that the latest registration of {@code repository} has written a marker into it. */
+  /** Occurs in the logs of release 0.3.0, and changes nothing. */
   @TypeId(7)
   @Since(3)
   record PutMarker(String repository) implements BackupChange {}
 
+  /** Keeps the ID under which release 0.3.0 has registered this cluster's snapshots. */
   @TypeId(8)
   @Since(3)
   record PutOwner(SnapshotOwner owner) implements BackupChange {}
+
+  /** Records that {@code token} is about to replace {@code previousToken} in a repository. */
+  @TypeId(9)
+  @Since(4)
+  record PutRetentionToken(long previousToken, long token) implements BackupChange {}
+
+  /** See {@link RetentionState#contestedRepositories}. */
+  @TypeId(10)
+  @Since(4)
+  record SetContested(String repository, boolean contested) implements BackupChange {}
 
   /** Creates or replaces a policy, or deletes it if {@code policy} is null. */
   @TypeId(2)

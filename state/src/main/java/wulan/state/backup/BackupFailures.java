@@ -45,4 +45,10 @@ public final class BackupFailures {
       int status, String type, String repository, String snapshot, String reason) {
     return new WulanException(status, type, "[" + repository + ":" + snapshot + "] " + reason);
   }
+
+  /** Returns why no snapshot of {@code repository} expires, and the remedy. */
+  public static String describeContest(String repository) {
+    return "repository [%s] is contested, so no snapshot expires: a cluster on copied data directories uses it too, this cluster or the repository was rolled back, or its retention record is corrupt; stop any other such cluster, and then POST /_snapshot/%s/_claim"
+        .formatted(repository, repository);
+  }
 }

@@ -20,15 +20,26 @@ public sealed interface BackupRequest extends MasterRequest {
   record PutRepository(long requestId, String name, @Nullable RepositoryDefinition definition)
       implements BackupRequest {}
 
-  /** Records that the sender has read a root in the repository, if that is still registered. */
+  /** Sent only by release 0.3.0, and refused. */
   @TypeId(28816)
   @Since(3)
   record RecordRoot(RepositoryDefinition definition) implements BackupRequest {}
 
-  /** Records the fingerprint of the sender; see {@link SnapshotOwner}. */
+  /** Sent only by release 0.3.0, and refused. */
   @TypeId(28817)
   @Since(3)
   record RecordFingerprint(long fingerprint) implements BackupRequest {}
+
+  /** Draws the successor of {@code token}, unless it has one; see {@link RetentionState}. */
+  @TypeId(28818)
+  @Since(4)
+  record DrawRetentionToken(long token) implements BackupRequest {}
+
+  /** Records whether the repository is contested, if it is still registered. */
+  @TypeId(28819)
+  @Since(4)
+  record RecordContest(RepositoryDefinition definition, boolean contested)
+      implements BackupRequest {}
 
   /** Creates or replaces a policy, or deletes it if {@code policy} is null. */
   @TypeId(28802)

@@ -7,10 +7,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
-import org.pcollections.PSortedSet;
 import org.pcollections.PVector;
 import org.pcollections.TreePMap;
-import org.pcollections.TreePSet;
 import org.pcollections.TreePVector;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
@@ -28,8 +26,6 @@ import wulan.state.shard.ShardRouting;
  * @param outcomes the finished shards of each run
  * @param endedRuns the latest ends, oldest first, for the requests that wait for them
  * @param droppedSnapshots the latest deletions, oldest first
- * @param repositoriesWithRoot those in which a root was seen since they were last registered
- * @param repositoriesWithMarker those into which their registration has written a marker
  */
 public record BackupState(
     PSortedMap<String, RepositoryDefinition> repositories,
@@ -38,9 +34,7 @@ public record BackupState(
     PSortedMap<Long, PSortedMap<ShardId, ShardOutcome>> outcomes,
     PVector<EndRun> endedRuns,
     PVector<BackupChange.DropSnapshot> droppedSnapshots,
-    PSortedSet<String> repositoriesWithRoot,
-    PSortedSet<String> repositoriesWithMarker,
-    SnapshotOwner owner) {
+    RetentionState retention) {
   public static final BackupState EMPTY =
       new BackupState(
           TreePMap.empty(),
@@ -49,9 +43,7 @@ public record BackupState(
           TreePMap.empty(),
           TreePVector.empty(),
           TreePVector.empty(),
-          TreePSet.empty(),
-          TreePSet.empty(),
-          SnapshotOwner.INITIAL);
+          RetentionState.EMPTY);
 
   private static final int MAX_ENDED_RUN_COUNT = 64;
 
@@ -60,10 +52,7 @@ public record BackupState(
 
   public BackupState applyChange(BackupChange change) {
     return switch (change) {
-      case BackupChange.PutRepository(
-              String name,
-              RepositoryDefinition definition,
-              boolean hasRoot) ->
+      case BackupChange.PutRepository(String name, RepositoryDefinition definition, boolean _) ->
           new BackupState(
               replaceEntry(repositories, name, definition),
               policies,
@@ -71,31 +60,13 @@ public record BackupState(
               outcomes,
               endedRuns,
               droppedSnapshots,
-              hasRoot ? repositoriesWithRoot.plus(name) : repositoriesWithRoot.minus(name),
-              repositoriesWithMarker.minus(name),
-              owner);
-      case BackupChange.PutMarker(String name) ->
-          new BackupState(
-              repositories,
-              policies,
-              runs,
-              outcomes,
-              endedRuns,
-              droppedSnapshots,
-              repositoriesWithRoot,
-              repositoriesWithMarker.plus(name),
-              owner);
-      case BackupChange.PutOwner put ->
-          new BackupState(
-              repositories,
-              policies,
-              runs,
-              outcomes,
-              endedRuns,
-              droppedSnapshots,
-              repositoriesWithRoot,
-              repositoriesWithMarker,
-              put.owner());
+              retention.withContested(name, false));
+      case BackupChange.PutMarker _ -> this;
+      case BackupChange.PutOwner(SnapshotOwner owner) ->
+          withRetention(retention.withOwnerId(owner.id()));
+      case BackupChange.PutRetentionToken put -> withRetention(retention.addToken(put));
+      case BackupChange.SetContested(String name, boolean contested) ->
+          withRetention(retention.withContested(name, contested));
       case BackupChange.PutPolicy(String name, SnapshotPolicy policy) ->
           new BackupState(
               repositories,
@@ -104,9 +75,7 @@ public record BackupState(
               outcomes,
               endedRuns,
               droppedSnapshots,
-              repositoriesWithRoot,
-              repositoriesWithMarker,
-              owner);
+              retention);
       case BackupChange.PutRun(BackupRun run) ->
           new BackupState(
               repositories,
@@ -115,9 +84,7 @@ public record BackupState(
               outcomes,
               endedRuns,
               droppedSnapshots,
-              repositoriesWithRoot,
-              repositoriesWithMarker,
-              owner);
+              retention);
       case BackupChange.PutOutcome(long runId, ShardId shardId, ShardOutcome outcome) ->
           new BackupState(
               repositories,
@@ -126,9 +93,7 @@ public record BackupState(
               outcomes.plus(runId, getOutcomes(runId).plus(shardId, outcome)),
               endedRuns,
               droppedSnapshots,
-              repositoriesWithRoot,
-              repositoriesWithMarker,
-              owner);
+              retention);
       case EndRun end ->
           new BackupState(
               repositories,
@@ -137,9 +102,7 @@ public record BackupState(
               outcomes.minus(end.runId()),
               StateBuilder.appendBounded(endedRuns, end, MAX_ENDED_RUN_COUNT),
               droppedSnapshots,
-              repositoriesWithRoot,
-              repositoriesWithMarker,
-              owner);
+              retention);
       case BackupChange.DropSnapshot drop ->
           new BackupState(
               repositories,
@@ -148,9 +111,7 @@ public record BackupState(
               outcomes,
               endedRuns,
               StateBuilder.appendBounded(removeDrop(drop), drop, MAX_DROPPED_COUNT),
-              repositoriesWithRoot,
-              repositoriesWithMarker,
-              owner);
+              retention);
     };
   }
 
@@ -159,13 +120,8 @@ public record BackupState(
     List<BackupChange> changes = new ArrayList<>(endedRuns);
     changes.addAll(droppedSnapshots);
     repositories.forEach(
-        (name, value) ->
-            changes.add(
-                new BackupChange.PutRepository(name, value, repositoriesWithRoot.contains(name))));
-    repositoriesWithMarker.forEach(name -> changes.add(new BackupChange.PutMarker(name)));
-    if (!owner.equals(SnapshotOwner.INITIAL)) {
-      changes.add(new BackupChange.PutOwner(owner));
-    }
+        (name, value) -> changes.add(new BackupChange.PutRepository(name, value, true)));
+    changes.addAll(retention.listChanges());
     policies.forEach((name, policy) -> changes.add(new BackupChange.PutPolicy(name, policy)));
     for (BackupRun run : runs.values()) {
       changes.add(new BackupChange.PutRun(run));
@@ -246,16 +202,6 @@ public record BackupState(
     }
   }
 
-  /**
-   * Returns whether a recorded end or a policy shows that this cluster has started {@code runId}.
-   */
-  public boolean hasStartedRun(long runId) {
-    return findEnd(runId) != null
-        || policies.values().stream()
-            .flatMap(policy -> policy.starts().stream())
-            .anyMatch(start -> start.runId() == runId);
-  }
-
   public @Nullable EndRun findEnd(long runId) {
     return endedRuns.stream().filter(end -> end.runId() == runId).findAny().orElse(null);
   }
@@ -280,6 +226,11 @@ public record BackupState(
   public boolean hasFailedRestore(ShardId shardId, ShardRouting routing) {
     BackupRun restore = findAwaitedRestore(shardId, routing);
     return restore != null && getOutcomes(restore.id()).containsKey(shardId);
+  }
+
+  private BackupState withRetention(RetentionState newRetention) {
+    return new BackupState(
+        repositories, policies, runs, outcomes, endedRuns, droppedSnapshots, newRetention);
   }
 
   private PVector<BackupChange.DropSnapshot> removeDrop(BackupChange.DropSnapshot drop) {

@@ -22,11 +22,6 @@ public record RepositoryDefinition(String name, String type, Settings settings) 
     return settings.getString("location");
   }
 
-  /** Returns whether a snapshot could start a new repository in a bare mount point. */
-  public boolean needsMarker() {
-    return type.equals("fs") && !isReadOnly();
-  }
-
   /** Throws a 400 if the repository is registered as read-only. */
   public void checkWritable() {
     if (isReadOnly()) {
