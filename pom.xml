@@ -16,6 +16,7 @@
     <module>engine-api</module>
     <module>query-dsl</module>
     <module>consensus</module>
+    <module>lease</module>
     <module>wal</module>
     <module>master</module>
     <module>replication</module>

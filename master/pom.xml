@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>wulan</groupId>
+      <artifactId>wulan-lease</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>wulan</groupId>
       <artifactId>wulan-simulated-runtime</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -240,12 +240,14 @@ public final class RaftNode {
             + "; restart the other masters with the new --masters";
   }
 
-  public RaftStatus getStatus() {
+  /** Returns the voters of the latest configuration in the log, which can be uncommitted. */
+  public List<Member> listVoters() {
     Configuration configuration = log.getConfiguration();
-    List<NodeId> voters =
-        configuration == null
-            ? List.of()
-            : configuration.voters().stream().map(Member::id).toList();
+    return configuration == null ? List.of() : configuration.voters();
+  }
+
+  public RaftStatus getStatus() {
+    List<NodeId> voters = listVoters().stream().map(Member::id).toList();
     NodeId leaderId =
         leader != null ? localMember.id() : follower == null ? null : follower.getLeader().id();
     String role =

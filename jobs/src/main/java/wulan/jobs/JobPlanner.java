@@ -333,13 +333,17 @@ final class JobPlanner {
 
   /** The client's credential can have been deleted while the plan waited for shards. */
   private void completePlan(@Nullable IndexUuid destination, boolean hasWork) {
-    if (!authorization.isCurrent()) {
+    if (authorization.isCurrent()) {
+      createPlan(destination, hasWork);
+    } else {
       context
           .clusterView()
           .awaitLease(
-              JobContext.CALL_TIMEOUT_NANOS, continueWith(_ -> completePlan(destination, hasWork)));
-      return;
+              JobContext.CALL_TIMEOUT_NANOS, continueWith(_ -> createPlan(destination, hasWork)));
     }
+  }
+
+  private void createPlan(@Nullable IndexUuid destination, boolean hasWork) {
     authorization.repeatChecks();
     if (hasWork && !checkWritable(destination)) {
       new JobPlanner(context, parameters, authorization, callback).planJob();

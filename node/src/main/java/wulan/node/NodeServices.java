@@ -129,6 +129,7 @@ public final class NodeServices {
             runtime, dependencies.localNode, dependencies.clusterName, dependencies.masters);
     if (master != null) {
       cluster.setVoterWaitReason(master::findVoterWaitReason);
+      cluster.setLeaseRequestListener(master::recordContact);
     }
     ClusterView view = cluster.getClusterView();
     MasterClient masterClient = cluster.getMasterClient();

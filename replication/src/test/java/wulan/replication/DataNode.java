@@ -98,7 +98,11 @@ public final class DataNode {
 
   void markOnline(StateBuilder builder, boolean online) {
     builder.applyChange(
-        new StateChange.PutNode(builder.getState().getNode(getId()).withStatus(online, 0)));
+        new StateChange.PutNode(
+            builder
+                .getState()
+                .getNode(getId())
+                .withStatus(online, builder.getBaseState().version() + 1)));
   }
 
   /** Cuts the power, and lets the master notice. */

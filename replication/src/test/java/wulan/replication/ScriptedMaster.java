@@ -74,7 +74,7 @@ public final class ScriptedMaster implements MasterContext {
   /** Commits one batch. */
   public void commitBatch(Consumer<StateBuilder> batch) {
     ClusterState state = getState();
-    StateBuilder builder = new StateBuilder(state);
+    StateBuilder builder = StateBuilder.createProposal(state, 0);
     batch.accept(builder);
     supervisor.reconcileState(builder);
     if (assignsWitnesses) {

@@ -6,7 +6,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import wulan.master.protocol.Leases;
 import wulan.replication.shard.Waiters;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
@@ -23,10 +22,14 @@ import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
 import wulan.state.admin.CapacityReport;
+import wulan.state.node.NodeInfo;
 
 /** One process's connection to the {@link ScriptedMaster}, polled every few milliseconds. */
 final class ScriptedMasterLink implements ClusterView, MasterClient {
   private static final long POLL_NANOS = Nanos.ofMillis(5);
+
+  /** Long enough for the steps of a test that run while a removed copy still answers. */
+  private static final long LEASE_NANOS = Nanos.ofSeconds(5);
 
   private final ScriptedMaster master;
   private final NodeIdentity identity;
@@ -60,10 +63,11 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
     receivesStates = connected;
   }
 
-  /** Returns whether this process has received the states within a lease. */
+  /** Returns whether this process is online, and has received the states within a lease. */
   @Override
   public boolean hasLease() {
-    return scheduler.getNanos() < leaseExpiryNanos;
+    NodeInfo node = state.findProcess(identity);
+    return node != null && node.online() && scheduler.getNanos() < leaseExpiryNanos;
   }
 
   boolean hasPendingRequests() {
@@ -164,7 +168,7 @@ final class ScriptedMasterLink implements ClusterView, MasterClient {
                   previous, state, snapshot ? null : master.getChanges(state.version())));
     }
     if (receivesStates) {
-      leaseExpiryNanos = scheduler.getNanos() + Leases.STATE_LEASE_NANOS;
+      leaseExpiryNanos = scheduler.getNanos() + LEASE_NANOS;
     }
     waiters.completeSatisfied();
     waiters.failExpired(

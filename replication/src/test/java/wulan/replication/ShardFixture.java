@@ -38,6 +38,9 @@ import wulan.simulation.Simulation;
 import wulan.state.ClusterState;
 import wulan.state.StateChange;
 import wulan.state.index.IndexMetadata;
+import wulan.state.lease.Grantor;
+import wulan.state.lease.GrantorGroup;
+import wulan.state.lease.GrantorTable;
 import wulan.state.mapping.Mapping;
 import wulan.state.settings.Settings;
 import wulan.state.shard.AcceptDataLossRequest;
@@ -233,6 +236,13 @@ public final class ShardFixture {
     client.raiseFormatVersion(0, version);
     nodes.forEach(node -> node.runtime.raiseFormatVersion(0, version));
     master.commitBatch(builder -> builder.applyChange(new StateChange.SetFormatVersion(version)));
+    // With any grantors, primaries rely on the fences of the routing alone.
+    GrantorGroup voters =
+        new GrantorGroup(
+            GrantorGroup.Kind.VOTERS, List.of(Grantor.createGrantor(client.getIdentity())), 1, 0);
+    master.commitBatch(
+        builder ->
+            builder.applyChange(new StateChange.PutGrantors(new GrantorTable(List.of(voters), 0))));
     runForMillis(50);
   }
 

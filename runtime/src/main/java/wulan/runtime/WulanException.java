@@ -7,7 +7,7 @@ import java.io.UncheckedIOException;
 import wulan.runtime.task.BlockingExecutor;
 
 /** An expected failure of a request, without a stack trace. Any other exception is a defect. */
-public final class WulanException extends RuntimeException {
+public class WulanException extends RuntimeException {
   /** The type of a failure caused by an {@link IOException} in a {@link BlockingExecutor} task. */
   public static final String IO_FAILURE = "io_exception";
 

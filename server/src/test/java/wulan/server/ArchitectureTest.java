@@ -20,7 +20,7 @@ class ArchitectureTest {
       List.of(
           List.of("runtime"),
           List.of("state", "api"),
-          List.of("consensus", "wal", "engineapi", "dsl"),
+          List.of("consensus", "lease", "wal", "engineapi", "dsl"),
           List.of("master", "replication", "engine"),
           List.of("coordinator", "snapshot"),
           List.of("jobs"),
@@ -34,6 +34,7 @@ class ArchitectureTest {
               "state",
               "api",
               "consensus",
+              "lease",
               "wal",
               "master",
               "replication",

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.network.Message;
 import wulan.runtime.network.NodeAddress;
@@ -92,7 +93,7 @@ final class CostMeter {
     if (masters.contains(source)) {
       costs.masterBytesByKind.merge(
           MessageKinds.computeKind(message),
-          (long) MessageTypes.CODEC.encodeValue(message).length,
+          (long) MessageTypes.CODEC.encodeValue(message, FormatVersions.getLatest()).length,
           Long::sum);
     }
     return true;

@@ -116,8 +116,7 @@ class CopiedDirectoryScenarioTest {
     clone.startNode();
     simulation.runUntil(() -> findPrimaryNode() == clone, Nanos.ofSeconds(30));
 
-    assertThat(original.getProcess().services().getClusterService().getStats().leaseValid())
-        .isFalse();
+    assertThat(original.getProcess().getClusterView().hasLease()).isFalse();
   }
 
   /** The original has accepted the write with a valid lease, and its fsync ends much later. */

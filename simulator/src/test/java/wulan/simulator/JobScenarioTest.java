@@ -32,6 +32,8 @@ import wulan.jobs.JobAction;
 import wulan.jobs.JobParameters;
 import wulan.jobs.JobService;
 import wulan.jobs.JobSummary;
+import wulan.lease.LeaseReply;
+import wulan.master.protocol.Publication;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Json;
@@ -133,7 +135,7 @@ class JobScenarioTest {
     NodeProcess stale = findFollower();
     startJob(SWAP, Double.POSITIVE_INFINITY);
     waitForPhase("old", Phase.HELD);
-    dropAllButGetResponses(stale);
+    keepOutdated(stale);
 
     assertThat(writeDocument("a")).isEqualTo(2);
 
@@ -147,7 +149,7 @@ class JobScenarioTest {
   void writeByQueryWaitsUntilNoNodeReadsThroughTheFormerAlias() {
     waitForOutcome(startJob(createCopy("new"), Double.POSITIVE_INFINITY));
     NodeProcess stale = findFollower();
-    dropAllButGetResponses(stale);
+    keepOutdated(stale);
     MasterRequest move =
         new MetadataRequest.UpdateAliases(
             1,
@@ -219,7 +221,7 @@ class JobScenarioTest {
   void writeByQueryFollowsItsAliasIfItsIndexIsDeletedDuringItsPlanning() {
     waitForOutcome(startJob(createCopy("new"), Double.POSITIVE_INFINITY));
     // The plan waits for this node to acknowledge the first change.
-    dropAllButGetResponses(findFollower());
+    keepOutdated(findFollower());
     moveAlias(new AliasAction.Remove(List.of("old"), List.of("listings"), null), "new");
     JobParameters parameters =
         createParameters(new JobAction.Delete(), List.of(), 2, Long.MAX_VALUE, Long.MAX_VALUE);
@@ -263,13 +265,21 @@ class JobScenarioTest {
         .orElseThrow();
   }
 
-  private void dropAllButGetResponses(NodeProcess receiver) {
+  /**
+   * Cuts off the follower {@code receiver}, except for its gets. For 5 s it keeps its state lease,
+   * because the other follower gets no state either, and the two are a majority of the voters.
+   */
+  private void keepOutdated(NodeProcess receiver) {
+    long endNanos = simulation.getNanos() + Nanos.ofSeconds(5);
     simulation
         .getNetwork()
         .addFilter(
             (_, destination, message) ->
-                !destination.equals(receiver.getIdentity().address())
-                    || hasKind(message, "GetResponse"));
+                destination.equals(receiver.getIdentity().address())
+                    ? hasKind(message, "GetResponse") || message instanceof LeaseReply
+                    : !(message instanceof Publication
+                        && checked.cluster.getNode(destination).isMasterEligible()
+                        && simulation.getNanos() < endNanos));
   }
 
   @Test

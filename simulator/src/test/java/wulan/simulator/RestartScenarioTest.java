@@ -12,8 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.WriteOptions;
 import wulan.coordinator.cluster.ClusterService;
+import wulan.lease.LeaseTimeouts;
 import wulan.master.protocol.Heartbeat;
-import wulan.master.protocol.Leases;
 import wulan.node.NodeServices;
 import wulan.replication.testing.StoreModel;
 import wulan.runtime.Cancellable;
@@ -76,7 +76,7 @@ class RestartScenarioTest {
     startCluster(ClusterShape.createShape(4, 1));
     killNode(findHolder(false));
 
-    assertThat(measureChangeNanos()).isGreaterThan(Leases.STATE_LEASE_NANOS);
+    assertThat(measureChangeNanos()).isGreaterThan(LeaseTimeouts.LEASE_NANOS);
   }
 
   @Test

@@ -104,7 +104,7 @@ class SlowNodeScenarioTest {
     SimulatedNode slowNode = dataNodes.getLast();
     startLoad(dataNodes, 50);
     slowNode.getMachine().setSyncNanos(Nanos.ofSeconds(1));
-    assertThatWritesRecoverWithout(slowNode);
+    assertThatWritesRecoverWithout(slowNode, NO_DAMAGE);
 
     load.stopLoad();
     runSeconds(90);
@@ -121,7 +121,8 @@ class SlowNodeScenarioTest {
     SimulatedNode slowNode = dataNodes.getLast();
     startLoad(dataNodes.subList(0, 11), 50);
     stopPeriodically(slowNode.getMachine());
-    assertThatWritesRecoverWithout(slowNode);
+    // The first stop equals a freeze. Its lateness then keeps the node from a further early mark.
+    assertThatWritesRecoverWithout(slowNode, "1 evictions, 0 red shards");
   }
 
   @Test
@@ -156,7 +157,7 @@ class SlowNodeScenarioTest {
     startLoad(dataNodes.subList(0, 11), 50);
     Cancellable delays = addRetransmissions(slowNode, cluster.listNodes());
 
-    assertThatWritesRecoverWithout(slowNode);
+    assertThatWritesRecoverWithout(slowNode, NO_DAMAGE);
 
     delays.cancelTask();
     runSeconds(45);
@@ -230,9 +231,9 @@ class SlowNodeScenarioTest {
     assertThat(load.getInSyncRemovalCount()).isZero();
   }
 
-  /** Without a refresh interval, writes also wait 5.6 s for the lease of the removed copies. */
+  /** Without a refresh interval, writes also wait for the lease of the removed copies. */
   @ParameterizedTest
-  @CsvSource({"1s, 7000", ", 12600"})
+  @CsvSource({"1s, 7000", ", 7200"})
   void nodeWhoseDataLoopStartsNoTaskIsFailed(String refreshInterval, long maxWriteMillis) {
     if (refreshInterval != null) {
       checked.admin.createIndex(
@@ -317,14 +318,14 @@ class SlowNodeScenarioTest {
     assertThat(getState().term()).isEqualTo(term);
   }
 
-  private void assertThatWritesRecoverWithout(SimulatedNode slowNode) {
+  private void assertThatWritesRecoverWithout(SimulatedNode slowNode, String expectedDamage) {
     runSeconds(25);
     assertThat(load.takeMaxWriteMillis()).isGreaterThan(400);
     runSeconds(5);
     load.takeMaxWriteMillis();
     runSeconds(10);
     assertThat(listSlowNodes()).containsExactly(slowNode.getName());
-    assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
+    assertThat(describeDamage()).isEqualTo(expectedDamage);
     assertThat(load.takeMaxWriteMillis()).isLessThan(100);
   }
 

@@ -19,6 +19,7 @@ import wulan.state.encoding.MappingPool;
 import wulan.state.index.IndexState;
 import wulan.state.index.Template;
 import wulan.state.job.JobTable;
+import wulan.state.lease.GrantorTable;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
 import wulan.state.settings.Settings;
@@ -53,6 +54,7 @@ public record ClusterState(
     PVector<IndexUuid> deletedIndices,
     BackupState backups,
     JobTable jobs,
+    GrantorTable grantors,
     int formatVersion) {
   public static final String DEFAULT_NAME = "wulan";
   public static final ClusterState EMPTY =
@@ -77,6 +79,7 @@ public record ClusterState(
           TreePVector.empty(),
           BackupState.EMPTY,
           JobTable.EMPTY,
+          GrantorTable.EMPTY,
           FormatVersions.BASE);
 
   /**
@@ -106,6 +109,14 @@ public record ClusterState(
   public boolean mayHaveLostChanges(IndexUuid uuid) {
     IndexState index = getIndex(uuid);
     return index != null && lineage.precedesRollback(index.createdVersion());
+  }
+
+  /**
+   * Returns whether this state has reached the version of {@code position} in another history, as
+   * after a restore of the masters. Of two nodes, the one with the higher version detects this.
+   */
+  public boolean hasDivergedFrom(StateLineage.Position position) {
+    return position.version() <= version && !lineage.containsPosition(position);
   }
 
   /** Returns whether a recent deletion of the index is committed, so that its files can go. */

@@ -20,9 +20,18 @@ public interface ClusterView {
 
   /**
    * Returns whether this node holds the state lease. If so, the listeners have seen every state
-   * that the lease covers. Callable from any thread.
+   * that the lease covers. A short pause ends a lease, so a request that finds none must call
+   * {@link #awaitLease} instead of failing. Callable from any thread.
    */
   boolean hasLease();
+
+  /**
+   * Returns whether this node has held the state lease within the last few seconds. That is a
+   * measure of health, and permits no answer from the state. Callable from any thread.
+   */
+  default boolean hasRecentLease() {
+    return hasLease();
+  }
 
   /** Adds a listener for the life of the node. */
   void addListener(Listener listener);
@@ -35,8 +44,9 @@ public interface ClusterView {
       Predicate<ClusterState> condition, long timeoutNanos, Callback<ClusterState> callback);
 
   /**
-   * Calls back once this node holds the state lease, inline if it already does. Fails with a 503
-   * {@code cluster_block_exception} after {@code timeoutNanos}. Every client request starts here.
+   * Calls back once a state lease covers the time of this call, inline if one already does. The
+   * lease can have ended by then. Fails with a 503 {@code cluster_block_exception} after {@code
+   * timeoutNanos}. Every client request starts here.
    */
   void awaitLease(long timeoutNanos, Callback<ClusterState> callback);
 }

@@ -30,6 +30,8 @@ import wulan.state.index.IndexState;
 import wulan.state.index.Template;
 import wulan.state.job.Job;
 import wulan.state.job.JobTable;
+import wulan.state.lease.GrantorTable;
+import wulan.state.lease.RemovalFence;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 import wulan.state.node.NodeInfo;
@@ -72,8 +74,14 @@ public final class StateBuilder {
   private PVector<IndexUuid> deletedIndices;
   private BackupState backups;
   private JobTable jobs;
+  private GrantorTable grantors;
   private int formatVersion;
   private boolean checkingFormat;
+
+  /** Whether this is a proposal whose routings record their removals. */
+  private boolean addingFences;
+
+  private long acknowledgedVersion;
 
   public StateBuilder(ClusterState baseState) {
     this.baseState = baseState;
@@ -98,16 +106,20 @@ public final class StateBuilder {
     deletedIndices = state.deletedIndices();
     backups = state.backups();
     jobs = state.jobs();
+    grantors = state.grantors();
     formatVersion = state.formatVersion();
   }
 
   /**
    * Returns a builder of a master's next delta. During an upgrade, it refuses with a 400 each
-   * change that the cluster's format version cannot express.
+   * change that the cluster's format version cannot express. It adds a {@link RemovalFence} to each
+   * routing that removes an in-sync copy, and drops the fences up to {@code acknowledgedVersion}.
    */
-  public static StateBuilder createProposal(ClusterState baseState) {
+  public static StateBuilder createProposal(ClusterState baseState, long acknowledgedVersion) {
     StateBuilder builder = new StateBuilder(baseState);
     builder.checkingFormat = baseState.formatVersion() < FormatVersions.getLatest();
+    builder.addingFences = Feature.SHORT_STATE_LEASE.isEnabled(baseState.formatVersion());
+    builder.acknowledgedVersion = acknowledgedVersion;
     return builder;
   }
 
@@ -128,6 +140,27 @@ public final class StateBuilder {
 
   /** Applies and records {@code change}. If it throws, nothing has changed. */
   public void applyChange(StateChange change) {
+    recordChange(
+        addingFences && change instanceof StateChange.PutShard put ? addFences(put) : change);
+  }
+
+  private StateChange addFences(StateChange.PutShard put) {
+    ShardId shardId = put.shardId();
+    List<ShardRouting> shards =
+        changedShards.getOrDefault(shardId.index(), requireIndex(shardId.index()).shards());
+    List<RemovalFence> fences =
+        RemovalFence.computeFences(
+            shards.get(shardId.number()),
+            put.routing(),
+            nodes::get,
+            baseState.version() + 1,
+            acknowledgedVersion);
+    return fences.equals(put.routing().fences())
+        ? put
+        : new StateChange.PutShard(shardId, put.routing().withFences(fences));
+  }
+
+  private void recordChange(StateChange change) {
     if (checkingFormat) {
       StateDelta.encodeEntry(List.of(change), baseState.getEncodingVersion());
     }
@@ -149,6 +182,7 @@ public final class StateBuilder {
           templates = template == null ? templates.minus(key) : templates.plus(key, template);
       case StateChange.ChangeBackups(BackupChange step) -> backups = backups.applyChange(step);
       case StateChange.PutJob(Job job) -> jobs = jobs.putJob(job);
+      case StateChange.PutGrantors(GrantorTable table) -> grantors = table;
       case StateChange.RemoveNode(NodeId nodeId) -> nodes = nodes.minus(nodeId);
       case StateChange.PutIndex(IndexMetadata metadata) -> putIndex(metadata);
       case StateChange.MergeMapping(IndexUuid uuid, JsonNode patch) -> {
@@ -236,6 +270,7 @@ public final class StateBuilder {
         deletedIndices,
         backups,
         jobs,
+        grantors,
         formatVersion);
   }
 

@@ -12,6 +12,7 @@ import wulan.state.backup.BackupChange;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.Template;
 import wulan.state.job.Job;
+import wulan.state.lease.GrantorTable;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 import wulan.state.node.NodeInfo;
@@ -104,6 +105,11 @@ public sealed interface StateChange {
   @TypeId(2)
   @Since(2)
   record SetFormatVersion(int version) implements StateChange {}
+
+  /** Replaces the groups that grant state leases. */
+  @TypeId(4703)
+  @Since(4)
+  record PutGrantors(GrantorTable table) implements StateChange {}
 
   /** Adds, changes or ends a job. */
   @TypeId(27341)

@@ -20,6 +20,7 @@ import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
 import wulan.state.index.Template;
 import wulan.state.job.Job;
+import wulan.state.lease.GrantorTable;
 import wulan.state.mapping.Mapping;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.Settings;
@@ -45,7 +46,8 @@ public record StateSnapshot(
     @Since(2) List<IndexUuid> deletedIndices,
     @Since(value = 2, defaultValue = "2") int formatVersion,
     @Since(2) List<BackupChange> backups,
-    @Since(2) List<Job> jobs) {
+    @Since(2) List<Job> jobs,
+    @Since(value = 4, defaultValue = "EMPTY") GrantorTable grantors) {
   private static final Codec<StateSnapshot> CODEC = RecordCodec.getCodec(StateSnapshot.class);
 
   /** An index whose {@code metadata} has an empty mapping in place of {@code mappingOrdinal}. */
@@ -90,7 +92,8 @@ public record StateSnapshot(
         state.deletedIndices(),
         state.formatVersion(),
         state.backups().listChanges(),
-        state.jobs().listJobs());
+        state.jobs().listJobs(),
+        state.grantors());
   }
 
   public static StateSnapshot decodeSnapshot(byte[] bytes) throws UnsupportedFormatException {
@@ -123,6 +126,7 @@ public record StateSnapshot(
     }
     jobs.forEach(job -> builder.applyChange(new StateChange.PutJob(job)));
     backups.forEach(change -> builder.applyChange(new StateChange.ChangeBackups(change)));
+    builder.applyChange(new StateChange.PutGrantors(grantors));
     builder.applyChange(new StateChange.SetFormatVersion(formatVersion));
     builder.restoreHistory(this);
     return builder.buildState(term, version, hash);

@@ -3,13 +3,16 @@ package wulan.coordinator.cluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.consensus.MarkStore;
-import wulan.master.protocol.Leases;
+import wulan.lease.LeaseTimeouts;
+import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
@@ -37,10 +40,12 @@ public final class ClusterService {
   private final Scheduler dataLoop;
   private final LeasedClusterView view;
   private final StateApplier applier;
+  private final LeaseService leaseService;
   private final HeartbeatClient heartbeatClient;
   private final MasterClient masterClient;
   private volatile LongSupplier delayNanos = () -> 0;
   private volatile boolean stopping;
+  private long heartbeatNanos;
   private volatile Supplier<@Nullable String> voterWaitReason = () -> null;
 
   /** {@code masters} are the transport addresses of the master-eligible nodes. */
@@ -63,6 +68,7 @@ public final class ClusterService {
     }
     MasterCaller caller = new MasterCaller(runtime, applier::getState);
     WitnessPoller poller = new WitnessPoller(runtime, applier, view);
+    leaseService = new LeaseService(runtime, applier, view);
     masterClient = new RetryingMasterClient(runtime, caller, view);
     heartbeatClient =
         new HeartbeatClient(
@@ -72,7 +78,8 @@ public final class ClusterService {
             controlLoop.executeTask(
                 () -> {
                   heartbeatClient.joinIfNeeded();
-                  poller.evaluateReplies();
+                  leaseService.handleStateApplied();
+                  poller.handleStateApplied();
                 }));
   }
 
@@ -107,14 +114,22 @@ public final class ClusterService {
     controlLoop.executeTask(
         () -> {
           monitor.startSampling();
+          heartbeatNanos = controlLoop.getNanos();
           heartbeatClient.startHeartbeats(monitor);
           controlLoop.scheduleRepeating(
-              Leases.HEARTBEAT_INTERVAL_NANOS,
-              () -> {
-                monitor.handleTick();
-                heartbeatClient.handleTick();
-              });
+              LeaseTimeouts.RENEWAL_INTERVAL_NANOS, () -> handleTick(monitor));
         });
+  }
+
+  /** One timer starts lease rounds and heartbeats, so that both share a frame to the master. */
+  private void handleTick(DelayMonitor monitor) {
+    leaseService.startRound();
+    long nowNanos = controlLoop.getNanos();
+    if (nowNanos - heartbeatNanos >= Heartbeat.INTERVAL_NANOS) {
+      heartbeatNanos = nowNanos;
+      monitor.handleTick();
+      heartbeatClient.handleTick();
+    }
   }
 
   /**
@@ -151,6 +166,14 @@ public final class ClusterService {
     stopping = true;
   }
 
+  /**
+   * On a master-eligible node, passes the sender of each lease request to {@code listener}, on the
+   * control loop.
+   */
+  public void setLeaseRequestListener(Consumer<NodeIdentity> listener) {
+    leaseService.setRequestListener(listener);
+  }
+
   /** On a master-eligible node, sets the source of {@link ClusterStats#voterWaitReason}. */
   public void setVoterWaitReason(Supplier<@Nullable String> supplier) {
     voterWaitReason = supplier;
@@ -168,7 +191,7 @@ public final class ClusterService {
         contact == null ? null : contact.master(),
         appliedVersion,
         contact == null ? 0 : Math.max(0, contact.reply().version() - appliedVersion),
-        view.hasLease(),
+        view.hasRecentLease(),
         delayNanos.getAsLong(),
         stopping,
         voterWaitReason.get(),

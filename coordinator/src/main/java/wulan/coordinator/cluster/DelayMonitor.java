@@ -3,7 +3,7 @@ package wulan.coordinator.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import wulan.master.protocol.Leases;
+import wulan.master.protocol.Heartbeat;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
@@ -16,7 +16,7 @@ import wulan.state.node.NodeReport;
  * for the pings of other nodes. The data loop takes the samples, and the control loop reads them.
  */
 final class DelayMonitor {
-  private static final long SAMPLE_INTERVAL_NANOS = Leases.HEARTBEAT_INTERVAL_NANOS / 2;
+  private static final long SAMPLE_INTERVAL_NANOS = Heartbeat.INTERVAL_NANOS / 2;
 
   /** A delay is the maximum of this many samples. */
   private static final int WINDOW_SIZE = 3;
@@ -72,11 +72,9 @@ final class DelayMonitor {
         report.oldestPendingSyncNanos(),
         report.diskUsage(),
         Math.max(getDelayNanos(), linkProbe.getDelayNanos()),
-        stalledTickCount * Leases.HEARTBEAT_INTERVAL_NANOS,
+        stalledTickCount * Heartbeat.INTERVAL_NANOS,
         // A late data loop has an outdated list.
-        getLoopDelayNanos() < Leases.HEARTBEAT_INTERVAL_NANOS
-            ? report.unreachablePeers()
-            : List.of());
+        getLoopDelayNanos() < Heartbeat.INTERVAL_NANOS ? report.unreachablePeers() : List.of());
   }
 
   long getDelayNanos() {

@@ -7,7 +7,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.JoinRequest;
-import wulan.master.protocol.Leases;
 import wulan.master.protocol.MasterCalls;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
@@ -21,14 +20,14 @@ import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
 
 /**
- * Finds the master, sends it heartbeats, turns its replies into the state lease, and joins. Control
- * loop only, unless noted. A node joins only once it has caught up, so it can serve at once.
+ * Finds the master, sends it heartbeats, and joins. Control loop only, unless noted. A node joins
+ * only once it has caught up, so it can serve at once.
  */
 final class HeartbeatClient {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatClient.class);
 
   /** After this long without a reply, heartbeats go to all masters. */
-  private static final long SEARCH_AFTER_NANOS = 3 * Leases.HEARTBEAT_INTERVAL_NANOS / 2;
+  private static final long SEARCH_AFTER_NANOS = 3 * Heartbeat.INTERVAL_NANOS / 2;
 
   private static final long MASTER_LOST_NANOS = Nanos.ofSeconds(3);
   private static final long JOIN_TIMEOUT_NANOS = Nanos.ofSeconds(5);
@@ -184,7 +183,7 @@ final class HeartbeatClient {
                 cloned = failure.type().equals(JoinRequest.CLONED_DIRECTORY);
                 recordRefusal("cannot join: " + failure.reason());
               }
-              lane.scheduler().scheduleTask(Leases.HEARTBEAT_INTERVAL_NANOS, () -> joining = false);
+              lane.scheduler().scheduleTask(Heartbeat.INTERVAL_NANOS, () -> joining = false);
             });
   }
 

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import wulan.lease.LeaseTimeouts;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -20,9 +21,6 @@ import wulan.state.node.NodeInfo;
 
 /** The applied state and the state lease, as the data loop sees them. */
 final class LeasedClusterView implements ClusterView {
-  /** A lease that takes effect once {@code version} is applied. */
-  private record Grant(long version, long expiryNanos) {}
-
   private final class Waiter {
     final Predicate<ClusterState> condition;
     final Callback<ClusterState> callback;
@@ -46,12 +44,20 @@ final class LeasedClusterView implements ClusterView {
   private final List<Listener> listeners = new ArrayList<>();
   private final Set<Waiter> stateWaiters = new LinkedHashSet<>();
   private final Set<Waiter> leaseWaiters = new LinkedHashSet<>();
-  private final List<Grant> pendingGrants = new ArrayList<>();
+
   private final AtomicLong listenerNanos = new AtomicLong();
   private volatile ClusterState state = ClusterState.EMPTY;
+
+  /** The latest state that the listeners have seen. Only its version is reported to the master. */
+  private volatile ClusterState visibleState = ClusterState.EMPTY;
+
   private volatile boolean online;
-  private volatile long leaseExpiryNanos;
   private volatile boolean surrendered;
+  private volatile boolean hasLeaseWaiters;
+
+  // Written on the control loop.
+  private volatile long leaseExpiryNanos;
+  private volatile long legacyExpiryNanos;
 
   LeasedClusterView(Scheduler scheduler, NodeIdentity identity) {
     this.scheduler = scheduler;
@@ -85,21 +91,53 @@ final class LeasedClusterView implements ClusterView {
 
   @Override
   public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
-    if (hasLease()) {
+    long arrivalNanos = scheduler.getNanos();
+    if (isCovered(arrivalNanos)) {
       callback.onSuccess(state);
-    } else {
-      addWaiter(
-          leaseWaiters,
-          new Waiter(_ -> hasLease(), callback),
-          timeoutNanos,
-          "cluster_block_exception",
-          "blocked by: [SERVICE_UNAVAILABLE/2/no cluster-manager]; neither a master nor most data nodes confirmed this node's cluster state");
+      return;
     }
+    Waiter waiter = new Waiter(_ -> isCovered(arrivalNanos), callback);
+    addWaiter(
+        leaseWaiters,
+        waiter,
+        timeoutNanos,
+        "cluster_block_exception",
+        "blocked by: [SERVICE_UNAVAILABLE/2/no cluster-manager]; neither most masters nor most data nodes that are lease witnesses confirmed this node's cluster state");
+    hasLeaseWaiters = true;
+    // The control loop can have extended the lease before it saw the flag.
+    waiter.completeIfSatisfied(leaseWaiters);
   }
 
   @Override
   public boolean hasLease() {
-    return online && !surrendered && scheduler.getNanos() < leaseExpiryNanos;
+    return isCovered(scheduler.getNanos());
+  }
+
+  @Override
+  public boolean hasRecentLease() {
+    long graceEndNanos =
+        leaseExpiryNanos == 0 ? 0 : leaseExpiryNanos + LeaseTimeouts.HEALTH_GRACE_NANOS;
+    return online
+        && !surrendered
+        && scheduler.getNanos() < Math.max(graceEndNanos, legacyExpiryNanos);
+  }
+
+  /** Returns whether a request that arrived at {@code arrivalNanos} can be served now. */
+  private boolean isCovered(long arrivalNanos) {
+    return online
+        && !surrendered
+        && arrivalNanos
+            < (visibleState.grantors().isLegacy() ? legacyExpiryNanos : leaseExpiryNanos);
+  }
+
+  /** Callable from any thread. */
+  ClusterState getVisibleState() {
+    return visibleState;
+  }
+
+  /** Callable from any thread. */
+  boolean isSurrendered() {
+    return surrendered;
   }
 
   /** Callable from any thread. */
@@ -115,6 +153,7 @@ final class LeasedClusterView implements ClusterView {
     NodeInfo localNode = newState.findProcess(identity);
     ClusterState previous = state;
     if (localNode == null && previous.version() == 0) {
+      visibleState = newState;
       return;
     }
     long startNanos = scheduler.getNanos();
@@ -125,36 +164,42 @@ final class LeasedClusterView implements ClusterView {
       listener.onStateApplied(previous, newState, previous.version() == 0 ? null : changes);
     }
     // Other threads read the lease, and rely on what the listeners have done.
+    visibleState = newState;
     online = nowOnline;
-    activateGrants();
     listenerNanos.addAndGet(scheduler.getNanos() - startNanos);
     completeWaiters(stateWaiters);
     completeWaiters(leaseWaiters);
   }
 
-  /**
-   * Records that no state after {@code version} is acknowledged without this node before expiry.
-   */
-  void grantLease(long version, long expiryNanos) {
-    pendingGrants.add(new Grant(version, expiryNanos));
-    activateGrants();
-    completeWaiters(leaseWaiters);
+  /** Takes the {@linkplain LeaseHolder#getExpiryNanos end of the lease}. Control loop only. */
+  void extendLease(long expiryNanos) {
+    if (expiryNanos > leaseExpiryNanos) {
+      leaseExpiryNanos = expiryNanos;
+      notifyLeaseWaiters();
+    }
   }
 
-  /** Ends the lease for the rest of this process's life. */
+  /** As {@link #extendLease}, for the lease that counts until the state has grantor groups. */
+  void extendLegacyLease(long expiryNanos) {
+    if (expiryNanos > legacyExpiryNanos) {
+      legacyExpiryNanos = expiryNanos;
+      notifyLeaseWaiters();
+    }
+  }
+
+  private void notifyLeaseWaiters() {
+    if (hasLeaseWaiters) {
+      scheduler.executeTask(
+          () -> {
+            completeWaiters(leaseWaiters);
+            hasLeaseWaiters = !leaseWaiters.isEmpty();
+          });
+    }
+  }
+
+  /** Ends this process's lease, and its replies to the lease requests of other nodes, for good. */
   void surrenderLease() {
     surrendered = true;
-  }
-
-  private void activateGrants() {
-    long now = scheduler.getNanos();
-    long version = state.version();
-    leaseExpiryNanos =
-        pendingGrants.stream()
-            .filter(grant -> grant.version() <= version)
-            .mapToLong(Grant::expiryNanos)
-            .reduce(leaseExpiryNanos, Math::max);
-    pendingGrants.removeIf(grant -> grant.version() <= version || grant.expiryNanos() < now);
   }
 
   private void addWaiter(

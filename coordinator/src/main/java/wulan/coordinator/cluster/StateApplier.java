@@ -3,6 +3,7 @@ package wulan.coordinator.cluster;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import wulan.lease.LeaseGrantor;
 import wulan.master.protocol.DeltaCodec;
 import wulan.master.protocol.DeltaHistory;
 import wulan.master.protocol.Publication;
@@ -28,7 +29,7 @@ final class StateApplier {
 
   private static final long MAX_HISTORY_BYTES = 2L << 20;
 
-  /** Asks a witness for the deltas after {@code version}; it answers with a publication. */
+  /** Asks a lease grantor for the deltas after {@code version}; it answers with a publication. */
   @TypeId(701)
   record FetchDeltas(long clusterUuid, long version) implements Message {}
 
@@ -46,7 +47,7 @@ final class StateApplier {
   private boolean joined;
   private Runnable progressListener = () -> {};
   private volatile ClusterState state = ClusterState.EMPTY;
-  private volatile long visibleVersion;
+  private volatile LeaseGrantor grantor;
   private volatile Counters counters = new Counters(0, 0, 0);
 
   StateApplier(NodeRuntime runtime, MembershipFile membership, LeasedClusterView view)
@@ -55,12 +56,13 @@ final class StateApplier {
     this.runtime = runtime;
     this.membership = membership;
     this.view = view;
+    grantor = new LeaseGrantor(runtime.getIdentity());
     lane = runtime.getLane(Lane.Kind.STATE);
     dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     snapshotFetcher = new SnapshotFetcher(runtime);
     lane.network().registerHandler(Publication.class, this::handlePublication);
     lane.network().registerHandler(FetchDeltas.class, this::handleFetch);
-    // A node answers a witness's publication as it answers the master's.
+    // A node answers a grantor's publication as it answers the master's.
     MessageTypes.registerTypes(Publication.Applied.class);
   }
 
@@ -84,7 +86,12 @@ final class StateApplier {
 
   /** Returns the latest version that the data loop has processed. Callable from any thread. */
   long getVisibleVersion() {
-    return visibleVersion;
+    return view.getVisibleState().version();
+  }
+
+  /** Returns the grantor of the latest state. Callable from any thread. */
+  LeaseGrantor getGrantor() {
+    return grantor;
   }
 
   /** Callable from any thread. */
@@ -92,13 +99,13 @@ final class StateApplier {
     return counters;
   }
 
-  /** Asks {@code witness} for newer deltas. Callable from any thread. */
-  void fetchDeltas(NodeAddress witness) {
+  /** Asks {@code source} for newer deltas. Callable from any thread. */
+  void fetchDeltas(NodeAddress source) {
     lane.scheduler()
         .executeTask(
             () ->
                 lane.network()
-                    .sendMessage(witness, new FetchDeltas(state.clusterUuid(), state.version())));
+                    .sendMessage(source, new FetchDeltas(state.clusterUuid(), state.version())));
   }
 
   private void handleFetch(NodeIdentity sender, FetchDeltas fetch) {
@@ -179,16 +186,13 @@ final class StateApplier {
     if (!runtime.raiseFormatVersion(newState.clusterUuid(), newState.formatVersion())) {
       return;
     }
+    grantor = grantor.applyState(newState, changes);
     state = newState;
     joined |= newState.findProcess(runtime.getIdentity()) != null;
     if (joined) {
       appliedPosition.recordPosition(newState.lineage().position());
     }
-    dataLoop.executeTask(
-        () -> {
-          view.publishState(newState, changes);
-          visibleVersion = newState.version();
-        });
+    dataLoop.executeTask(() -> view.publishState(newState, changes));
   }
 
   /** Answers after the data loop has caught up, which also bounds what is queued for that loop. */
@@ -199,7 +203,8 @@ final class StateApplier {
                 .executeTask(
                     () -> {
                       lane.network()
-                          .sendMessage(sender.address(), new Publication.Applied(visibleVersion));
+                          .sendMessage(
+                              sender.address(), new Publication.Applied(getVisibleVersion()));
                       progressListener.run();
                     }));
   }

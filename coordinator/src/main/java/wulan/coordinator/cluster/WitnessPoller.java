@@ -1,8 +1,10 @@
 package wulan.coordinator.cluster;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import wulan.master.protocol.Leases;
+import wulan.lease.LegacyRevocation;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
@@ -11,13 +13,14 @@ import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
-import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.StateLineage;
 import wulan.state.node.NodeInfo;
 
 /**
- * Renews the state lease without a master, and answers other nodes' polls. Control loop only.
+ * Holds the 5 s lease of format version 3, which a heartbeat reply or a poll of all data nodes
+ * renews, and answers other nodes' polls. Only a rolling upgrade from release 0.3.0 needs this
+ * class. Control loop only.
  *
  * <p>If more than half of the registered data nodes have no newer version than this node after a
  * poll started, then no newer version had reached half of them, so none can be acknowledged within
@@ -45,8 +48,10 @@ final class WitnessPoller {
       @Since(value = 3, droppable = true, defaultValue = "START") StateLineage.Position position)
       implements Message {}
 
+  /** A lease that takes effect once {@code version} is visible. */
+  private record Grant(long version, long expiryNanos) {}
+
   private final Lane lane;
-  private final Scheduler dataLoop;
   private final NodeIdentity identity;
   private final StateApplier applier;
   private final LeasedClusterView view;
@@ -54,6 +59,7 @@ final class WitnessPoller {
   /** Each witness's latest reply. */
   private final Map<NodeId, PollReply> replies = new TreeMap<>();
 
+  private final List<Grant> pendingGrants = new ArrayList<>();
   private long renewalNanos;
   private long roundNanos;
   private long fetchNanos;
@@ -61,7 +67,7 @@ final class WitnessPoller {
 
   WitnessPoller(NodeRuntime runtime, StateApplier applier, LeasedClusterView view) {
     this.lane = runtime.getLane(Lane.Kind.CONTROL);
-    this.dataLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
+
     this.identity = runtime.getIdentity();
     this.applier = applier;
     this.view = view;
@@ -71,8 +77,26 @@ final class WitnessPoller {
 
   /** Renews the lease, given that {@code version} was current at {@code currentNanos}. */
   void renewLease(long version, long currentNanos) {
-    renewalNanos = Math.max(renewalNanos, currentNanos);
-    dataLoop.executeTask(() -> view.grantLease(version, currentNanos + Leases.STATE_LEASE_NANOS));
+    if (view.getVisibleState().grantors().isLegacy()) {
+      renewalNanos = Math.max(renewalNanos, currentNanos);
+      pendingGrants.add(new Grant(version, currentNanos + LegacyRevocation.LEASE_NANOS));
+      activateGrants();
+    }
+  }
+
+  /** Handles a new visible state. */
+  void handleStateApplied() {
+    activateGrants();
+    evaluateReplies();
+  }
+
+  private void activateGrants() {
+    long version = applier.getVisibleVersion();
+    long nowNanos = lane.scheduler().getNanos();
+    pendingGrants.stream()
+        .filter(grant -> grant.version() <= version)
+        .forEach(grant -> view.extendLegacyLease(grant.expiryNanos()));
+    pendingGrants.removeIf(grant -> grant.version() <= version || grant.expiryNanos() < nowNanos);
   }
 
   /** Starts a round if the lease is about to expire. */
@@ -80,7 +104,8 @@ final class WitnessPoller {
     long now = lane.scheduler().getNanos();
     ClusterState state = applier.getState();
     NodeInfo localNode = state.findProcess(identity);
-    if (now - renewalNanos < POLL_AGE_NANOS
+    if (!state.grantors().isLegacy()
+        || now - renewalNanos < POLL_AGE_NANOS
         || now - roundNanos < ROUND_NANOS
         || localNode == null
         || !localNode.online()) {
@@ -96,7 +121,7 @@ final class WitnessPoller {
   }
 
   /** Renews the lease from the latest time that more than half of the witnesses confirm. */
-  void evaluateReplies() {
+  private void evaluateReplies() {
     if (replies.isEmpty()) {
       return;
     }
@@ -122,7 +147,7 @@ final class WitnessPoller {
     // A restarted node has lost what it applied before; its own join is later than all of that.
     if (poll.clusterUuid() == state.clusterUuid()
         && state.findProcess(identity) != null
-        && !hasDiverged(state, poll.position())) {
+        && !state.hasDivergedFrom(poll.position())) {
       lane.network()
           .sendMessage(
               sender.address(),
@@ -131,17 +156,9 @@ final class WitnessPoller {
     }
   }
 
-  /**
-   * Returns whether {@code state} has reached the version of {@code position} in another history,
-   * as after a restore of the masters. Of two nodes, the one with the higher version detects this.
-   */
-  private static boolean hasDiverged(ClusterState state, StateLineage.Position position) {
-    return position.version() <= state.version() && !state.lineage().containsPosition(position);
-  }
-
   private void handleReply(NodeIdentity sender, PollReply reply) {
     if (reply.receiverBootId() != identity.bootId()
-        || hasDiverged(applier.getState(), reply.position())) {
+        || applier.getState().hasDivergedFrom(reply.position())) {
       return;
     }
     replies.merge(

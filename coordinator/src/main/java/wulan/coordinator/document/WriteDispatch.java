@@ -27,6 +27,7 @@ import wulan.replication.protocol.ResolvedAliases;
 import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteRequest;
 import wulan.replication.protocol.WriteResponse;
+import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.FailureKind;
 import wulan.runtime.Nanos;
@@ -65,6 +66,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
 
   private final long requestId;
   private int attemptCount;
+  private boolean awaitingLease;
+  private boolean leaseConfirmed;
 
   /** False in format version 3, in which a request for a commit point precedes the items. */
   private final boolean usesRequestTime;
@@ -211,7 +214,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   @Override
   protected @Nullable String findDelayReason(
       ShardBatch<WriteItem> batch, ShardRouting shard, ClusterState state) {
-    if (!request.authorization().isCurrent()) {
+    if (!leaseConfirmed && !request.authorization().isCurrent()) {
+      awaitLease();
       return "the credential cannot be checked without the state lease";
     }
     IndexMetadata index = requireNonNull(state.getIndex(batch.shardId.index())).metadata();
@@ -224,6 +228,31 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     return activeCount >= requiredCount
         ? null
         : RequiredCopies.describeShortage(requiredCount, activeCount);
+  }
+
+  /**
+   * Sends the waiting batches once a lease covers this moment, even if that lease has ended by
+   * then.
+   */
+  private void awaitLease() {
+    if (awaitingLease) {
+      return;
+    }
+    awaitingLease = true;
+    Callback<ClusterState> callback =
+        Callback.createCallback(
+            _ -> {
+              awaitingLease = false;
+              leaseConfirmed = true;
+              handleNewState();
+              leaseConfirmed = false;
+            },
+            _ -> awaitingLease = false);
+    context
+        .clusterView()
+        .awaitLease(
+            Math.max(0, deadlineNanos - context.scheduler().getNanos()),
+            callback.dispatchOn(context.scheduler()));
   }
 
   @Override

@@ -136,6 +136,9 @@ final class ControlPlaneCluster {
               false,
               false);
       service = new ClusterService(runtime, info, clusterName, listedMasters);
+      if (master != null) {
+        service.setLeaseRequestListener(master::recordContact);
+      }
       service.getClusterView().addListener(ControlPlaneCluster.this::checkAppliedState);
       service.startService(
           0,

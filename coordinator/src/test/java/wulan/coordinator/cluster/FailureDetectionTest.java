@@ -24,11 +24,13 @@ class FailureDetectionTest {
     return cluster.runUntil(() -> !observer.seesOnline(target));
   }
 
-  private void assertNoNewVersion(Runnable faults) {
-    long version = observer.getState().version();
+  /** Expects no join, offline mark or election. The lease witnesses follow earlier marks. */
+  private void assertNoStatusChange(Runnable faults) {
+    ClusterState before = observer.getState();
     faults.run();
     cluster.runSeconds(5);
-    assertThat(observer.getState().version()).isEqualTo(version);
+    assertThat(observer.getState().nodes()).isEqualTo(before.nodes());
+    assertThat(observer.getState().term()).isEqualTo(before.term());
   }
 
   private void pauseNodes(List<Node> nodes, long millis) {
@@ -64,17 +66,17 @@ class FailureDetectionTest {
 
   @Test
   void pauseOfTheWholeClusterEvictsNobody() {
-    assertNoNewVersion(() -> pauseNodes(cluster.nodes, 20_000));
+    assertNoStatusChange(() -> pauseNodes(cluster.nodes, 20_000));
   }
 
   @Test
   void massSilenceExtendsTheTimeout() {
-    assertNoNewVersion(() -> pauseNodes(cluster.dataNodes, 5000));
+    assertNoStatusChange(() -> pauseNodes(cluster.dataNodes, 5000));
   }
 
   @Test
   void growingHeartbeatDelaysExtendTheTimeout() {
-    assertNoNewVersion(
+    assertNoStatusChange(
         () -> {
           for (long millis = 900; millis < 4000; millis += 300) {
             pauseNodes(List.of(target), millis);
@@ -91,14 +93,14 @@ class FailureDetectionTest {
       cluster.awaitConvergence();
       cluster.runSeconds(1);
     }
-    assertNoNewVersion(() -> pauseNodes(List.of(target), 2200));
+    assertNoStatusChange(() -> pauseNodes(List.of(target), 2200));
   }
 
   @Test
   void nodeWithAStalledDiskIsOfflineUntilTheFsyncEnds() {
     target.pendingSyncNanos = Nanos.ofSeconds(6);
     runUntilOffline();
-    assertNoNewVersion(() -> {});
+    assertNoStatusChange(() -> {});
     target.pendingSyncNanos = 0;
     cluster.awaitConvergence();
   }
@@ -108,7 +110,7 @@ class FailureDetectionTest {
     reportUnreachable(target, cluster.dataNodes.subList(0, 3));
     runUntilOffline();
     assertThat(cluster.dataNodes.subList(0, 5)).allMatch(observer::seesOnline);
-    assertNoNewVersion(() -> cluster.runSeconds(20));
+    assertNoStatusChange(() -> cluster.runSeconds(20));
 
     reportUnreachable(target, List.of());
     assertThat(cluster.runUntil(() -> observer.seesOnline(target))).isLessThan(1500);
@@ -139,7 +141,7 @@ class FailureDetectionTest {
   @Test
   void pausedNodeIsNotQuarantinedForTheReportsThatItsPauseCaused() {
     pauseNodes(List.of(target), 1100);
-    assertNoNewVersion(
+    assertNoStatusChange(
         () -> {
           List<Node> peers = cluster.dataNodes.subList(0, 3);
           peers.forEach(peer -> reportUnreachable(peer, List.of(target)));
@@ -162,7 +164,7 @@ class FailureDetectionTest {
     cluster.network.healPartitions();
     cluster.awaitConvergence();
 
-    assertNoNewVersion(() -> cluster.runSeconds(5));
+    assertNoStatusChange(() -> cluster.runSeconds(5));
   }
 
   private void reportUnreachable(Node reporter, List<Node> peers) {
@@ -178,7 +180,7 @@ class FailureDetectionTest {
       cluster.simulation.runFor(Nanos.ofMillis(delayMillis));
       target.startNode();
       cluster.awaitConvergence();
-      assertNoNewVersion(() -> {});
+      assertNoStatusChange(() -> {});
     }
   }
 

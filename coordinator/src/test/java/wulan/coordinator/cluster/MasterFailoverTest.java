@@ -46,7 +46,7 @@ class MasterFailoverTest {
               .addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
       long electionMillis = runUntilReplaced(cluster, leader);
       assertThat(electionMillis).isLessThan(3000);
-      assertThat(electionMillis + cluster.runUntil(() -> !results.isEmpty())).isLessThan(10_000);
+      assertThat(electionMillis + cluster.runUntil(() -> !results.isEmpty())).isLessThan(3000);
       leader.machine.setPaused(false);
       cluster.awaitConvergence();
     }

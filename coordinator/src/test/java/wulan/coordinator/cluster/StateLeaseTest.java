@@ -112,6 +112,8 @@ class StateLeaseTest {
     cluster.network.blockOneWay(cluster.awaitLeader().getAddress(), node.getAddress());
     cluster.dataNodes.getFirst().addIndex("listings", MasterClient.Completion.APPLIED_LOCALLY);
     cluster.masters.forEach(master -> master.machine.killProcess());
+    // A round finds the newer version within 100 ms, and the deltas are fetched 25 ms later.
+    cluster.simulation.runFor(Nanos.ofMillis(200));
     cluster.simulation.addInvariant(() -> assertThat(node.hasLease()).isTrue());
     cluster.runSeconds(10);
     assertThat(node.hasIndex("listings")).isTrue();

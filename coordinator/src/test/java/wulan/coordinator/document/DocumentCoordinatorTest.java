@@ -615,12 +615,30 @@ class DocumentCoordinatorTest {
   @Test
   void sendsNoAttemptWhileTheAuthorizationCannotBeChecked() {
     submitWrite();
+    view.leased = false;
     authorization.current = false;
     promoteCopy(0, 1);
     simulation.runFor(Nanos.ofSeconds(1));
     assertThat(attempts).isEmpty();
 
     authorization.current = true;
+
+    awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  /**
+   * With a round trip longer than the lease, a node confirms leases but never holds a current one.
+   */
+  @Test
+  void sendsAnAttemptOnceALeaseCoversItsAuthorization() {
+    submitWrite();
+    view.leased = false;
+    authorization.current = false;
+    promoteCopy(0, 1);
+    simulation.runFor(Nanos.ofSeconds(1));
+
+    view.leaseWaiters.getFirst().onSuccess(view.getState());
 
     awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     assertThat(awaitResult()).isEqualTo(CREATED);

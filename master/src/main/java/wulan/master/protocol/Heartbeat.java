@@ -1,5 +1,6 @@
 package wulan.master.protocol;
 
+import wulan.runtime.Nanos;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
 import wulan.state.StateLineage;
@@ -21,6 +22,8 @@ public record Heartbeat(
     StateLineage.Position position,
     NodeReport report)
     implements Message {
+  public static final long INTERVAL_NANOS = Nanos.ofMillis(400);
+
   /**
    * The master's committed state was current {@code confirmationAgeNanos} before this was sent.
    *

@@ -4,9 +4,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Heartbeat;
-import wulan.master.protocol.Leases;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.network.Network;
@@ -19,11 +19,12 @@ import wulan.state.node.NodeInfo;
  *
  * <p>Time is counted in ticks of that loop, so a pause of the master makes no node look silent. The
  * timeout grows with the recent lateness of a node's heartbeats or of the whole cluster's, with
- * repeated evictions of the node, and while most nodes are silent.
+ * repeated evictions of the node, and while most nodes are silent. {@link EarlyMarks} shortens it
+ * for a few nodes.
  */
 final class FailureDetector {
   static final long TICK_NANOS = Nanos.ofMillis(100);
-  private static final int HEARTBEAT_TICKS = (int) (Leases.HEARTBEAT_INTERVAL_NANOS / TICK_NANOS);
+  private static final int HEARTBEAT_TICKS = (int) (Heartbeat.INTERVAL_NANOS / TICK_NANOS);
   private static final int SILENCE_TICKS = 15;
   private static final int MAX_SILENCE_TICKS = 100;
 
@@ -58,22 +59,29 @@ final class FailureDetector {
 
   private final Network network;
   private final Consumer<Suspicion> onSuspicion;
+  private final EarlyMarks earlyMarks;
   private final Map<NodeIdentity, Observation> observations = new LinkedHashMap<>();
   private ClusterState state;
   private long tick = MAX_SILENCE_TICKS;
   private final UnreachablePairs pairs =
       new UnreachablePairs(OVERDUE_TICKS * TICK_NANOS, tick * TICK_NANOS);
 
-  FailureDetector(Network network, ClusterState state, Consumer<Suspicion> onSuspicion) {
+  /** Each node starts with the silence and the lateness that {@code contacts} has observed. */
+  FailureDetector(
+      Network network, NodeContacts contacts, ClusterState state, Consumer<Suspicion> onSuspicion) {
+    this.earlyMarks = new EarlyMarks(contacts);
     this.network = network;
     this.state = state;
     this.onSuspicion = onSuspicion;
     for (NodeInfo node : listOnlineNodes()) {
       Observation observation = watchNode(node);
-      if (node.getId().equals(state.masterId())) {
-        // The previous master has already been silent for an election timeout, or answers at once.
-        observation.heartbeatTick -= OVERDUE_TICKS;
+      // The previous master has already been silent for an election timeout, or answers at once.
+      long silenceTicks = node.getId().equals(state.masterId()) ? OVERDUE_TICKS : 0;
+      if (!state.grantors().isLegacy()) {
+        silenceTicks = Math.max(silenceTicks, contacts.getSilenceTicks(node.identity()));
+        observation.latenessTicks = contacts.getLatenessTicks(node.identity());
       }
+      observation.heartbeatTick -= silenceTicks;
       network.sendMessage(node.getAddress(), new Heartbeat.Probe());
     }
   }
@@ -141,7 +149,9 @@ final class FailureDetector {
             .filter(observation -> tick - observation.heartbeatTick > OVERDUE_TICKS)
             .count();
     boolean massSilence = overdueCount > 2 && overdueCount * 2 > watched.size();
-    double clusterLateness = computeClusterLateness(watched);
+    double clusterLateness =
+        computeClusterLateness(
+            watched.stream().mapToDouble(observation -> observation.latenessTicks));
     for (int i = 0; i < nodes.size(); i++) {
       Observation observation = watched.get(i);
       String reason =
@@ -156,6 +166,12 @@ final class FailureDetector {
       if (tick - observation.heartbeatTick <= OVERDUE_TICKS && !observation.suspected) {
         observation.latenessTicks *= LATENESS_DECAY_PER_TICK;
       }
+    }
+    List<NodeInfo> unsuspectedNodes =
+        nodes.stream().filter(node -> !watchNode(node).suspected).toList();
+    for (NodeInfo node : earlyMarks.selectNodes(state, unsuspectedNodes, tick)) {
+      suspectNode(
+          node, "its lease requests have stopped, and other nodes can take over its shards");
     }
     NodeInfo faultyNode =
         pairs.quarantineFaultyNode(state, node -> watchNode(node).suspected, tick * TICK_NANOS);
@@ -194,9 +210,8 @@ final class FailureDetector {
   }
 
   /** Returns the lateness that a tenth of the nodes, and at least two, have reached. */
-  private static double computeClusterLateness(List<Observation> watched) {
-    double[] latenesses =
-        watched.stream().mapToDouble(observation -> observation.latenessTicks).sorted().toArray();
+  static double computeClusterLateness(DoubleStream nodeLatenesses) {
+    double[] latenesses = nodeLatenesses.sorted().toArray();
     return latenesses.length < 2
         ? 0
         : latenesses[latenesses.length - Math.max(2, latenesses.length / 10)];

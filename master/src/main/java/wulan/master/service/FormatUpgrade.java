@@ -17,11 +17,6 @@ final class FormatUpgrade {
 
   private FormatUpgrade() {}
 
-  /** Gives a new cluster the latest format version, so that it needs no finalization. */
-  static void initializeVersion(StateBuilder builder) {
-    setVersion(builder, FormatVersions.getLatest());
-  }
-
   /** Raises the version to that of the newest node, or throws a 400 that names the blockers. */
   static void finalizeUpgrade(StateBuilder builder) {
     ClusterState state = builder.getState();
@@ -62,7 +57,7 @@ final class FormatUpgrade {
     }
   }
 
-  private static void setVersion(StateBuilder builder, int version) {
+  static void setVersion(StateBuilder builder, int version) {
     if (version > builder.getState().formatVersion()) {
       LOGGER.info("raising the cluster's format version to {}", version);
       builder.applyChange(new StateChange.SetFormatVersion(version));

@@ -21,7 +21,7 @@ import wulan.state.node.NodeInfo;
 
 /**
  * Answers heartbeats while this node leads, and runs the failure detector. It stays on the control
- * loop, so that leases are renewed and failures are found however long the state loop is busy.
+ * loop, so that failures are found however long the state loop is busy.
  */
 final class HeartbeatServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatServer.class);
@@ -32,6 +32,7 @@ final class HeartbeatServer {
   private final RaftNode raft;
   private final ReachSurvey reachSurvey;
   private final List<NodeAddress> masters;
+  private final NodeContacts contacts = new NodeContacts();
   private @Nullable Session session;
 
   /** The part of one term of leadership that lives on the control loop. */
@@ -98,6 +99,7 @@ final class HeartbeatServer {
                         lane.scheduler().getNanos(),
                         new FailureDetector(
                             lane.network(),
+                            contacts,
                             state,
                             suspicion ->
                                 stateLoop.executeTask(
@@ -114,7 +116,13 @@ final class HeartbeatServer {
     lane.scheduler().executeTask(() -> session = null);
   }
 
+  /** Records a lease request of {@code sender}, which shows that it runs. */
+  void recordContact(NodeIdentity sender) {
+    contacts.recordContact(sender);
+  }
+
   private void handleTick() {
+    contacts.handleTick();
     if (session != null) {
       session.detector.handleTick();
       forwardHeartbeats(session);
@@ -172,6 +180,7 @@ final class HeartbeatServer {
     if (historyMissing) {
       logMissingHistory(current, sender, heartbeat.position());
     } else if (sameCluster) {
+      contacts.recordContact(sender);
       mayJoin = current.detector.handleHeartbeat(sender, heartbeat);
       current.unforwardedHeartbeats.put(sender, heartbeat);
       // The heartbeat of a node that is up to date waits for the tick, which saves two thread

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.consensus.LogEntry;
+import wulan.consensus.Member;
 import wulan.consensus.RaftListener;
 import wulan.consensus.RaftNode;
 import wulan.consensus.RaftStatus;
@@ -19,7 +20,9 @@ import wulan.master.protocol.Publication;
 import wulan.master.protocol.SnapshotCodec;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
 import wulan.runtime.task.BlockingExecutor;
@@ -52,7 +55,9 @@ public final class MasterService {
   private ClusterState witnessedState = ClusterState.EMPTY;
   private long endedTermsPublishedBytes;
   private long endedTermsFailureCount;
+  private volatile int initialFormatVersion = FormatVersions.getLatest();
   private volatile RaftStatus raftStatus;
+  private volatile List<Member> voters = List.of();
   private volatile @Nullable String voterWaitReason;
   private volatile MasterStats stats;
 
@@ -97,11 +102,13 @@ public final class MasterService {
         new MasterTerm.Dependencies(
             runtime,
             raft,
+            () -> voters,
             new HeartbeatServer(runtime, raft, reachSurvey, masters),
             committed,
             nodeProgress,
             otherMasters,
             clusterName,
+            () -> initialFormatVersion,
             rollbackConsent,
             requestTableSize,
             raft.isSoleVoter());
@@ -121,6 +128,24 @@ public final class MasterService {
     controlLoop.executeTask(() -> raft.requestLeadershipTransfer(callback));
   }
 
+  /**
+   * Sets the format version of a cluster that this master creates. The default is the latest, which
+   * needs no finalization; the simulator uses an earlier one to run an upgrade.
+   */
+  public void setInitialFormatVersion(int version) {
+    initialFormatVersion = version;
+  }
+
+  /** Records a lease request of {@code sender} for the failure detector. Control loop only. */
+  public void recordContact(NodeIdentity sender) {
+    dependencies.heartbeatServer().recordContact(sender);
+  }
+
+  /** Returns the highest version that this master knows to be acknowledged. State loop only. */
+  public long getAcknowledgedVersion() {
+    return nodeProgress.getAcknowledgedVersion();
+  }
+
   /** Returns figures that are at most 200 ms old. Callable from any thread. */
   public MasterStats getStats() {
     return stats;
@@ -133,6 +158,7 @@ public final class MasterService {
 
   /** Control loop only. */
   private void readRaftStatus() {
+    voters = raft.listVoters();
     raftStatus = raft.getStatus();
     voterWaitReason = raft.findVoterWaitReason();
   }

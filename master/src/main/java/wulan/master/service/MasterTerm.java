@@ -6,8 +6,11 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wulan.consensus.Member;
 import wulan.consensus.RaftNode;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
@@ -56,11 +59,13 @@ final class MasterTerm implements MasterContext {
   record Dependencies(
       NodeRuntime runtime,
       RaftNode raft,
+      Supplier<List<Member>> voters,
       HeartbeatServer heartbeatServer,
       CommittedState committed,
       NodeProgressTable nodeProgress,
       List<NodeAddress> otherMasters,
       String clusterName,
+      IntSupplier initialFormatVersion,
       RollbackConsent rollbackConsent,
       int requestTableSize,
       boolean startedAsSoleVoter) {}
@@ -73,6 +78,7 @@ final class MasterTerm implements MasterContext {
   private final Publisher publisher;
   private final AcknowledgementTracker acknowledgements;
   private final NodeMembership membership;
+  private final GrantorAssigner grantorAssigner;
   private final RequestQueue requests;
   private final EarlierRequests earlierRequests;
   private final Map<NodeId, NodeReport> reports = new HashMap<>();
@@ -101,6 +107,7 @@ final class MasterTerm implements MasterContext {
     scheduler = lane.scheduler();
     controlLoop = runtime.getLane(Lane.Kind.CONTROL).scheduler();
     committed = dependencies.committed();
+    grantorAssigner = new GrantorAssigner(dependencies.voters());
     requests =
         new RequestQueue(
             dependencies.requestTableSize(),
@@ -129,7 +136,7 @@ final class MasterTerm implements MasterContext {
     WulanException failure =
         MasterCalls.createRetryFailure("this node no longer leads term " + term);
     requests.failRequests(failure);
-    acknowledgements.failWaiters(failure);
+    acknowledgements.close(failure);
   }
 
   @Override
@@ -257,7 +264,8 @@ final class MasterTerm implements MasterContext {
     ClusterState state = committed.getState();
     long commitNanos = scheduler.getNanos();
     publisher.publishToAll();
-    // A version is acknowledged only after heartbeat replies name it, so later leases cover it.
+    // In format version 3, a heartbeat reply grants a lease for the version that it names. So a
+    // version is acknowledged only after the replies name it.
     dependencies
         .heartbeatServer()
         .setState(
@@ -419,13 +427,14 @@ final class MasterTerm implements MasterContext {
       return;
     }
     ClusterState state = committed.getState();
-    StateBuilder builder = StateBuilder.createProposal(state);
+    long acknowledgedVersion = dependencies.nodeProgress().getAcknowledgedVersion();
+    StateBuilder builder = StateBuilder.createProposal(state, acknowledgedVersion);
     boolean firstBatch = !masterNamed;
     if (firstBatch) {
       masterNamed = true;
       startLeadership(builder);
       if (state.clusterUuid() == 0) {
-        FormatUpgrade.initializeVersion(builder);
+        FormatUpgrade.setVersion(builder, dependencies.initialFormatVersion().getAsInt());
       }
     }
     if (!componentsStarted) {
@@ -441,6 +450,7 @@ final class MasterTerm implements MasterContext {
             (sender, submit) -> executeOnce(builder, sender, submit),
             () -> batchBytes < MAX_BATCH_BYTES);
     components.reconcileAll(builder);
+    grantorAssigner.assignGrantors(builder, acknowledgedVersion);
     RaftNode raft = dependencies.raft();
     boolean proposes = !builder.getChanges().isEmpty() || proposalNeeded;
     byte[] data = proposes ? encodeVerifiedEntry(builder) : null;

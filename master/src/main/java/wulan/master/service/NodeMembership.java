@@ -204,7 +204,11 @@ final class NodeMembership implements MasterComponent {
       claimNanos.values().removeIf(nanos -> scheduler.getNanos() - nanos > CLAIM_RETENTION_NANOS);
       heartbeats.keySet().retainAll(state.nodes().keySet());
       for (NodeId nodeId : findReplacedNodes(state)) {
-        if (!holdsCopy(state, nodeId)) {
+        // A forgotten grantor counts as stopped, but one that has moved can run at its old address.
+        if (!holdsCopy(state, nodeId)
+            && !state
+                .grantors()
+                .listsOtherAddress(requireNonNull(state.getNode(nodeId)).identity())) {
           forgetNode(builder, nodeId);
         }
       }

@@ -8,7 +8,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.master.protocol.Leases;
+import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Callback;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeRuntime;
@@ -72,9 +72,7 @@ final class NodeProgressTable {
     lane.network().registerHandler(Content.class, (_, content) -> mergeContent(content));
     lane.scheduler()
         .executeTask(
-            () ->
-                lane.scheduler()
-                    .scheduleRepeating(Leases.HEARTBEAT_INTERVAL_NANOS, this::flushChanges));
+            () -> lane.scheduler().scheduleRepeating(Heartbeat.INTERVAL_NANOS, this::flushChanges));
   }
 
   /** Drops what belongs to another cluster or to a node that has been forgotten. */

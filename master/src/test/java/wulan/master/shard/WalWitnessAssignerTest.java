@@ -14,7 +14,7 @@ final class WalWitnessAssignerTest {
     ModelMaster master = new ModelMaster(1);
     master.addNodes(2, 1);
     ShardId shardId = new ShardId(master.createIndex("cars", 1, 0), 0);
-    StateBuilder next = StateBuilder.createProposal(master.getState());
+    StateBuilder next = StateBuilder.createProposal(master.getState(), 0);
 
     new WalWitnessAssigner().reconcileState(next);
 

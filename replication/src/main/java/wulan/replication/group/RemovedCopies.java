@@ -1,79 +1,70 @@
 package wulan.replication.group;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import wulan.runtime.NodeId;
+import org.jspecify.annotations.Nullable;
 import wulan.state.ClusterState;
+import wulan.state.lease.RemovalFence;
 import wulan.state.node.NodeInfo;
-import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
 
 /**
  * The copies that have left the in-sync set of one shard, and that may still answer searches from
- * an earlier cluster state. Every copy tracks them in any role, so a new primary knows the removals
- * of earlier terms. Data loop only.
+ * an earlier cluster state. Data loop only.
  */
 public final class RemovedCopies {
   private final RemovalAcknowledgements acknowledgements;
 
-  /** For each node with an unacknowledged removal, a state version that contains the removal. */
-  private final Map<NodeId, Long> removalVersions = new TreeMap<>();
+  /** The fences of the latest routing that were unacknowledged at the last check. */
+  private final List<RemovalFence> fences = new ArrayList<>(0);
 
-  /** The last state version that may contain a removal that this process did not observe, or 0. */
-  private long unobservedVersion;
-
-  private ShardRouting routing = ShardRouting.UNASSIGNED;
+  /** Null once every removal from before format version 4 is acknowledged. */
+  private @Nullable LegacyRemovals legacyRemovals;
 
   public RemovedCopies(RemovalAcknowledgements acknowledgements) {
     this.acknowledgements = acknowledgements;
+    this.legacyRemovals = new LegacyRemovals(acknowledgements);
   }
 
-  /** Records the removals in {@code newRouting}, which directly follows the previous routing. */
-  public void applyChange(ShardRouting newRouting, long stateVersion) {
-    for (ShardCopy copy : routing.copies()) {
-      ShardCopy successor = newRouting.findCopy(copy.nodeId());
-      if (copy.isInSync() && (successor == null || !successor.isInSync())) {
-        removalVersions.put(copy.nodeId(), stateVersion);
-        acknowledgements.requestVersion(copy.nodeId(), stateVersion);
-      }
+  /**
+   * Takes a routing that {@code state} has introduced, and asks the master to confirm its fences.
+   *
+   * @param consecutive false if routings before this one can have been skipped
+   */
+  public void applyRouting(ShardRouting routing, ClusterState state, boolean consecutive) {
+    fences.clear();
+    fences.addAll(routing.fences());
+    if (!state.grantors().allowsLegacyLease()) {
+      legacyRemovals = null;
+    } else if (legacyRemovals != null) {
+      fences.addAll(legacyRemovals.applyRouting(routing, state.version(), consecutive));
     }
-    routing = newRouting;
-  }
-
-  /** Continues from {@code newRouting}, although the routings before it may have been skipped. */
-  public void applySnapshot(ShardRouting newRouting, long stateVersion) {
-    if (newRouting.primaryTerm() != 0 && !newRouting.equals(routing)) {
-      unobservedVersion = stateVersion;
-      acknowledgements.requestClusterVersion(stateVersion);
-    }
-    routing = newRouting;
+    fences.forEach(fence -> acknowledgements.requestVersion(fence.nodeId(), fence.version()));
   }
 
   /** Returns whether no copy that has left the in-sync set can still answer a search. */
   boolean areFenced() {
-    if (!removalVersions.isEmpty()) {
-      removalVersions
-          .entrySet()
-          .removeIf(entry -> acknowledgements.isAcknowledged(entry.getKey(), entry.getValue()));
+    if (!fences.isEmpty()) {
+      fences.removeIf(fence -> acknowledgements.isAcknowledged(fence.nodeId(), fence.version()));
     }
-    return removalVersions.isEmpty() && acknowledgements.isClusterAcknowledged(unobservedVersion);
+    return fences.isEmpty()
+        && (legacyRemovals == null || legacyRemovals.areUnobservedRemovalsAcknowledged());
   }
 
   /** Describes, for an error message, what must happen before {@link #areFenced} is true. */
   String describeWait(ClusterState state) {
     Set<String> nodeNames = new TreeSet<>();
-    for (NodeId nodeId : removalVersions.keySet()) {
-      NodeInfo node = state.getNode(nodeId);
-      nodeNames.add(node == null ? nodeId.toString() : node.name());
+    for (RemovalFence fence : fences) {
+      NodeInfo node = state.getNode(fence.nodeId());
+      nodeNames.add(node == null ? fence.nodeId().toString() : node.name());
     }
     return "a removed copy on "
         + (nodeNames.isEmpty() ? "an unreachable node" : "node " + List.copyOf(nodeNames))
         + " may still answer searches without the latest writes. The elected master must confirm"
         + " that the node has applied the removal, has restarted, or has lost its state lease,"
-        + " which takes at least half of the data nodes online. Reconnect or restart the offline"
-        + " nodes, or run `wulan admin forget` for those that are stopped";
+        + " which takes at least half of the data nodes that are lease witnesses. Reconnect or"
+        + " restart the offline nodes, or run `wulan admin forget` for those that are stopped";
   }
 }

@@ -80,13 +80,13 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
       for (LocalCopy copy : copies.values()) {
         ShardRouting routing = state.getShard(copy.shardId);
         if (routing != null) {
-          copy.removedCopies.applySnapshot(routing, state.version());
+          copy.removedCopies.applyRouting(routing, state, false);
         }
       }
     } else {
       for (StateChange change : changes) {
         if (change instanceof StateChange.PutShard(ShardId shardId, ShardRouting routing)) {
-          applyShardChange(shardId, routing, state.version());
+          applyShardChange(shardId, routing, state);
         }
       }
     }
@@ -157,17 +157,12 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   }
 
   /** Each change is observed, because one state can add a copy and remove it again. */
-  private void applyShardChange(ShardId shardId, ShardRouting routing, long stateVersion) {
+  private void applyShardChange(ShardId shardId, ShardRouting routing, ClusterState state) {
     boolean tracked = copies.containsKey(shardId);
     addIfAssigned(shardId, routing);
     LocalCopy copy = copies.get(shardId);
-    if (copy == null) {
-      return;
-    }
-    if (tracked) {
-      copy.removedCopies.applyChange(routing, stateVersion);
-    } else {
-      copy.removedCopies.applySnapshot(routing, stateVersion);
+    if (copy != null) {
+      copy.removedCopies.applyRouting(routing, state, tracked);
     }
   }
 

@@ -43,6 +43,9 @@ public record AdminContext(
 
   private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
+  /** Covers a renewal of the state lease after a short pause, also with a timeout of 0. */
+  private static final long MIN_LEASE_WAIT_NANOS = Nanos.ofSeconds(1);
+
   private static final long MASTER_POLL_NANOS = Nanos.ofMillis(25);
 
   /** A longer wait checks at this interval whether its client is still connected. */
@@ -126,7 +129,7 @@ public record AdminContext(
     return clusterStats.get().masterAddress() != null;
   }
 
-  /** Returns whether this node has joined and knows that its state is current. */
+  /** Returns whether this node has joined, and has held the state lease in the last few seconds. */
   public boolean hasStateLease() {
     return clusterStats.get().leaseValid();
   }
@@ -137,7 +140,7 @@ public record AdminContext(
    */
   public void awaitMaster(RestRequest request, long timeoutNanos, Callback<ClusterState> callback) {
     if (hasMaster() && hasStateLease()) {
-      callback.onSuccess(clusterView.getState());
+      clusterView.awaitLease(Math.max(timeoutNanos, MIN_LEASE_WAIT_NANOS), callback);
     } else if (request.isCancelled()) {
       callback.onFailure(RestRequest.createCancellation());
     } else if (timeoutNanos <= 0) {

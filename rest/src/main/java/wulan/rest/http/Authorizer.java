@@ -47,7 +47,10 @@ public interface Authorizer extends RequestAuthorization {
     return Access.ADMIN;
   }
 
-  /** Calls back once {@link #isCurrent} holds, or fails with a 503. Data loop only. */
+  /**
+   * Calls back once a state lease covers the time of this call, or fails with a 503. Data loop
+   * only.
+   */
   default void awaitCurrent(long timeoutNanos, Callback<Unit> callback) {
     callback.onSuccess(Unit.INSTANCE);
   }

@@ -134,9 +134,18 @@ final class HttpExchange {
                     });
           }
         };
+    Consumer<WulanException> fail =
+        cause -> respond.accept(RestResponse.ofFailure(cause.getFailure()));
     Callback<RestResponse> callback =
         Callback.createCallback(
-            respond, cause -> respond.accept(RestResponse.ofFailure(cause.getFailure())));
+            respond,
+            cause -> {
+              if (cause instanceof UnconfirmedRefusalException unconfirmed) {
+                unconfirmed.confirmRefusal(server.dataLoop(), fail);
+              } else {
+                fail.accept(cause);
+              }
+            });
     runGuarded(callback, () -> startAction(MAX_INLINE_BYTES, callback));
   }
 

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import wulan.rest.http.Access;
 import wulan.rest.http.Authorizer;
+import wulan.rest.http.UnconfirmedRefusalException;
 import wulan.runtime.Callback;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
@@ -34,10 +35,13 @@ final class CredentialAuthorizer implements Authorizer {
     this.secret = secret;
     this.clusterView = clusterView;
     boolean current = isCurrent();
+    ClusterState state = clusterView.getState();
     try {
-      checker = authenticateClient(clusterView.getState());
+      checker = authenticateClient(state);
     } catch (WulanException refusal) {
-      throw current ? refusal : createUnconfirmed();
+      throw current
+          ? refusal
+          : new UnconfirmedRefusalException(refusal, state.version(), clusterView);
     }
   }
 
@@ -99,7 +103,9 @@ final class CredentialAuthorizer implements Authorizer {
       }
       check.run();
     } catch (WulanException refusal) {
-      throw current ? refusal : createUnconfirmed();
+      throw current
+          ? refusal
+          : new UnconfirmedRefusalException(refusal, state.version(), clusterView);
     }
   }
 
@@ -109,12 +115,5 @@ final class CredentialAuthorizer implements Authorizer {
       throw CredentialGuard.createUnauthenticated(CredentialGuard.WRONG_SECRET);
     }
     return new GrantChecker(name, credential, state);
-  }
-
-  private static WulanException createUnconfirmed() {
-    return new WulanException(
-        503,
-        "cluster_block_exception",
-        "this node cannot check the credential, because it has not joined a cluster or has no state lease");
   }
 }

@@ -23,6 +23,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.rest.cluster.ReadinessHandler;
 import wulan.rest.security.CredentialGuard;
 import wulan.rest.security.Secrets;
@@ -37,6 +39,7 @@ import wulan.state.ClusterView;
 import wulan.state.Credential;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.StateDelta;
 import wulan.state.index.Alias;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
@@ -55,6 +58,7 @@ class CredentialTimingTest {
   private final long defaultResponseMemory = Limit.RESPONSE_MEMORY.getValue();
   private final List<ChannelPromise> unfinishedWrites = new ArrayList<>();
   private boolean leased = true;
+  private boolean recentlyLeased;
   private HttpServer server;
 
   private final class ScriptedView implements ClusterView {
@@ -66,6 +70,11 @@ class CredentialTimingTest {
     @Override
     public boolean hasLease() {
       return leased;
+    }
+
+    @Override
+    public boolean hasRecentLease() {
+      return leased || recentlyLeased;
     }
 
     @Override
@@ -181,6 +190,23 @@ class CredentialTimingTest {
 
     assertThat(readStatuses(oldClient)).containsExactly(401);
     assertThat(startedActions).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 401", "true, 503"})
+  void refusalAfterAShortPauseWaitsForTheLease(boolean missesAState, int expectedStatus) {
+    leased = false;
+    recentlyLeased = true;
+    EmbeddedChannel client = openChannel(formatHeaders("PUT /listings/_doc", "successor", 0));
+    assertThat(readStatuses(client)).isEmpty();
+
+    ClusterState state = builder.getState();
+    StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), List.of());
+    leaseWaiters
+        .getFirst()
+        .onSuccess(missesAState ? state.applyDelta(delta, delta.toBytes()) : state);
+
+    assertThat(readStatuses(client)).containsExactly(expectedStatus);
   }
 
   @Test

@@ -36,6 +36,7 @@ public final class GuaranteeChecker implements ClusterObserver {
   private final DamageTracker damage;
   private final DiskChecker disks;
   private final StaleReadTracker staleReads;
+  private final LeaseChecker leases = new LeaseChecker();
   private final Map<ShardId, ShardHistory> histories = new TreeMap<>();
   private final Map<String, Operation> operationsByToken = new HashMap<>();
 
@@ -61,6 +62,10 @@ public final class GuaranteeChecker implements ClusterObserver {
     return staleReads;
   }
 
+  public LeaseChecker getLeases() {
+    return leases;
+  }
+
   public DamageTracker getDamage() {
     return damage;
   }
@@ -70,6 +75,9 @@ public final class GuaranteeChecker implements ClusterObserver {
       ClusterState previous, ClusterState current, @Nullable List<StateChange> changes) {
     if (states.checkState(previous, current, changes)) {
       damage.examineState(current);
+      if (changes != null) {
+        leases.recordChanges(previous, current);
+      }
       for (StateChange change : Objects.requireNonNullElse(changes, List.<StateChange>of())) {
         if (change instanceof StateChange.PutShard put) {
           checkDurability(put.shardId(), -1);
@@ -101,6 +109,7 @@ public final class GuaranteeChecker implements ClusterObserver {
   public void onProcessStarted(NodeProcess process) {
     durability.addProcess(process);
     staleReads.addProcess(process);
+    leases.addProcess(process);
     disks.checkRestart(process);
   }
 

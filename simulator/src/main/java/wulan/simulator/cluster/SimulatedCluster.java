@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.network.NodeAddress;
 import wulan.simulation.Simulation;
 
@@ -16,6 +17,7 @@ public final class SimulatedCluster {
   private final ClusterObserver observer;
   private final MemoryBlobStore repository;
   private final List<SimulatedNode> nodes = new ArrayList<>();
+  private int initialFormatVersion = FormatVersions.getLatest();
 
   public SimulatedCluster(Simulation simulation, ClusterShape shape, ClusterObserver observer) {
     this.simulation = simulation;
@@ -84,6 +86,15 @@ public final class SimulatedCluster {
   /** Returns a random element of {@code candidates}, which is not empty. */
   public <T> T drawElement(List<T> candidates) {
     return candidates.get(simulation.getRandom().nextInt(candidates.size()));
+  }
+
+  /** Lets the cluster form in {@code version}, as one whose upgrade is not finalized. */
+  public void setInitialFormatVersion(int version) {
+    initialFormatVersion = version;
+  }
+
+  int getInitialFormatVersion() {
+    return initialFormatVersion;
   }
 
   ClusterObserver getObserver() {

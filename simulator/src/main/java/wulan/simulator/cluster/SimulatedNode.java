@@ -11,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.api.aggregation.KeyFormatter;
 import wulan.api.query.Query;
+import wulan.master.service.MasterService;
 import wulan.node.NodeServices;
 import wulan.replication.testing.TermFilterCompiler;
 import wulan.runtime.NodeIdentity;
@@ -158,6 +159,10 @@ public final class SimulatedNode {
                         shape.replication(),
                         Long.MAX_VALUE)
                     : null));
+    MasterService master = services.getMasterService();
+    if (master != null) {
+      master.setInitialFormatVersion(cluster.getInitialFormatVersion());
+    }
     services.getClusterService().getClusterView().addListener(observer::onStateApplied);
     return new NodeProcess(this, services, engine, searcher);
   }

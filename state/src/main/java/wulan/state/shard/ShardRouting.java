@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeId;
 import wulan.runtime.codec.Since;
 import wulan.state.ClusterState;
+import wulan.state.lease.RemovalFence;
 import wulan.state.node.RetainedFiles;
 
 /**
@@ -20,6 +21,8 @@ import wulan.state.node.RetainedFiles;
  *     proof that it had every acknowledged write. Each starts a new history
  * @param retainedFiles at most one entry for each node
  * @param emptyTermStart the latest start of a term that no log may show, or null
+ * @param fences the removals from the in-sync set that may be unacknowledged, at most one for each
+ *     node
  */
 public record ShardRouting(
     long primaryTerm,
@@ -29,7 +32,8 @@ public record ShardRouting(
     List<ShardCopy> copies,
     @Since(2) List<Long> historyStartTerms,
     @Since(2) List<RetainedFiles> retainedFiles,
-    @Since(3) @Nullable TermStart emptyTermStart) {
+    @Since(3) @Nullable TermStart emptyTermStart,
+    @Since(4) List<RemovalFence> fences) {
   public static final ShardRouting UNASSIGNED = new ShardRouting(0, 0, 0, List.of());
 
   private static final int MAX_HISTORY_COUNT = 8;
@@ -42,12 +46,13 @@ public record ShardRouting(
     copies = List.copyOf(copies);
     historyStartTerms = List.copyOf(historyStartTerms);
     retainedFiles = List.copyOf(retainedFiles);
+    fences = List.copyOf(fences);
   }
 
   /** Describes a shard that still has its original history. */
   public ShardRouting(
       long primaryTerm, long epoch, long primaryAllocationId, List<ShardCopy> copies) {
-    this(primaryTerm, epoch, primaryAllocationId, 0, copies, List.of(), List.of(), null);
+    this(primaryTerm, epoch, primaryAllocationId, 0, copies, List.of(), List.of(), null, List.of());
   }
 
   /** Returns the primary if it is active, and null otherwise. */
@@ -82,6 +87,20 @@ public record ShardRouting(
 
   public List<ShardCopy> listActiveCopies(ClusterState state) {
     return copies.stream().filter(copy -> copy.isActive(state)).toList();
+  }
+
+  public boolean hasInSyncCopy(NodeId nodeId) {
+    ShardCopy copy = findCopy(nodeId);
+    return copy != null && copy.isInSync();
+  }
+
+  /** Returns the nodes whose copy is in sync here, but not in {@code next}. */
+  public List<NodeId> listRemovedNodes(ShardRouting next) {
+    return copies.stream()
+        .filter(ShardCopy::isInSync)
+        .map(ShardCopy::nodeId)
+        .filter(nodeId -> !next.hasInSyncCopy(nodeId))
+        .toList();
   }
 
   /** Returns the first term of the current history, or 0 if it is the original one. */
@@ -127,7 +146,21 @@ public record ShardRouting(
         newCopies,
         historyStartTerms,
         retainedFiles,
-        emptyTermStart);
+        emptyTermStart,
+        fences);
+  }
+
+  public ShardRouting withFences(List<RemovalFence> newFences) {
+    return new ShardRouting(
+        primaryTerm,
+        epoch,
+        primaryAllocationId,
+        historyId,
+        copies,
+        historyStartTerms,
+        retainedFiles,
+        emptyTermStart,
+        newFences);
   }
 
   /** Returns this routing in its next epoch, with that term and primary. */
@@ -140,7 +173,8 @@ public record ShardRouting(
         copies,
         historyStartTerms,
         retainedFiles,
-        emptyTermStart);
+        emptyTermStart,
+        fences);
   }
 
   /** Returns this routing with a history that starts in the current term. */
@@ -158,7 +192,8 @@ public record ShardRouting(
         copies,
         startTerms,
         retainedFiles,
-        emptyTermStart);
+        emptyTermStart,
+        fences);
   }
 
   /** Replaces the entry of {@code nodeId}, or removes it if {@code files} is null. */
@@ -176,7 +211,8 @@ public record ShardRouting(
         copies,
         historyStartTerms,
         entries,
-        emptyTermStart);
+        emptyTermStart,
+        fences);
   }
 
   /** Keeps an earlier start at the same sequence number, which fewer new histories can precede. */
@@ -192,6 +228,7 @@ public record ShardRouting(
         copies,
         historyStartTerms,
         retainedFiles,
-        start);
+        start,
+        fences);
   }
 }

@@ -1,0 +1,124 @@
+package wulan.coordinator.cluster;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import wulan.lease.LeaseHolder;
+import wulan.lease.LeaseReply;
+import wulan.lease.LeaseRequest;
+import wulan.lease.LeaseTimeouts;
+import wulan.runtime.Cancellable;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.NodeRuntime;
+import wulan.runtime.network.Lane;
+import wulan.runtime.network.NodeAddress;
+
+/**
+ * Connects this node's {@link LeaseHolder} and grantor to the network and the clock. Control loop
+ * only, so that a busy data loop delays neither this node's lease nor that of another node.
+ */
+final class LeaseService {
+  private final Lane lane;
+  private final StateApplier applier;
+  private final LeasedClusterView view;
+  private final LeaseHolder holder;
+  private volatile Consumer<NodeIdentity> requestListener = _ -> {};
+
+  /** The latest round, or null while this process can obtain no lease. */
+  private LeaseHolder.@Nullable Round round;
+
+  private @Nullable Cancellable fallbackTimer;
+  private boolean fetchScheduled;
+
+  LeaseService(NodeRuntime runtime, StateApplier applier, LeasedClusterView view) {
+    this.lane = runtime.getLane(Lane.Kind.CONTROL);
+    this.applier = applier;
+    this.view = view;
+    this.holder = new LeaseHolder(runtime.getIdentity());
+    lane.network().registerHandler(LeaseRequest.class, this::handleRequest);
+    lane.network().registerHandler(LeaseReply.class, this::handleReply);
+  }
+
+  /** {@code listener} receives the sender of each request of this cluster. Thread-safe. */
+  void setRequestListener(Consumer<NodeIdentity> listener) {
+    requestListener = listener;
+  }
+
+  /** Starts a round. Call it every {@link LeaseTimeouts#RENEWAL_INTERVAL_NANOS}. */
+  void startRound() {
+    cancelFallback();
+    LeaseHolder.Round started =
+        view.isSurrendered()
+            ? null
+            : holder.startRound(view.getVisibleState(), lane.scheduler().getNanos());
+    round = started;
+    if (started == null) {
+      return;
+    }
+    if (!started.fallbackAddresses().isEmpty()) {
+      fallbackTimer =
+          lane.scheduler()
+              .scheduleTask(
+                  LeaseTimeouts.FALLBACK_DELAY_NANOS,
+                  () -> sendRequest(started.request(), started.fallbackAddresses()));
+    }
+    sendRequest(started.request(), started.addresses());
+  }
+
+  /** Handles a new visible state, which can complete replies or make this process online. */
+  void handleStateApplied() {
+    if (round == null) {
+      startRound();
+    }
+    holder.applyState(view.getVisibleState());
+    view.extendLease(holder.getExpiryNanos());
+  }
+
+  private void sendRequest(LeaseRequest request, List<NodeAddress> addresses) {
+    for (NodeAddress address : addresses) {
+      if (lane.network().isWritable(address)) {
+        lane.network().sendMessage(address, request);
+      }
+    }
+  }
+
+  private void handleRequest(NodeIdentity sender, LeaseRequest request) {
+    // After a clean shutdown, the master counts this process as one that grants no lease.
+    LeaseReply reply =
+        view.isSurrendered() ? null : applier.getGrantor().handleRequest(sender, request);
+    if (reply != null) {
+      requestListener.accept(sender);
+      if (lane.network().isWritable(sender.address())) {
+        lane.network().sendMessage(sender.address(), reply);
+      }
+    }
+  }
+
+  private void handleReply(NodeIdentity sender, LeaseReply reply) {
+    holder.handleReply(sender, reply, view.getVisibleState());
+    view.extendLease(holder.getExpiryNanos());
+    if (fallbackTimer != null && round != null && !holder.needsFallback(round)) {
+      cancelFallback();
+    }
+    // The delay lets the master's publication, which is usually in flight, arrive first.
+    if (reply.requiredVersion() > applier.getState().version() && !fetchScheduled) {
+      fetchScheduled = true;
+      lane.scheduler().scheduleTask(LeaseTimeouts.FALLBACK_DELAY_NANOS, this::fetchDeltas);
+    }
+  }
+
+  private void fetchDeltas() {
+    fetchScheduled = false;
+    NodeAddress source = holder.findDeltaSource(applier.getState().version());
+    if (source != null) {
+      applier.fetchDeltas(source);
+    }
+  }
+
+  private void cancelFallback() {
+    if (fallbackTimer != null) {
+      fallbackTimer.cancelTask();
+      fallbackTimer = null;
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package wulan.coordinator.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import wulan.consensus.MoveConsent;
+import wulan.consensus.UnsafeRecovery;
+import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.lease.LeaseTimeouts;
+import wulan.master.protocol.Publication;
+import wulan.master.service.RollbackConsent;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
+import wulan.runtime.disk.Disk;
+import wulan.runtime.network.NodeAddress;
+import wulan.simulation.SimulatedDisk;
+import wulan.state.ClusterState;
+import wulan.state.MasterClient;
+import wulan.state.lease.Grantor;
+import wulan.state.lease.GrantorGroup;
+
+/** Changes of the voters. The cluster checks after every event that no stale lease is held. */
+class LeaseVoterChangeTest {
+  /** Rule 1. Three of the five new voters apply the change, and only one of the three old ones. */
+  @Test
+  void replacedVotersAreAwaited() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 3, 3);
+    List<Node> addedMasters = List.of(cluster.addMaster("master-3"), cluster.addMaster("master-4"));
+    List<Node> allMasters = Stream.concat(cluster.masters.stream(), addedMasters.stream()).toList();
+    allMasters.forEach(node -> node.listedMasters = listAddresses(allMasters));
+    restartOneByOne(cluster, cluster.masters);
+    Node outdated = cluster.dataNodes.getLast();
+    List<NodeAddress> outdatedAddresses =
+        listAddresses(
+            Stream.concat(cluster.listFollowers().stream(), Stream.of(outdated)).toList());
+    Cancellable filter =
+        cluster.network.addFilter(
+            (_, destination, message) ->
+                !(message instanceof Publication && outdatedAddresses.contains(destination)));
+    Node client = cluster.dataNodes.getFirst();
+    addedMasters.forEach(Node::startNode);
+    cluster.runUntil(
+        () -> listVoters(client).size() == 5 && addedMasters.stream().allMatch(client::seesOnline));
+
+    List<ClusterState> results =
+        client.addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
+    cluster.runSeconds(5);
+
+    assertThat(outdated.hasLease()).isTrue();
+    assertThat(results).isEmpty();
+    filter.cancelTask();
+    cluster.runUntil(() -> !results.isEmpty());
+  }
+
+  @Test
+  void removedVotersDelayNoAcknowledgement() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(2, 5, 3);
+    List<Node> remaining = cluster.masters.subList(0, 3);
+    remaining.forEach(node -> node.listedMasters = listAddresses(remaining));
+    cluster.masters.subList(3, 5).forEach(node -> node.machine.killProcess());
+    for (Node master : remaining) {
+      master.restartNode();
+      cluster.runSeconds(10);
+    }
+    cluster.runUntil(() -> listVoters(cluster.dataNodes.getFirst()).size() == 3);
+    cluster.runSeconds(1);
+    remaining.stream()
+        .filter(node -> !node.isLeader())
+        .findFirst()
+        .orElseThrow()
+        .machine
+        .killProcess();
+
+    assertAcknowledgesAfterAFailure(cluster);
+  }
+
+  @Test
+  void wipedVotersAreReplacedOneByOne() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(3, 3, 3);
+    for (Node master : cluster.masters) {
+      master.restartWithDisk(new SimulatedDisk());
+      cluster.awaitConvergence();
+      cluster.runSeconds(2);
+    }
+
+    assertThat(listVoters(cluster.dataNodes.getFirst()))
+        .map(Grantor::id)
+        .containsExactlyInAnyOrderElementsOf(cluster.masters.stream().map(Node::getId).toList());
+    assertAcknowledgesAfterAFailure(cluster);
+  }
+
+  /** The stopped voters are more than half of their group, and never report again. */
+  @Test
+  void forcedMasterDoesNotAwaitTheOtherVoters() throws IOException {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(4, 3, 3);
+    Node forced = cluster.awaitLeader();
+    cluster.nodes.forEach(node -> node.machine.killProcess());
+    Disk disk = forced.machine.getDisk().getRoot();
+    new RollbackConsent(1).writeConsent(disk);
+    UnsafeRecovery.forceSoleVoter(disk, forced.getId());
+    forced.listedMasters = List.of(forced.getAddress());
+    forced.startNode();
+    cluster.dataNodes.forEach(Node::startNode);
+    cluster.awaitConvergence();
+    cluster.runSeconds(3);
+
+    assertAcknowledgesAfterAFailure(cluster);
+  }
+
+  /** The only member of the replaced group never reports from its old address. */
+  @Test
+  void soleMasterThatHasMovedKeepsItsMembership() throws IOException {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(5, 1, 3);
+    Node original = cluster.masters.getFirst();
+    cluster.simulation.<ClusterState>awaitResult(
+        done -> original.service.recordCleanShutdown(0, Nanos.ofSeconds(2), done),
+        Nanos.ofSeconds(3));
+    cluster.runSeconds(1);
+    original.machine.killProcess();
+    Node moved = cluster.createCopy(original);
+    MoveConsent.confirmMove(moved.machine.getDisk().getRoot(), original.getId());
+    moved.listedMasters = List.of(moved.getAddress());
+    // No version is acknowledged while the original is still registered as stopped.
+    Cancellable filter =
+        cluster.network.addFilter((_, _, message) -> !(message instanceof Publication));
+    moved.startNode();
+    cluster.runUntil(() -> moved.seesOnline(moved));
+    cluster.dataNodes.getLast().machine.setPaused(true);
+    filter.cancelTask();
+
+    cluster.dataNodes.getFirst().addIndex("listings");
+  }
+
+  /** Only the timer can acknowledge the change, because a data node never applies it. */
+  private static void assertAcknowledgesAfterAFailure(ControlPlaneCluster cluster) {
+    cluster.dataNodes.getLast().machine.setPaused(true);
+    List<ClusterState> results =
+        cluster
+            .dataNodes
+            .getFirst()
+            .addIndexAsync("listings", MasterClient.Completion.ACKNOWLEDGED);
+    assertThat(cluster.runUntil(() -> !results.isEmpty()))
+        .isBetween(Nanos.toMillis(LeaseTimeouts.REVOCATION_NANOS), 250L);
+  }
+
+  private static void restartOneByOne(ControlPlaneCluster cluster, List<Node> masters) {
+    for (Node master : masters) {
+      master.restartNode();
+      cluster.awaitConvergence();
+      cluster.runSeconds(1);
+    }
+  }
+
+  private static List<Grantor> listVoters(Node node) {
+    return node.getState().grantors().listCurrentMembers(GrantorGroup.Kind.VOTERS);
+  }
+
+  private static List<NodeAddress> listAddresses(List<Node> nodes) {
+    return nodes.stream().map(Node::getAddress).toList();
+  }
+}

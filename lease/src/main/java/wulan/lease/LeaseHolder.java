@@ -1,0 +1,201 @@
+package wulan.lease;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Invariants;
+import wulan.runtime.NodeIdentity;
+import wulan.runtime.network.NodeAddress;
+import wulan.state.ClusterState;
+import wulan.state.lease.Grantor;
+import wulan.state.lease.GrantorGroup;
+import wulan.state.lease.GrantorTable;
+import wulan.state.node.NodeInfo;
+
+/**
+ * Renews the state lease of one process. Not thread-safe.
+ *
+ * <p>Each {@code state} argument is the latest state from which the process serves. It must be no
+ * older than any version that the process has reported as applied.
+ */
+public final class LeaseHolder {
+  /** Beyond this, a reply replaces the latest pending one, so the oldest ones still complete. */
+  private static final int MAX_PENDING_REPLY_COUNT = 8;
+
+  /**
+   * The requests of one round.
+   *
+   * @param addresses the grantors to ask at once
+   * @param fallbackAddresses the grantors to ask if {@link #needsFallback} holds after {@link
+   *     LeaseTimeouts#FALLBACK_DELAY_NANOS}
+   */
+  public record Round(
+      LeaseRequest request, List<NodeAddress> addresses, List<NodeAddress> fallbackAddresses) {}
+
+  /** The replies of one grantor. The times are those of their rounds, or 0. */
+  private static final class GrantorProgress {
+    /** The replies whose required version is not yet applied, oldest first. */
+    final Deque<LeaseReply> pendingReplies = new ArrayDeque<>();
+
+    long answeredNanos;
+    long confirmedNanos;
+  }
+
+  private final NodeIdentity identity;
+  private final Map<Grantor, GrantorProgress> grantors = new LinkedHashMap<>();
+  private GrantorTable table = GrantorTable.EMPTY;
+  private long appliedVersion;
+  private long roundNanos;
+  private long nextKeepaliveNanos;
+  private long expiryNanos;
+
+  public LeaseHolder(NodeIdentity identity) {
+    this.identity = identity;
+  }
+
+  /**
+   * Returns the end of the latest confirmed lease, or 0. A request that arrived before it can be
+   * served while this process is online, however late that is (rule 5).
+   */
+  public long getExpiryNanos() {
+    return expiryNanos;
+  }
+
+  /** Returns the requests of a new round, or null if {@code state} gives this process no lease. */
+  public @Nullable Round startRound(ClusterState state, long nowNanos) {
+    applyState(state);
+    NodeInfo localNode = state.findProcess(identity);
+    if (localNode == null || !localNode.online() || table.isLegacy()) {
+      return null;
+    }
+    boolean asksAll = !hasVoterQuorum(roundNanos) || nowNanos >= nextKeepaliveNanos;
+    if (asksAll) {
+      nextKeepaliveNanos = nowNanos + LeaseTimeouts.WITNESS_KEEPALIVE_NANOS;
+    }
+    roundNanos = nowNanos;
+    List<Grantor> voters = table.listCurrentMembers(GrantorGroup.Kind.VOTERS);
+    List<NodeAddress> addresses = new ArrayList<>();
+    List<NodeAddress> fallbackAddresses = new ArrayList<>();
+    for (Grantor grantor : grantors.keySet()) {
+      NodeInfo node = grantor.findNode(state);
+      boolean onlineVoter = node != null && node.online() && voters.contains(grantor);
+      (asksAll || onlineVoter ? addresses : fallbackAddresses).add(grantor.address());
+    }
+    return new Round(
+        new LeaseRequest(state.clusterUuid(), nowNanos, state.lineage().position()),
+        addresses,
+        fallbackAddresses);
+  }
+
+  /** Returns whether no majority of the voters has answered {@code round} or a later one. */
+  public boolean needsFallback(Round round) {
+    return !hasVoterQuorum(round.request().sentNanos());
+  }
+
+  public void handleReply(NodeIdentity sender, LeaseReply reply, ClusterState state) {
+    updateGroups(state);
+    // Rule 7: the key has the sender's address. Rule 4: another process has another clock.
+    GrantorProgress progress = grantors.get(Grantor.createGrantor(sender));
+    if (progress != null
+        && reply.receiverBootId() == identity.bootId()
+        && reply.sentNanos() > progress.answeredNanos
+        && !state.hasDivergedFrom(reply.position())) {
+      Invariants.checkInvariant(
+          reply.sentNanos() <= roundNanos,
+          "%s answers a round of %s, but the latest started at %s",
+          sender,
+          reply.sentNanos(),
+          roundNanos);
+      progress.answeredNanos = reply.sentNanos();
+      if (progress.pendingReplies.size() == MAX_PENDING_REPLY_COUNT) {
+        progress.pendingReplies.removeLast();
+      }
+      progress.pendingReplies.addLast(reply);
+    }
+    applyState(state);
+  }
+
+  /** Counts the replies whose required version {@code state} has, and extends the lease. */
+  public void applyState(ClusterState state) {
+    updateGroups(state);
+    for (GrantorProgress progress : grantors.values()) {
+      Deque<LeaseReply> replies = progress.pendingReplies;
+      while (!replies.isEmpty() && replies.element().requiredVersion() <= appliedVersion) {
+        LeaseReply reply = replies.remove();
+        if (!state.hasDivergedFrom(reply.position())) {
+          progress.confirmedNanos = reply.sentNanos();
+        }
+      }
+    }
+    for (GrantorGroup group : table.groups()) {
+      long sentNanos =
+          group.isCurrent()
+              ? computeMajorityNanos(group.members(), progress -> progress.confirmedNanos)
+              : 0;
+      if (sentNanos > 0) {
+        expiryNanos = Math.max(expiryNanos, sentNanos + LeaseTimeouts.LEASE_NANOS);
+      }
+    }
+  }
+
+  /**
+   * Returns the address of the grantor that has most recently required a version after {@code
+   * receivedVersion}, or null. That grantor can supply the deltas.
+   */
+  public @Nullable NodeAddress findDeltaSource(long receivedVersion) {
+    NodeAddress source = null;
+    long latestNanos = 0;
+    for (Map.Entry<Grantor, GrantorProgress> entry : grantors.entrySet()) {
+      LeaseReply reply = entry.getValue().pendingReplies.peekLast();
+      if (reply != null
+          && reply.requiredVersion() > receivedVersion
+          && reply.sentNanos() > latestNanos) {
+        source = entry.getKey().address();
+        latestNanos = reply.sentNanos();
+      }
+    }
+    return source;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Versions share their unchanged parts.
+  private void updateGroups(ClusterState state) {
+    Invariants.checkInvariant(
+        state.version() >= appliedVersion,
+        "version %s follows version %s",
+        state.version(),
+        appliedVersion);
+    appliedVersion = state.version();
+    if (state.grantors() == table) {
+      return;
+    }
+    table = state.grantors();
+    Set<Grantor> members = new LinkedHashSet<>();
+    for (GrantorGroup.Kind kind : GrantorGroup.Kind.values()) {
+      members.addAll(table.listCurrentMembers(kind));
+    }
+    grantors.keySet().retainAll(members);
+    members.forEach(member -> grantors.computeIfAbsent(member, _ -> new GrantorProgress()));
+  }
+
+  private boolean hasVoterQuorum(long sentNanos) {
+    List<Grantor> voters = table.listCurrentMembers(GrantorGroup.Kind.VOTERS);
+    return computeMajorityNanos(voters, progress -> progress.answeredNanos) >= sentNanos;
+  }
+
+  /** Returns the latest time that more than half of {@code members} have reached (rule 4). */
+  private long computeMajorityNanos(
+      List<Grantor> members, ToLongFunction<GrantorProgress> getNanos) {
+    long[] times = new long[members.size()];
+    Arrays.setAll(times, index -> getNanos.applyAsLong(grantors.get(members.get(index))));
+    Arrays.sort(times);
+    return times[(times.length - 1) / 2];
+  }
+}

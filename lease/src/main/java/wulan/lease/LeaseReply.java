@@ -1,0 +1,19 @@
+package wulan.lease;
+
+import wulan.runtime.codec.Since;
+import wulan.runtime.codec.TypeId;
+import wulan.runtime.network.Message;
+import wulan.state.StateLineage;
+
+/**
+ * A grantor's answer to the {@link LeaseRequest} that the process {@code receiverBootId} sent at
+ * {@code sentNanos}.
+ *
+ * @param requiredVersion the state version that the holder must apply before this reply counts
+ * @param position the grantor's applied state
+ */
+@TypeId(4702)
+@Since(4)
+public record LeaseReply(
+    long receiverBootId, long sentNanos, long requiredVersion, StateLineage.Position position)
+    implements Message {}

@@ -1,0 +1,197 @@
+package wulan.lease;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Invariants;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.state.ClusterState;
+import wulan.state.lease.Grantor;
+import wulan.state.lease.GrantorGroup;
+import wulan.state.node.NodeInfo;
+
+/**
+ * Finds the acknowledged version on the elected master: no node serves a later request without the
+ * changes up to that version that are {@linkplain LeaseGrantor required} of it. Not thread-safe.
+ *
+ * <p>A version is acknowledged when every node that may hold a lease has applied it, or {@link
+ * LeaseTimeouts#REVOCATION_NANOS} after at least half of every listed group has (rule 6). A closed
+ * or refused connection proves nothing, because a firewall causes it too.
+ */
+public final class RevocationBarrier {
+  private final ToLongFunction<NodeIdentity> reportedVersions;
+  private final RevocationTimer timer = new RevocationTimer(LeaseTimeouts.REVOCATION_NANOS);
+  private final LegacyRevocation legacy = new LegacyRevocation();
+  private final Set<NodeId> grantorIds = new HashSet<>();
+  private ClusterState state = ClusterState.EMPTY;
+  private Set<NodeId> replacedNodes = Set.of();
+  private long acknowledgedVersion;
+  private long publishedVersion;
+
+  /** A node that keeps the latest version from being applied everywhere, or null. */
+  private @Nullable NodeId slowestNode;
+
+  /** {@code reportedVersions} returns the highest version that a process has reported, or 0. */
+  public RevocationBarrier(ToLongFunction<NodeIdentity> reportedVersions) {
+    this.reportedVersions = reportedVersions;
+  }
+
+  public long getAcknowledgedVersion() {
+    return acknowledgedVersion;
+  }
+
+  /** Returns the highest version that every online node has applied. */
+  public long getPublishedVersion() {
+    return publishedVersion;
+  }
+
+  /** Returns the version up to which the node {@code nodeId} alone is acknowledged. */
+  public long getAcknowledgedVersion(NodeId nodeId) {
+    NodeInfo node = state.getNode(nodeId);
+    return Math.max(
+        acknowledgedVersion,
+        node != null && mayHoldLease(node)
+            ? reportedVersions.applyAsLong(node.identity())
+            : state.version());
+  }
+
+  /** Returns when {@link #handleTimer} can next acknowledge a version, or {@code MAX_VALUE}. */
+  public long getDeadlineNanos() {
+    return timer.getDeadlineNanos();
+  }
+
+  /**
+   * Takes the latest committed state.
+   *
+   * @param newReplacedNodes the offline nodes at whose address another node has since joined
+   * @param knownVersion a version that any master has acknowledged, or 0
+   */
+  public void applyState(
+      ClusterState newState, Set<NodeId> newReplacedNodes, long knownVersion, long nowNanos) {
+    Invariants.checkInvariant(
+        newState.version() >= state.version(),
+        "version %s follows version %s",
+        newState.version(),
+        state.version());
+    state = newState;
+    replacedNodes = newReplacedNodes;
+    acknowledgedVersion = Math.max(acknowledgedVersion, knownVersion);
+    grantorIds.clear();
+    state.grantors().groups().stream()
+        .flatMap(group -> group.members().stream())
+        .forEach(member -> grantorIds.add(member.id()));
+    checkAllNodes();
+    checkGroups(nowNanos);
+  }
+
+  /** Handles a higher reported version of {@code nodeId}. */
+  public void handleReport(NodeId nodeId, long nowNanos) {
+    if (nodeId.equals(slowestNode)) {
+      checkAllNodes();
+    }
+    if (grantorIds.contains(nodeId)) {
+      checkGroups(nowNanos);
+    }
+  }
+
+  /**
+   * Acknowledges the versions whose leases have ended. Call it at the deadline and periodically.
+   */
+  public void handleTimer(long nowNanos) {
+    acknowledgeVersion(timer.removeExpiredVersions(nowNanos));
+    if (isLegacyLeasePossible()) {
+      acknowledgeVersion(
+          legacy.computeVersion(
+              state, acknowledgedVersion, this::getReportedVersion, replacedNodes, nowNanos));
+    }
+    if (Math.min(acknowledgedVersion, publishedVersion) < state.version()) {
+      checkAllNodes();
+      checkGroups(nowNanos);
+    }
+  }
+
+  private long getReportedVersion(NodeInfo node) {
+    return reportedVersions.applyAsLong(node.identity());
+  }
+
+  private boolean isLegacyLeasePossible() {
+    return state.grantors().isLegacy() || state.grantors().legacyEndVersion() > acknowledgedVersion;
+  }
+
+  /** Returns false if {@code node} must join again, in a later version, before it can serve. */
+  private boolean mayHoldLease(NodeInfo node) {
+    return node.online()
+        || (!isStopped(node)
+            && node.statusVersion() > acknowledgedVersion
+            && node.statusVersion() > getReportedVersion(node));
+  }
+
+  /** A stopped process neither holds nor grants a lease, and its successor joins later. */
+  private boolean isStopped(NodeInfo node) {
+    return node.cleanShutdown() != null || replacedNodes.contains(node.getId());
+  }
+
+  private void checkAllNodes() {
+    long lowestVersion = state.version();
+    publishedVersion = state.version();
+    slowestNode = null;
+    for (NodeInfo node : state.nodes().values()) {
+      long reportedVersion = getReportedVersion(node);
+      if (node.online() && reportedVersion < publishedVersion) {
+        publishedVersion = reportedVersion;
+        slowestNode = node.getId();
+      }
+      if (reportedVersion < lowestVersion && mayHoldLease(node)) {
+        lowestVersion = reportedVersion;
+      }
+    }
+    acknowledgeVersion(lowestVersion);
+  }
+
+  /** Starts the timer of the highest version that no later round can miss. */
+  private void checkGroups(long nowNanos) {
+    if (acknowledgedVersion >= state.version() || isLegacyLeasePossible()) {
+      return;
+    }
+    long version = state.version();
+    for (GrantorGroup group : state.grantors().groups()) {
+      // Rule 1: a node that lacks the replacement of a group still asks that group.
+      if (group.isCurrent() || group.replacedVersion() > acknowledgedVersion) {
+        version = Math.min(version, computeGroupVersion(group));
+      }
+    }
+    if (version > acknowledgedVersion) {
+      timer.addVersion(version, nowNanos);
+    }
+  }
+
+  /** Returns the highest version that a node must apply to obtain a lease from {@code group}. */
+  private long computeGroupVersion(GrantorGroup group) {
+    long[] versions =
+        group.members().stream().mapToLong(this::computeGrantorVersion).sorted().toArray();
+    return Math.max(group.createdVersion(), versions[versions.length / 2]);
+  }
+
+  /** Returns a version that {@code grantor} has applied whenever it answers from now on. */
+  private long computeGrantorVersion(Grantor grantor) {
+    if (state.getNode(grantor.id()) == null) {
+      return state.version(); // It has been forgotten, or has yet to join.
+    }
+    NodeInfo node = grantor.findNode(state);
+    if (node == null) {
+      return 0; // Rule 7: the registered process has another address.
+    }
+    return isStopped(node) ? state.version() : getReportedVersion(node);
+  }
+
+  private void acknowledgeVersion(long version) {
+    Invariants.checkInvariant(
+        version <= state.version(),
+        "version %s is acknowledged before its commit; the latest is %s",
+        version,
+        state.version());
+    acknowledgedVersion = Math.max(acknowledgedVersion, version);
+  }
+}

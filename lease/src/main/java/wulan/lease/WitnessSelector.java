@@ -1,0 +1,114 @@
+package wulan.lease;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import wulan.state.ClusterState;
+import wulan.state.lease.Grantor;
+import wulan.state.node.NodeInfo;
+
+/** Chooses the data nodes that grant leases while the voters do not (rule 10). */
+final class WitnessSelector {
+  /**
+   * Acknowledgements stall if more than half of the witnesses fail at once. If a random tenth of
+   * the nodes does, that has a probability of 0.003% with 15 witnesses, and of 0.09% with 9.
+   */
+  static final int MAX_WITNESS_COUNT = 15;
+
+  /** Half of two witnesses survive any one failure, and a single witness does not. */
+  private static final int MIN_WITNESS_COUNT = 2;
+
+  private WitnessSelector() {}
+
+  /**
+   * Returns witnesses in as many zones and hosts as possible, and among those the {@code current}
+   * ones. The order is that of their IDs.
+   *
+   * @param isReplaceable whether an offline witness can leave the group
+   */
+  static List<Grantor> selectWitnesses(
+      ClusterState state, List<Grantor> current, Predicate<NodeInfo> isReplaceable) {
+    Set<Grantor> members = Set.copyOf(current);
+    Predicate<NodeInfo> isMember = node -> members.contains(Grantor.createGrantor(node.identity()));
+    List<NodeInfo> candidates =
+        state.nodes().values().stream()
+            .filter(NodeInfo::dataNode)
+            .filter(
+                node ->
+                    isMember.test(node)
+                        ? node.online() || !isReplaceable.test(node)
+                        : node.online() && !node.shuttingDown())
+            .sorted(
+                Comparator.comparing(NodeInfo::masterEligible)
+                    .thenComparing(isMember.negate()::test))
+            .toList();
+    List<NodeInfo> selected = spreadNodes(candidates);
+    limitLargestDomain(selected);
+    current.stream()
+        .map(member -> member.findNode(state))
+        .filter(Objects::nonNull)
+        .filter(node -> node.dataNode() && !selected.contains(node))
+        .sorted(Comparator.comparingLong(NodeInfo::statusVersion).reversed())
+        .limit(Math.max(0, MIN_WITNESS_COUNT - selected.size()))
+        .toList()
+        .forEach(selected::add);
+    return selected.stream()
+        .sorted(Comparator.comparing(NodeInfo::getId))
+        .map(node -> Grantor.createGrantor(node.identity()))
+        .toList();
+  }
+
+  /**
+   * Repeatedly takes the first of {@code candidates} whose zone and host have the fewest so far.
+   */
+  private static List<NodeInfo> spreadNodes(List<NodeInfo> candidates) {
+    List<NodeInfo> remaining = new ArrayList<>(candidates);
+    List<NodeInfo> selected = new ArrayList<>();
+    Map<String, Integer> zoneCounts = new HashMap<>();
+    Map<String, Integer> hostCounts = new HashMap<>();
+    Comparator<NodeInfo> order =
+        Comparator.<NodeInfo>comparingInt(node -> zoneCounts.getOrDefault(node.zone(), 0))
+            .thenComparingInt(node -> hostCounts.getOrDefault(getHost(node), 0));
+    while (!remaining.isEmpty() && selected.size() < MAX_WITNESS_COUNT) {
+      NodeInfo node = Collections.min(remaining, order);
+      remaining.remove(node);
+      selected.add(node);
+      zoneCounts.merge(node.zone(), 1, Integer::sum);
+      hostCounts.merge(getHost(node), 1, Integer::sum);
+    }
+    return selected;
+  }
+
+  /**
+   * Leaves at most half of {@code selected} in one zone, or on one host if there is one zone, so
+   * that its loss stalls nothing. Does nothing if that would drop more than a third of them.
+   */
+  private static void limitLargestDomain(List<NodeInfo> selected) {
+    Function<NodeInfo, String> getDomain =
+        selected.stream().map(NodeInfo::zone).distinct().count() > 1
+            ? NodeInfo::zone
+            : WitnessSelector::getHost;
+    for (List<NodeInfo> domain :
+        selected.stream().collect(Collectors.groupingBy(getDomain)).values()) {
+      int surplusCount = 2 * domain.size() - selected.size();
+      if (surplusCount > 0) {
+        if (3 * surplusCount <= selected.size()) {
+          selected.removeAll(domain.subList(domain.size() - surplusCount, domain.size()));
+        }
+        return;
+      }
+    }
+  }
+
+  private static String getHost(NodeInfo node) {
+    return node.getAddress().host();
+  }
+}

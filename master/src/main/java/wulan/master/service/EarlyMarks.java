@@ -1,0 +1,103 @@
+package wulan.master.service;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import wulan.runtime.NodeId;
+import wulan.runtime.NodeIdentity;
+import wulan.state.ClusterState;
+import wulan.state.index.IndexState;
+import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
+
+/**
+ * Chooses the silent data nodes that are marked offline before the usual timeout, for one term. A
+ * wrong mark costs a catch-up, so it is limited to a few nodes whose shards all fail over. Control
+ * loop only.
+ */
+final class EarlyMarks {
+  private static final int SILENCE_TICKS = 5;
+  private static final int WINDOW_TICKS = 300;
+  private static final int MIN_MARK_COUNT = 2;
+  private static final int MAX_MARKED_PERCENT = 3;
+
+  private final NodeContacts contacts;
+
+  /** The ticks of the marks in the last {@link #WINDOW_TICKS}. */
+  private final Deque<Long> markTicks = new ArrayDeque<>();
+
+  EarlyMarks(NodeContacts contacts) {
+    this.contacts = contacts;
+  }
+
+  /**
+   * Returns those of the online and unsuspected {@code nodes} that the caller marks at {@code
+   * tick}.
+   */
+  List<NodeInfo> selectNodes(ClusterState state, List<NodeInfo> nodes, long tick) {
+    List<NodeInfo> silentNodes =
+        nodes.stream()
+            .filter(
+                node ->
+                    node.dataNode() && contacts.getSilenceTicks(node.identity()) > SILENCE_TICKS)
+            .toList();
+    if (silentNodes.isEmpty() || state.grantors().isLegacy()) {
+      return List.of();
+    }
+    double clusterLateness =
+        FailureDetector.computeClusterLateness(
+            nodes.stream().mapToDouble(node -> contacts.getLatenessTicks(node.identity())));
+    Set<NodeId> failedIds =
+        silentNodes.stream()
+            .filter(node -> isOverdue(node.identity(), clusterLateness))
+            .map(NodeInfo::getId)
+            .collect(Collectors.toSet());
+    markTicks.removeIf(markTick -> tick - markTick > WINDOW_TICKS);
+    int maxMarkCount = Math.max(MIN_MARK_COUNT, nodes.size() * MAX_MARKED_PERCENT / 100);
+    if (failedIds.isEmpty() || markTicks.size() + failedIds.size() > maxMarkCount) {
+      return List.of();
+    }
+    Set<NodeId> timelyIds =
+        nodes.stream()
+            .filter(node -> contacts.isTimely(node.identity()))
+            .map(NodeInfo::getId)
+            .collect(Collectors.toSet());
+    Map<NodeId, Boolean> replaceable = findReplaceableNodes(state, failedIds, timelyIds);
+    List<NodeInfo> selected =
+        silentNodes.stream().filter(node -> replaceable.getOrDefault(node.getId(), false)).toList();
+    selected.forEach(_ -> markTicks.add(tick));
+    return selected;
+  }
+
+  private boolean isOverdue(NodeIdentity process, double clusterLateness) {
+    double latenessTicks = Math.max(contacts.getLatenessTicks(process), clusterLateness);
+    return contacts.getSilenceTicks(process) > SILENCE_TICKS + (long) (2 * latenessTicks);
+  }
+
+  /**
+   * Returns, for each of {@code failedIds} that has an active copy, whether all of its shards have
+   * another one on {@code timelyIds}.
+   */
+  private static Map<NodeId, Boolean> findReplaceableNodes(
+      ClusterState state, Set<NodeId> failedIds, Set<NodeId> timelyIds) {
+    Map<NodeId, Boolean> replaceable = new HashMap<>();
+    for (IndexState index : state.indices().values()) {
+      for (ShardRouting routing : index.shards()) {
+        for (ShardCopy copy : routing.copies()) {
+          if (failedIds.contains(copy.nodeId()) && copy.isActive(state)) {
+            boolean hasSuccessor =
+                routing.listActiveCopies(state).stream()
+                    .anyMatch(other -> timelyIds.contains(other.nodeId()));
+            replaceable.merge(copy.nodeId(), hasSuccessor, Boolean::logicalAnd);
+          }
+        }
+      }
+    }
+    return replaceable;
+  }
+}

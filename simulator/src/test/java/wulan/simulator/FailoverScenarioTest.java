@@ -1,0 +1,150 @@
+package wulan.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import wulan.runtime.Cancellable;
+import wulan.runtime.Nanos;
+import wulan.simulation.Simulation;
+import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.SimulatedCluster;
+import wulan.simulator.cluster.SimulatedNode;
+import wulan.state.index.IndexMetadata;
+import wulan.state.settings.Settings;
+
+/**
+ * When the master marks silent nodes offline, in virtual time and under steady writes, with 48
+ * shards of two copies on twelve data nodes in three zones.
+ */
+class FailoverScenarioTest {
+  private final CheckedCluster checked =
+      new CheckedCluster(
+          new Simulation(Long.getLong("wulan.seed", 1)), ClusterShape.createShape(12, 3));
+  private final SimulatedCluster cluster = checked.cluster;
+  private final Simulation simulation = checked.simulation;
+  private final List<SimulatedNode> dataNodes = cluster.listDataNodes();
+  private final List<IndexMetadata> indices = new ArrayList<>();
+  private SteadyLoad load;
+
+  @BeforeEach
+  void createIndex() {
+    checked.supervisor.superviseNodes();
+    checked.waitUntilGreen(_ -> true);
+    createIndex("listings", 1);
+  }
+
+  @AfterEach
+  void verifyGuarantees() {
+    load.stopLoad();
+    simulation.getNetwork().healPartitions();
+    cluster.listNodes().forEach(node -> node.getMachine().setPaused(false));
+    checked.verifyGuarantees(() -> indices);
+  }
+
+  @Test
+  void frozenNodeIsMarkedEarly() {
+    startLoad(dataNodes.subList(1, 12));
+    pauseNodes(dataNodes.subList(0, 1), 3000);
+
+    assertThat(load.getEvictionCount()).isOne();
+    assertThat(load.takeMaxWriteMillis()).isLessThan(1000);
+  }
+
+  @Test
+  void pausesOf200MillisEvictNoNode() {
+    startLoad(dataNodes);
+    for (int pauseCount = 0; pauseCount < 100; pauseCount++) {
+      pauseNodes(List.of(cluster.drawElement(cluster.listNodes())), 200);
+    }
+
+    assertThat(load.getEvictionCount()).isZero();
+    assertThat(load.getInSyncRemovalCount()).isZero();
+  }
+
+  @Test
+  void nodeWithALastCopyIsNotMarkedEarly() {
+    createIndex("unreplicated", 0);
+    startLoad(dataNodes.subList(1, 12));
+    pauseNodes(dataNodes.subList(0, 1), 1000);
+
+    assertThat(load.getEvictionCount()).isZero();
+  }
+
+  @Test
+  void atMostTwoNodesAreMarkedEarlyIn30Seconds() {
+    startLoad(dataNodes.subList(5, 12));
+    for (SimulatedNode node : dataNodes.subList(0, 5)) {
+      pauseNodes(List.of(node), 1000);
+      simulation.runFor(Nanos.ofSeconds(4));
+    }
+
+    assertThat(load.getEvictionCount()).isEqualTo(2);
+  }
+
+  @Test
+  void newMasterStartsFromTheSilenceThatItObservedAsAFollower() {
+    String zone = cluster.findLeader().node().getZone();
+    startLoad(dataNodes.stream().filter(node -> !node.getZone().equals(zone)).toList());
+    pauseNodes(
+        cluster.listNodes().stream().filter(node -> node.getZone().equals(zone)).toList(), 5000);
+
+    assertThat(load.getMaxRedShardCount()).isZero();
+    assertThat(load.takeMaxWriteMillis()).isLessThan(2300);
+  }
+
+  /** That follower heard no data node, which says nothing about them. */
+  @Test
+  void masterThatWasCutOffFromTheDataNodesEvictsNoneAfterItsElection() {
+    startLoad(dataNodes);
+    SimulatedNode leader = cluster.findLeader().node();
+    simulation
+        .getNetwork()
+        .partitionNetwork(
+            cluster.listMasters().stream()
+                .filter(node -> node != leader)
+                .map(SimulatedNode::getAddress)
+                .toList(),
+            dataNodes.stream().map(SimulatedNode::getAddress).toList());
+    simulation.runFor(Nanos.ofSeconds(3));
+    simulation.getNetwork().healPartitions();
+    // After a partition, each connection resumes with its next retransmission.
+    Cancellable filter =
+        simulation
+            .getNetwork()
+            .addFilter(
+                (source, destination, _) ->
+                    !(source.equals(dataNodes.getFirst().getAddress())
+                        && cluster.getNode(destination).isMasterEligible()));
+    leader.getProcess().services().getMasterService().transferMastership(() -> {});
+    simulation.runFor(Nanos.ofMillis(400));
+    filter.cancelTask();
+    simulation.runFor(Nanos.ofSeconds(3));
+
+    assertThat(cluster.findLeader().node()).isNotEqualTo(leader);
+    assertThat(load.getEvictionCount()).isZero();
+  }
+
+  private void createIndex(String name, int replicaCount) {
+    checked.admin.createIndex(
+        cluster.listMasters().getFirst().getProcess(),
+        checked.admin.describeIndex(name, 48, replicaCount, Settings.EMPTY),
+        indices::add);
+    checked.waitUntilGreen(_ -> true);
+    simulation.runFor(Nanos.ofSeconds(5));
+  }
+
+  private void startLoad(List<SimulatedNode> clients) {
+    load = new SteadyLoad(checked, indices.getFirst(), clients, 100);
+    simulation.runFor(Nanos.ofSeconds(1));
+  }
+
+  private void pauseNodes(List<SimulatedNode> nodes, long millis) {
+    nodes.forEach(node -> node.getMachine().setPaused(true));
+    simulation.runFor(Nanos.ofMillis(millis));
+    nodes.forEach(node -> node.getMachine().setPaused(false));
+  }
+}
