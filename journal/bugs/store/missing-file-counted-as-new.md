@@ -31,6 +31,11 @@ used to create an empty store in the mount point before refusing it.
 
 That rule needs a WAL record for each store with data. A restore reported its shard before that record was durable, and now waits for it.
 
+A copy whose store is missing reports itself like a corrupt one, because `accept-data-loss` had accepted a failed copy without `--empty`.
+
+The simulator's store now writes its first commit when it is created, as the real one does. With that, seed 2181 of 1,500 found an older bug: if the creation failed on a node whose WAL
+had an earlier corruption, the new shard was reported as damaged and stayed red. A copy that became in sync in this process, has no record and opens for the first time is now known to be unwritten.
+
 ## A failed inspection
 
 `mustPreserveLog` gave up after any failure, so that a store whose reads keep failing could reach the opening, which classifies it as damaged. The inspection now does that
@@ -49,6 +54,6 @@ classification itself, and the log is kept until the primary's history permits i
 ## Tests
 
 `DiscardedWalGroupTest`, `WriteAheadLogTest`, `DataDirectoryFixtureTest.detectsTheMissingStoreOfARestoredIndexAtTheFirstStart`, `MismatchedStoreTest`,
-`NewShardScenarioTest.shardStartsAfterAllItsNodesFailBeforeTheyCreateAStore`, `FileRetentionTest.retainedLogSurvivesAFailedInspectionOfItsMissingStore`,
+`NewShardScenarioTest`, `RestoreResultTest.aRestoredShardWithoutItsStoreIsNotServedAsEmpty`, `FileRetentionTest.retainedLogSurvivesAFailedInspectionOfItsMissingStore`,
 `RepositoryFaultScenarioTest.reportsNoRestoredShardBeforeItsWalRecordIsDurable`, `LuceneStoreProviderTest.describesNoUnreadableStoreAsMissing` and
 `DataDirectoryTest.takesNoNewIdentityIfTheNodeFileIsUnreadable`.

@@ -59,10 +59,14 @@ class RestoreResultTest {
                   .sendRequest("GET", "/_cluster/allocation/explain", null)
                   .body()
                   .toLowerCase(Locale.ROOT)
-                  .contains("\"failed\""));
+                  .contains("\"corrupt\""));
       JsonNode health =
           backups.send(408, "GET", "/_cluster/health?wait_for_active_shards=1&timeout=3s", null);
       assertThat(health.path("status").asText()).isEqualTo("red");
+      String promotion =
+          "{'commands':[{'allocate_stale_primary':{'index':'cars','shard':0,'node':'node-0','accept_data_loss':true}}]}";
+      assertThat(backups.send(400, "POST", "/_cluster/reroute", promotion).toString())
+          .contains("missing files", "--empty");
 
       backups.cluster.stopNode(0);
       Files.move(

@@ -2,17 +2,22 @@ package wulan.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import wulan.api.document.WriteOptions;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.state.ClusterState;
+import wulan.state.admin.MetadataRequest;
 import wulan.state.index.CreateIndexRequest;
+import wulan.state.index.IndexMetadata;
 import wulan.state.settings.Settings;
 
 /** The copies of a new shard are assigned to processes that die before they create a store. */
@@ -65,6 +70,35 @@ class NewShardScenarioTest {
 
     ClusterState state = checked.checker.getLatestState();
     assertThat(state.getShard(shardId).listActiveCopies(state)).hasSize(2);
+  }
+
+  /** The corruption precedes the shard, so it cannot hide a write of it. */
+  @Test
+  void shardStartsAfterItsStoreCreationHasFailedOnANodeWithACorruptWal() throws IOException {
+    startCluster(1);
+    SimulatedNode node = checked.cluster.listDataNodes().getFirst();
+    CreateIndexRequest deleted = checked.admin.describeIndex("deleted", 1, 0, Settings.EMPTY);
+    NodeProcess client = checked.cluster.listMasters().getFirst().getProcess();
+    checked.admin.createIndex(client, deleted, _ -> {});
+    checked.simulation.runFor(Nanos.ofSeconds(5));
+    IndexMetadata index = checked.checker.getLatestState().getIndex("deleted").metadata();
+    checked.documents.indexDocuments(client, index, List.of("a"), WriteOptions.DEFAULT);
+    checked.waitUntilAnswered();
+    checked.admin.submitRequest(
+        client, new MetadataRequest.DeleteIndices(List.of(deleted.uuid())), _ -> {});
+    checked.simulation.runFor(Nanos.ofSeconds(5));
+    SimulatedDisk disk = node.getMachine().getDisk();
+    node.getMachine().killProcess();
+    SimulatedDisk.corruptByte(
+        disk.getRoot().openDirectory("wal").openFile("segment-0000000001"), 0);
+    checked.simulation.runFor(Nanos.ofSeconds(20));
+
+    node.getProcess().engine().failOperationAfter(0);
+    CreateIndexRequest request = createIndex();
+    checked.simulation.runFor(Nanos.ofSeconds(20));
+
+    ClusterState state = checked.checker.getLatestState();
+    assertThat(state.getShard(new ShardId(request.uuid(), 0)).findActivePrimary(state)).isNotNull();
   }
 
   private void startCluster(int dataNodeCount) {

@@ -56,7 +56,12 @@ public final class NodeLog {
    * never written.
    */
   public boolean isUnwrittenSince(ShardId shardId, long bootId) {
-    return !replayedShards.contains(shardId) && intactBootIds.contains(bootId);
+    return !hasReplayedRecords(shardId) && intactBootIds.contains(bootId);
+  }
+
+  /** Returns whether an earlier process has left a record of {@code shardId}. */
+  public boolean hasReplayedRecords(ShardId shardId) {
+    return replayedShards.contains(shardId);
   }
 
   public WriteAheadLog getWal() {

@@ -341,7 +341,8 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
       return target instanceof FileCopyTarget
           ? CopyStats.Phase.COPYING_FILES
           : CopyStats.Phase.CATCHING_UP;
-    } else if (failures.isUnopenable() || hasCorruptCommit()) {
+    } else if (failures.isUnopenable() || hasCorruptCommit() || lifecycle.isStoreMissing()) {
+      // An operator's promotion of such a copy empties the shard, so it needs a confirmation.
       return CopyStats.Phase.CORRUPT;
     } else if (assignment == null || retention.isRetained(routing)) {
       return CopyStats.Phase.RETAINED;
@@ -501,9 +502,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
 
   private void assumeRole(ClusterState state, ShardCopy copy, StoreDriver driver) {
     if (log.isDamaged()) {
-      if (copy.isInSync()
-          && !isVerified(copy)
-          && !context.nodeLog.isUnwrittenSince(shardId, copy.getInSyncBootId())) {
+      if (copy.isInSync() && !isVerified(copy) && !isUnwritten(copy)) {
         owner.scheduleReports();
         return;
       }
@@ -558,6 +557,15 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
     if (primary == null && findReportStatus() != null) {
       owner.scheduleReports();
     }
+  }
+
+  /**
+   * Returns whether the in-sync {@code copy}, whose store is open, has never logged an operation.
+   */
+  private boolean isUnwritten(ShardCopy copy) {
+    return copy.isInSyncSince(context.identity.bootId())
+        ? !lifecycle.hasReopenedStore() && !context.nodeLog.hasReplayedRecords(shardId)
+        : context.nodeLog.isUnwrittenSince(shardId, copy.getInSyncBootId());
   }
 
   private void endRole() {

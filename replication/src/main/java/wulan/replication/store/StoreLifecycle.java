@@ -113,7 +113,9 @@ public final class StoreLifecycle {
 
   private int failedCatchUpCount;
 
-  private boolean storeWasOpen;
+  private int openCount;
+
+  private boolean storeMissing;
 
   private @Nullable CommitPosition mismatchedCommit;
 
@@ -143,7 +145,17 @@ public final class StoreLifecycle {
 
   /** Returns whether the store has been {@link Open} at any time. */
   public boolean hasOpenedStore() {
-    return storeWasOpen;
+    return openCount > 0;
+  }
+
+  /** Returns whether the store has been {@link Open} more than once. */
+  public boolean hasReopenedStore() {
+    return openCount > 1;
+  }
+
+  /** Returns whether the last opening was refused, because a required store is missing. */
+  public boolean isStoreMissing() {
+    return storeMissing && mismatchedCommit != null;
   }
 
   /** Returns the sum of the transfers of the running or the latest recovery, or null. */
@@ -188,11 +200,12 @@ public final class StoreLifecycle {
                         readCommit(context.stores.openStore(shardId, index), hasActivePeer))),
         Callback.createCallback(
             result -> {
-              if (result.isEmpty()) {
+              storeMissing = result.isEmpty();
+              if (storeMissing) {
                 refuseCommit(CommitPosition.EMPTY, "its directory is missing or empty");
                 return;
               }
-              OpenedStore opened = result.get();
+              OpenedStore opened = result.orElseThrow();
               CommitPosition commit = opened.position;
               if (preservesLog && isMismatched(commit)) {
                 closeDetached(opened.store, () -> refuseCommit(commit, describeMismatch(commit)));
@@ -401,7 +414,7 @@ public final class StoreLifecycle {
     log.attachCommit(opened.position.seqNo, opened.position.terms);
     StoreDriver driver = new StoreDriver(context, shardId, log, opened.store, index, listener);
     state = new Open(driver);
-    storeWasOpen = true;
+    openCount++;
     driver.advanceStore();
     listener.onStableState();
   }

@@ -132,7 +132,7 @@ public record RerouteHandler(AdminContext context) implements RestHandler {
           ? null
           : WulanException.createIllegalArgument(
               subject
-                  + "cannot open its corrupt files of the shard; choose another node from"
+                  + "has corrupt or missing files of the shard; choose another node from"
                   + " [store_copies] in _cluster/allocation/explain, or give up all documents of"
                   + " the shard with [allocate_empty_primary] (--empty)");
     } else if (empty && hasOperations) {
