@@ -412,7 +412,12 @@ final class RecoveryTest {
     fixture.putDocument("c", "3");
     crashAll();
     Disk wal = first.machine.getDisk().getRoot().openDirectory("wal");
-    try (DiskFile segment = wal.openFile(wal.listFiles().getFirst())) {
+    try (DiskFile segment =
+        wal.openFile(
+            wal.listFiles().stream()
+                .filter(name -> name.startsWith("segment-"))
+                .findFirst()
+                .orElseThrow())) {
       segment.writeBytes(4096 + 50, ByteBuffer.wrap(new byte[] {1, 2, 3, 4}));
       segment.syncFile();
     }

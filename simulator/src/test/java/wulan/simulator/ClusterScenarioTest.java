@@ -227,8 +227,7 @@ class ClusterScenarioTest {
   void lastCopyThatReadsACorruptWalRecordLeavesTheInSyncSet() throws IOException {
     IndexMetadata index = createFilledIndex(1, 0);
     SimulatedNode node = getPrimary(index);
-    Disk wal = node.getMachine().getDisk().getRoot().openDirectory("wal");
-    SimulatedDisk.corruptByte(wal.openFile(wal.listFiles().getFirst()), 40);
+    corruptFirstWalRecord(node);
     checked.checker.getDamage().recordDamage(node.listIdentities(), true, getState());
     node.getProcess().engine().failOperationAfter(0);
     sendWrite(index, "reopens the store");
@@ -242,8 +241,7 @@ class ClusterScenarioTest {
     sendWrite(index, "follows the corrupt record");
     checked.waitUntilAnswered();
     SimulatedNode node = getReplica(index);
-    Disk wal = node.getMachine().getDisk().getRoot().openDirectory("wal");
-    SimulatedDisk.corruptByte(wal.openFile(wal.listFiles().getFirst()), 40);
+    corruptFirstWalRecord(node);
     checked.checker.getDamage().recordDamage(node.listIdentities(), true, getState());
     node.getMachine().killProcess();
     checked.waitUntilGreen(_ -> true);
@@ -258,6 +256,17 @@ class ClusterScenarioTest {
     node.getMachine().killProcess();
     node.getMachine().setDiskStalled(false);
     checked.waitUntilGreen(_ -> true);
+  }
+
+  private static void corruptFirstWalRecord(SimulatedNode node) throws IOException {
+    Disk wal = node.getMachine().getDisk().getRoot().openDirectory("wal");
+    SimulatedDisk.corruptByte(
+        wal.openFile(
+            wal.listFiles().stream()
+                .filter(name -> name.startsWith("segment-"))
+                .findFirst()
+                .orElseThrow()),
+        40);
   }
 
   private IndexMetadata createFilledIndex(int shardCount, int replicaCount) {

@@ -3,13 +3,14 @@ package wulan.rest.admin;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
-import wulan.runtime.network.NodeAddress;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.state.ClusterState;
 import wulan.state.UpgradeBlockers;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
+import wulan.state.lease.Grantor;
+import wulan.state.lease.GrantorGroup;
 import wulan.state.node.NodeInfo;
 
 /**
@@ -23,32 +24,43 @@ public final class ClusterWarnings {
   private ClusterWarnings() {}
 
   /**
-   * Returns the sorted names of the masters that cannot vote. An offline master counts until it is
-   * forgotten, or another one runs at its address.
+   * Returns the sorted names of the voters that are offline, and of the online masters that cannot
+   * vote. A voter that has been forgotten is named by its address.
    */
   public static List<String> listMissingVoters(ClusterState state) {
-    List<NodeInfo> masters =
-        state.nodes().values().stream().filter(NodeInfo::masterEligible).toList();
-    Set<NodeAddress> onlineAddresses =
-        masters.stream()
-            .filter(NodeInfo::online)
-            .map(NodeInfo::getAddress)
-            .collect(Collectors.toSet());
-    return masters.stream()
-        .filter(
-            node ->
-                node.online()
-                    ? node.problems().cannotVote()
-                    : !onlineAddresses.contains(node.getAddress()))
-        .map(NodeInfo::name)
-        .distinct()
-        .sorted()
-        .toList();
+    Stream<String> offlineNames =
+        listVoters(state).stream()
+            .filter(voter -> !isOnline(voter.findNode(state)))
+            .map(
+                voter -> {
+                  NodeInfo node = state.getNode(voter.id());
+                  return node == null ? voter.address().toString() : node.name();
+                });
+    Stream<String> waitingNames =
+        state.nodes().values().stream()
+            .filter(node -> node.online() && node.problems().cannotVote())
+            .map(NodeInfo::name);
+    return Stream.concat(offlineNames, waitingNames).distinct().sorted().toList();
+  }
+
+  /** A state of format version 3 lists no voters, so every registered master counts as one. */
+  private static List<Grantor> listVoters(ClusterState state) {
+    return state.grantors().isLegacy()
+        ? state.nodes().values().stream()
+            .filter(NodeInfo::masterEligible)
+            .map(node -> Grantor.createGrantor(node.identity()))
+            .toList()
+        : state.grantors().listCurrentMembers(GrantorGroup.Kind.VOTERS);
+  }
+
+  private static boolean isOnline(@Nullable NodeInfo node) {
+    return node != null && node.online();
   }
 
   public static long countAvailableVoters(ClusterState state) {
-    return state.nodes().values().stream()
-        .filter(node -> node.masterEligible() && node.online() && !node.problems().cannotVote())
+    return listVoters(state).stream()
+        .map(voter -> voter.findNode(state))
+        .filter(node -> node != null && node.online() && !node.problems().cannotVote())
         .count();
   }
 
