@@ -55,6 +55,9 @@ class WriteMessageCountTest {
   private List<List<String>> listMessagesOfEachWrite() {
     simulation.runFor(Nanos.ofSeconds(60));
     Set<String> idleKinds = new HashSet<>(sentKinds);
+    // The masters exchange the nodes' WAL positions at a fixed interval, however many writes there
+    // are.
+    idleKinds.add("wulan.master.service.NodeProgressTable$Content");
     List<List<String>> messages = new ArrayList<>();
     for (long idleNanos : List.of(Nanos.ofSeconds(1), Nanos.ofSeconds(60))) {
       for (SimulatedNode coordinator : checked.cluster.listMasters()) {
