@@ -25,3 +25,5 @@ original is cleanly stopped is taken for a move. The address in a mark needs for
 
 **Open until finalization.** A restarted witness stores the copy's marks, and the original then stops at its next start.
 `CopiedMasterTest.originalRestartsBeforeTheFinalization` is expected to fail.
+
+**In 0.4.0.** A sole master now needs an operator's confirmation to move; see [Copied directories were told from moves by heuristics](copies-told-from-moves-by-heuristics.md).

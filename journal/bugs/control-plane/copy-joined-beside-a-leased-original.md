@@ -17,3 +17,5 @@ So does the copy of a cluster's only data node, whose original must serve withou
 and the refusal says so. Other such moves wait 5.6 s instead of up to 10 s.
 
 **Tests.** `JoinRefusalTest.cloneWaitsWhileMostDataNodesCanRenewTheLeaseOfItsOriginal` and `allDataNodesMoveAfterACrash`.
+
+**In 0.4.0.** An operator's confirmation has replaced `MovedNodes`; see [Copied directories were told from moves by heuristics](copies-told-from-moves-by-heuristics.md).

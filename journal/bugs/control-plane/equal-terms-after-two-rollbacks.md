@@ -23,3 +23,5 @@ within that time, on one backup that has the restored index, choose the same ter
 **Test.** `RollbackTest.secondRollbackToOneVersionPassesTheTermsOfTheFirst`. `secondRollbackPassesTheFirstSoonAfterARollbackAndARestore` is expected to fail.
 
 **Cost.** After `force-master`, `_primary_term` has 13 digits instead of 10, so it does not fit in 32 bits. No format changes.
+
+**In 0.4.0.** The open case was fixed later; see [Restores, swaps and `force-master` raised terms by unrelated rules](terms-jumped-by-unrelated-rules.md).

@@ -17,3 +17,5 @@ answers 503. Both take effect. Format version 3 adds `AwaitAcknowledgement.needs
 
 **Test.** `SoleMasterTest.changeWithoutAMarkIsAcknowledgedOnceAWitnessReturns`. The undetected case is
 `oldDiskIsDetectedAlthoughItsWitnessesHaveNotRunSince`, which is expected to fail.
+
+**In 0.4.0.** That case is now an assumption in `docs/guarantees.md`, and its test is `rollbackThatNoOtherMachineHasSeenEqualsACrashAtTheTimeOfTheBackup`.

@@ -17,6 +17,7 @@ import wulan.rest.cluster.NodesInfoHandler;
 import wulan.rest.cluster.PutClusterSettingsHandler;
 import wulan.rest.cluster.ReadinessHandler;
 import wulan.rest.cluster.RerouteHandler;
+import wulan.rest.cluster.StopCheckHandler;
 import wulan.rest.cluster.UpgradeStatusHandler;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
@@ -232,6 +233,7 @@ public final class AdminRoutes {
         "PUT,DELETE", Access.ADMIN, new DrainNodeHandler(context), "/_cluster/drain/{node}");
     router.registerRoute(
         "GET", Access.ADMIN, new DrainStatusHandler(context), "/_cluster/drain/{node}");
+    router.registerRoute("GET", Access.READ, new StopCheckHandler(context), "/_cluster/stop_check");
     router.registerRoute(
         "GET", Access.READ, new UpgradeStatusHandler(context), "/_cluster/upgrade");
   }

@@ -135,6 +135,8 @@ class JoinRefusalTest {
 
     copies.forEach(copy -> assertRefused(copy, "wulan admin confirm-stopped"));
     assertThat(cluster.dataNodes).allMatch(Node::hasLease);
+    // Once two originals have acknowledged the marks, the copy of the third could join first.
+    copies.forEach(copy -> copy.machine.killProcess());
     cluster.network.healPartitions();
     cluster.runUntil(() -> cluster.dataNodes.stream().allMatch(cluster.awaitLeader()::seesOnline));
   }

@@ -262,6 +262,7 @@ class SoleMasterTest {
     first.addIndex("earlier");
     SimulatedDisk backup = forgetWitnessesAfterABackup();
     master.addIndex("later");
+    cluster.runSeconds(1); // A mark that is still in flight would reach a restarted witness.
     cluster.allowRollback();
 
     master.restartWithDisk(backup);

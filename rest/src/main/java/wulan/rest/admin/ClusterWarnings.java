@@ -44,7 +44,7 @@ public final class ClusterWarnings {
   }
 
   /** A state of format version 3 lists no voters, so every registered master counts as one. */
-  private static List<Grantor> listVoters(ClusterState state) {
+  public static List<Grantor> listVoters(ClusterState state) {
     return state.grantors().isLegacy()
         ? state.nodes().values().stream()
             .filter(NodeInfo::masterEligible)
@@ -57,11 +57,12 @@ public final class ClusterWarnings {
     return node != null && node.online();
   }
 
-  public static long countAvailableVoters(ClusterState state) {
+  /** Returns the voters that are online and can vote. */
+  public static List<NodeInfo> listAvailableVoters(ClusterState state) {
     return listVoters(state).stream()
-        .map(voter -> voter.findNode(state))
-        .filter(node -> node != null && node.online() && !node.problems().cannotVote())
-        .count();
+        .flatMap(voter -> Stream.ofNullable(voter.findNode(state)))
+        .filter(node -> node.online() && !node.problems().cannotVote())
+        .toList();
   }
 
   public static List<DamagedShard> listDamagedShards(

@@ -35,7 +35,7 @@ class ClusterWarningsTest {
     setVoters(masters.subList(0, 3));
 
     assertThat(ClusterWarnings.listMissingVoters(builder.getState())).isEmpty();
-    assertThat(ClusterWarnings.countAvailableVoters(builder.getState())).isEqualTo(3);
+    assertThat(ClusterWarnings.listAvailableVoters(builder.getState())).hasSize(3);
   }
 
   @Test
@@ -45,7 +45,7 @@ class ClusterWarningsTest {
     builder.applyChange(new StateChange.RemoveNode(masters.getLast().getId()));
 
     assertThat(ClusterWarnings.listMissingVoters(builder.getState())).containsExactly("m3:9700");
-    assertThat(ClusterWarnings.countAvailableVoters(builder.getState())).isEqualTo(2);
+    assertThat(ClusterWarnings.listAvailableVoters(builder.getState())).hasSize(2);
   }
 
   private void setVoters(List<NodeInfo> voters) {

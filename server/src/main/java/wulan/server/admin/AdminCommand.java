@@ -6,11 +6,12 @@ import picocli.CommandLine.Command;
 @Command(
     name = "admin",
     description =
-        "Certificates, API keys, draining, moving and forgetting a node, upgrades, and unsafe recovery.",
+        "Certificates, API keys, stopping, draining, moving and forgetting a node, upgrades, and unsafe recovery.",
     subcommands = {
       CreateCertificatesCommand.class,
       CreateKeyCommand.class,
       DeleteKeyCommand.class,
+      CheckStopCommand.class,
       DrainCommand.class,
       SnapshotsCommand.class,
       JobsCommand.class,

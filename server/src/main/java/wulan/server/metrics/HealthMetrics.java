@@ -60,7 +60,8 @@ final class HealthMetrics implements MultiCollector {
             "master_reachable",
             "1 while an elected master answers this node",
             context.hasMaster() ? 1 : 0),
-        createGauge("voters", "Masters that can vote", ClusterWarnings.countAvailableVoters(state)),
+        createGauge(
+            "voters", "Masters that can vote", ClusterWarnings.listAvailableVoters(state).size()),
         createGauge(
             "missing_voters",
             "Masters that are offline or cannot vote",
