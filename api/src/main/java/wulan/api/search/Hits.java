@@ -31,7 +31,11 @@ public record Hits(long totalCount, float maxScore, List<Hit> hits) {
     }
     long totalCount = 0;
     float maxScore = Float.NaN;
-    List<Hit> candidates = new ArrayList<>();
+    int candidateCount = 0;
+    for (Hits part : parts) {
+      candidateCount += part.hits.size();
+    }
+    List<Hit> candidates = new ArrayList<>(candidateCount);
     for (Hits part : parts) {
       totalCount += part.totalCount;
       if (Float.isNaN(maxScore) || part.maxScore > maxScore) {

@@ -33,6 +33,7 @@ import wulan.coordinator.search.routing.CopyDirectory;
 import wulan.coordinator.search.routing.HedgePolicy;
 import wulan.coordinator.search.routing.OfflinePeers;
 import wulan.coordinator.search.routing.SearchTargets;
+import wulan.coordinator.search.routing.TargetCache;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
@@ -90,6 +91,7 @@ public final class SearchCoordinator {
   private final @Nullable Scheduler callbackLoop;
 
   private final Function<JsonNode, Query> filterParser;
+  private final TargetCache targetCache;
   private final SearchServices services;
   private final AdmissionController admission;
   private final SearchContexts contexts;
@@ -113,6 +115,7 @@ public final class SearchCoordinator {
     this.callbackLoop = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.clusterView = new SearchLoopView(clusterView, runtime);
     this.filterParser = filterParser;
+    this.targetCache = new TargetCache(filterParser);
     OfflinePeers offlinePeers = new OfflinePeers(runtime, clusterView);
     this.services =
         new SearchServices(
@@ -141,6 +144,7 @@ public final class SearchCoordinator {
     callbackLoop = null;
     clusterView = original.clusterView;
     filterParser = original.filterParser;
+    targetCache = original.targetCache;
     services = original.services;
     admission = original.admission;
     contexts = original.contexts;
@@ -244,7 +248,7 @@ public final class SearchCoordinator {
         callback,
         (state, done) ->
             done.onSuccess(
-                SearchTargets.resolveTargets(state, scope, filterParser).shards().stream()
+                targetCache.resolveTargets(state, scope).shards().stream()
                     .map(
                         shard ->
                             new SearchedShard(
@@ -292,10 +296,7 @@ public final class SearchCoordinator {
         callback,
         (state, done) ->
             contexts.openPointInTime(
-                scope,
-                SearchTargets.resolveTargets(state, scope, filterParser),
-                keepAliveNanos,
-                done));
+                scope, targetCache.resolveTargets(state, scope), keepAliveNanos, done));
   }
 
   /** Searches the shards of the point in time; the request's scope is not used. */
@@ -371,8 +372,7 @@ public final class SearchCoordinator {
         request.timeoutNanos(),
         callback,
         (state, permit, done) -> {
-          SearchTargets targets =
-              SearchTargets.resolveTargets(state, request.scope(), filterParser);
+          SearchTargets targets = targetCache.resolveTargets(state, request.scope());
           targets.checkResultWindow(request.body().hits(), scroll);
           SearchTask task = new SearchTask(permit);
           action.runSearch(

@@ -61,10 +61,10 @@ class NodeQueryTest {
       NodeQuery.Outcome outcome =
           cluster.simulation.awaitResult(
               callback ->
-                  new NodeQuery(node, query, shards, work, EncodedMessage::encodeMessage)
+                  new NodeQuery(node, query, shards, work, -1, EncodedMessage::encodeMessage)
                       .runQuery(taskCount, callback),
               Nanos.ofSeconds(1));
-      Hits hits = PartialResult.decodeResult(outcome.result()).hits();
+      Hits hits = PartialResult.decodeResult(outcome.encodedResult()).hits();
       assertThat(hits.hits()).extracting(hit -> hit.content().id()).isEqualTo(expectedIds);
       assertThat(hits.totalCount()).isEqualTo(11 * SimulatedSearchCluster.DOCUMENTS_PER_SHARD);
       assertThat(work.getFailures()).containsOnlyKeys(4);

@@ -29,6 +29,19 @@ public interface NodeSearcher {
     void releaseReference();
   }
 
+  /** See {@link #prepareSearch}. Thread-safe. */
+  @FunctionalInterface
+  interface PreparedSearch {
+    /**
+     * Compiles the search for the indices of {@code shards}, so that concurrent later calls need
+     * not each do so. Leaves the error of an invalid search to {@link #searchShards}.
+     */
+    default void compileSearch(List<Shard> shards, Runnable checkDeadline) throws IOException {}
+
+    /** As {@link NodeSearcher#searchShards}. */
+    PartialResult searchShards(List<Shard> shards, Runnable checkDeadline) throws IOException;
+  }
+
   /**
    * A shard to search.
    *
@@ -66,6 +79,15 @@ public interface NodeSearcher {
    */
   PartialResult searchShards(ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline)
       throws IOException;
+
+  /**
+   * Returns a search of {@code request} for several calls, which can run concurrently, on subsets
+   * of one list of shards. The calls share what the searcher compiles for each index. Does not
+   * block.
+   */
+  default PreparedSearch prepareSearch(ShardSearchRequest request) {
+    return (shards, checkDeadline) -> searchShards(request, shards, checkDeadline);
+  }
 
   /**
    * Returns {@code hits}, which {@link #searchShards} found in {@code shards}, with their content.

@@ -62,6 +62,7 @@ public final class TokenGraph {
   private final NavigableMap<Integer, List<Token>> tokensByPosition = new TreeMap<>();
   private final NavigableMap<Integer, List<BytesRef>> termsByPosition = new TreeMap<>();
   private boolean hasUnequalAlternatives;
+  private boolean hasSynonyms;
   private boolean endsWithToken;
 
   private TokenGraph() {}
@@ -100,8 +101,9 @@ public final class TokenGraph {
    * Returns whether a position has only synonyms, which can stand for several words of the text.
    */
   public boolean hasReplacedWords() {
-    return tokensByPosition.values().stream()
-        .anyMatch(tokens -> tokens.stream().allMatch(Token::isSynonym));
+    return hasSynonyms
+        && tokensByPosition.values().stream()
+            .anyMatch(tokens -> tokens.stream().allMatch(Token::isSynonym));
   }
 
   /** Returns whether the last token ends the text; if not, the user has finished typing it. */
@@ -235,6 +237,7 @@ public final class TokenGraph {
               position + length.getPositionLength(),
               type.type().equals(SynonymGraphFilter.TYPE_SYNONYM),
               offset.startOffset()));
+      hasSynonyms |= tokens.getLast().isSynonym();
       hasUnequalAlternatives |= (term == null) != (tokens.getFirst().term() == null);
     }
     stream.end();

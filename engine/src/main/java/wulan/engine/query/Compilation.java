@@ -109,10 +109,13 @@ final class Compilation {
 
   /** Adds a filter that matches all documents to a boolean query with only negative clauses. */
   static Query fixPureNegative(Query query) {
-    if (!(query instanceof BooleanQuery bool)
-        || bool.clauses().isEmpty()
-        || !bool.clauses().stream().allMatch(BooleanClause::isProhibited)) {
+    if (!(query instanceof BooleanQuery bool) || bool.clauses().isEmpty()) {
       return query;
+    }
+    for (BooleanClause clause : bool.clauses()) {
+      if (!clause.isProhibited()) {
+        return query;
+      }
     }
     return new BooleanQuery.Builder().add(bool.clauses()).add(MATCH_ALL, Occur.FILTER).build();
   }

@@ -19,10 +19,10 @@ import wulan.runtime.WulanException;
  */
 final class MinimumShouldMatch {
   /** The clauses of texts in which synonyms can have changed the number of clauses. */
-  private final Set<Query> synonymClauses = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<Query> synonymClauses = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
   /** The clauses for the synonyms of a stop word, which the text itself does not match. */
-  private final Set<Query> stopWordClauses = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<Query> stopWordClauses = Collections.newSetFromMap(new IdentityHashMap<>(0));
 
   /** Returns {@code query} with the requirement if it is a boolean query, and unchanged if not. */
   static Query applyMinimum(Query query, @Nullable String specification) {

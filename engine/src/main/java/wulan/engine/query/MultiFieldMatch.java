@@ -145,7 +145,9 @@ final class MultiFieldMatch {
   private Collection<List<BoostedField>> groupFields(
       List<BoostedField> fields, MultiMatchType type, MatchOptions options) {
     if (type != MultiMatchType.CROSS_FIELDS) {
-      return fields.stream().map(List::of).toList();
+      List<List<BoostedField>> singleFields = new ArrayList<>(fields.size());
+      fields.forEach(field -> singleFields.add(List.of(field)));
+      return singleFields;
     }
     Map<Analyzer, List<BoostedField>> groups = new LinkedHashMap<>();
     for (BoostedField boosted : fields) {

@@ -44,6 +44,12 @@ final class PatternQueries {
   private final AtomicLong automatonBytes = new AtomicLong();
   private final AtomicLong fuzzyCost = new AtomicLong();
 
+  /** Counts the queries that {@code other} has created toward the limits of this instance. */
+  void addUsage(PatternQueries other) {
+    automatonBytes.addAndGet(other.automatonBytes.get());
+    fuzzyCost.addAndGet(other.fuzzyCost.get());
+  }
+
   static void checkLength(int length) {
     if (length > Limit.PATTERN_LENGTH.getCount()) {
       throw new PatternLimitException(

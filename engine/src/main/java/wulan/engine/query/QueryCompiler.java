@@ -21,8 +21,9 @@ import wulan.state.mapping.DateMath;
 /**
  * Compiles parsed queries into Lucene queries for one index. Thread-safe.
  *
- * <p>A compiled query depends on no reader, so all shards of the index can share it; each shard
- * rewrites it with its own searcher. It can match nested documents, which the caller excludes.
+ * <p>A compiled query depends on no reader, so all shards of the index can share it, also on
+ * several threads; each shard rewrites it with its own searcher. It can match nested documents,
+ * which the caller excludes.
  */
 public final class QueryCompiler {
 
@@ -40,6 +41,13 @@ public final class QueryCompiler {
     this.index = index;
     this.schema = schema;
     this.nowMillis = nowMillis;
+  }
+
+  /** Returns a compiler whose limits start at what this one has used so far. */
+  public QueryCompiler copyCompiler() {
+    QueryCompiler copy = new QueryCompiler(index, schema, nowMillis);
+    copy.patterns.addUsage(patterns);
+    return copy;
   }
 
   /** Compiles a query on top-level documents; throws a 400 if it does not fit the mapping. */

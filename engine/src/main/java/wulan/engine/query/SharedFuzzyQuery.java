@@ -14,10 +14,11 @@ import wulan.api.query.Fuzziness;
 
 /**
  * A fuzzy query that builds its automata once for all shards. Lucene keeps them in an attribute of
- * each rewrite, which this query passes on to the next one. Used by one thread.
+ * each rewrite, which this query passes on to the next one. Thread-safe, because an attribute is
+ * published only after its automata are built, and never changes afterwards.
  */
 final class SharedFuzzyQuery extends FuzzyQuery {
-  private @Nullable AttributeImpl automata;
+  private volatile @Nullable AttributeImpl automata;
 
   SharedFuzzyQuery(Term term, int maxEdits, Fuzziness fuzziness, RewriteMethod rewrite) {
     super(
@@ -31,8 +32,9 @@ final class SharedFuzzyQuery extends FuzzyQuery {
 
   @Override
   protected TermsEnum getTermsEnum(Terms terms, AttributeSource attributes) throws IOException {
-    if (automata != null) {
-      attributes.addAttributeImpl(automata);
+    AttributeImpl builtAutomata = automata;
+    if (builtAutomata != null) {
+      attributes.addAttributeImpl(builtAutomata);
     }
     TermsEnum matchingTerms = super.getTermsEnum(terms, attributes);
     attributes

@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.HitsRequest;
@@ -15,10 +16,11 @@ public final class HitRanker {
   /** A field that cannot be sorted on is a 400. */
   public HitRanker(HitsRequest request, QueryCompiler compiler) {
     this.request = request;
-    this.columns =
-        request.sort().isEmpty()
-            ? List.of(new SortColumn.Score(true))
-            : request.sort().stream().map(key -> SortColumn.compileColumn(key, compiler)).toList();
+    this.columns = new ArrayList<>(Math.max(1, request.sort().size()));
+    request.sort().forEach(key -> columns.add(SortColumn.compileColumn(key, compiler)));
+    if (columns.isEmpty()) {
+      columns.add(new SortColumn.Score(true));
+    }
   }
 
   HitsRequest getRequest() {

@@ -40,7 +40,7 @@ import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.memory.TaskMemory;
 
-/** One search, compiled once for all of a node's shards of one index. Not thread-safe. */
+/** One task of a search, on shards of one index. Not thread-safe. */
 final class IndexSearch {
   /** Hits of {@code top_hits} up to this size are not worth a further request. */
   private static final long MAX_UNDEFERRED_BYTES = 256 << 10;
@@ -63,15 +63,18 @@ final class IndexSearch {
 
   /** {@code shard} is any of the index's shards. An invalid query or sort is a 400. */
   IndexSearch(ShardSearchRequest job, Shard shard, IndexSchemas schemas) {
+    this(job, CompiledQueries.compileQueries(job, shard, schemas));
+  }
+
+  IndexSearch(ShardSearchRequest job, CompiledQueries queries) {
     this.job = job;
     this.body = job.body();
-
-    this.schema = schemas.getSchema(shard.index());
-    this.compiler = new QueryCompiler(shard.index(), schema, job.nowMillis());
+    this.compiler = queries.compiler().copyCompiler();
+    this.schema = compiler.getSchema();
     this.ranker = new HitRanker(body.hits(), compiler);
-    this.aliasFilter = shard.filter() == null ? null : compiler.compileQuery(shard.filter());
-    this.query = restrictToSearchable(compiler.compileQuery(body.query()));
-    this.postFilter = body.postFilter() == null ? null : compiler.compileQuery(body.postFilter());
+    this.aliasFilter = queries.aliasFilter();
+    this.query = restrictToSearchable(queries.query());
+    this.postFilter = queries.postFilter();
     this.rescorer = body.rescore() == null ? null : new HitRescorer(body.rescore(), compiler);
     if (body.collapse() != null) {
       body.collapse()

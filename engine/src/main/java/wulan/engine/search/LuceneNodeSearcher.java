@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,44 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     @Override
     public void releaseReference() {
       snapshot.close();
+    }
+  }
+
+  private final class Preparation implements PreparedSearch {
+    private final ShardSearchRequest request;
+    private final Map<IndexUuid, CompiledQueries> queriesByIndex = new ConcurrentHashMap<>(1);
+
+    Preparation(ShardSearchRequest request) {
+      this.request = request;
+    }
+
+    @Override
+    public void compileSearch(List<Shard> shards, Runnable checkDeadline) throws IOException {
+      for (List<Shard> indexShards : groupByIndex(shards)) {
+        try {
+          runTask(indexShards, checkDeadline, () -> getQueries(indexShards.getFirst()));
+        } catch (WulanException _) {
+          // The search of these shards compiles again, and fails only them.
+        }
+      }
+    }
+
+    @Override
+    public PartialResult searchShards(List<Shard> shards, Runnable checkDeadline)
+        throws IOException {
+      return searchIndices(request, this, shards, checkDeadline);
+    }
+
+    /**
+     * Takes no lock, because a task that waits for a long compilation would block a pool thread.
+     */
+    CompiledQueries getQueries(Shard shard) {
+      CompiledQueries queries = queriesByIndex.get(shard.id().index());
+      if (queries == null) {
+        queries = CompiledQueries.compileQueries(request, shard, schemas);
+        queriesByIndex.put(shard.id().index(), queries);
+      }
+      return queries;
     }
   }
 
@@ -120,6 +159,17 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   @Override
   public PartialResult searchShards(
       ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) throws IOException {
+    return prepareSearch(job).searchShards(shards, checkDeadline);
+  }
+
+  @Override
+  public PreparedSearch prepareSearch(ShardSearchRequest request) {
+    return new Preparation(request);
+  }
+
+  private PartialResult searchIndices(
+      ShardSearchRequest job, Preparation preparation, List<Shard> shards, Runnable checkDeadline)
+      throws IOException {
     return runTask(
         shards,
         checkDeadline,
@@ -128,7 +178,11 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           List<List<Shard>> groups = groupByIndex(shards);
           try (MemoryPool.Reservation memory = MemoryPool.AGGREGATIONS.createReservation()) {
             for (List<Shard> indexShards : groups) {
-              results.add(TaskMemory.runTask(() -> searchIndex(job, indexShards)));
+              results.add(
+                  TaskMemory.runTask(
+                      () ->
+                          searchIndex(
+                              job, preparation.getQueries(indexShards.getFirst()), indexShards)));
               if (groups.size() > 1) {
                 memory.reserveBytes(results.getLast().estimateBytes());
               }
@@ -138,8 +192,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         });
   }
 
-  private PartialResult searchIndex(ShardSearchRequest job, List<Shard> shards) throws IOException {
-    IndexSearch search = new IndexSearch(job, shards.getFirst(), schemas);
+  private PartialResult searchIndex(
+      ShardSearchRequest job, CompiledQueries queries, List<Shard> shards) throws IOException {
+    IndexSearch search = new IndexSearch(job, queries);
     warmer.recordSearch(shards.getFirst().id().index(), job);
     recordFilters(search, shards);
     return search.searchShards(confineShards(job, shards, _ -> true), executorFactory);

@@ -18,6 +18,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +33,7 @@ import wulan.api.search.SearchBody;
 import wulan.dsl.search.SearchBodyParser;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.LuceneStoreProvider;
+import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
@@ -203,6 +206,28 @@ class ExecutorEquivalenceTest {
     }
   }
 
+  /** Tasks that share the compiled queries on several threads return what separate searches do. */
+  private static void compareConcurrentTasks(
+      LuceneNodeSearcher executor, ShardSearchRequest job, List<Shard> shards, String description)
+      throws IOException {
+    if (Math.floorMod(description.hashCode(), 8) != 0) {
+      return;
+    }
+    NodeSearcher.PreparedSearch search = executor.prepareSearch(job);
+    search.compileSearch(shards, () -> {});
+    List<ForkJoinTask<PartialResult>> tasks =
+        shards.stream()
+            .map(
+                shard ->
+                    ForkJoinPool.commonPool()
+                        .submit(() -> search.searchShards(List.of(shard), () -> {})))
+            .toList();
+    for (int i = 0; i < shards.size(); i++) {
+      PartialResult expected = executor.searchShards(job, List.of(shards.get(i)), () -> {});
+      assertThat(tasks.get(i).join().hits()).as(description).isEqualTo(expected.hits());
+    }
+  }
+
   private static List<Hit> compareJob(
       LuceneNodeSearcher executor,
       LuceneNodeSearcher lucene,
@@ -213,6 +238,7 @@ class ExecutorEquivalenceTest {
     PartialResult expected = lucene.searchShards(job, shards, () -> {});
     PartialResult actual = executor.searchShards(job, shards, () -> {});
     SearchBody body = job.body();
+    compareConcurrentTasks(executor, job, shards, description);
     assertThat(actual.hits().hits())
         .as(description)
         .containsExactlyElementsOf(expected.hits().hits());

@@ -12,6 +12,8 @@ public enum Feature {
    * operator can still set {@code search.scroll.allow_first_id_reuse} without a failed request.
    */
   SINGLE_USE_FIRST_SCROLL_ID(4),
+  /** A node sends a small result of a search as a part of its response. */
+  SMALL_QUERY_RESULTS(4),
   /** The state records the version at which each alias last changed. */
   ALIAS_VERSIONS(3),
 

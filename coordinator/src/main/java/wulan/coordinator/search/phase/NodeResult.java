@@ -14,6 +14,7 @@ import wulan.api.search.Hits;
 import wulan.coordinator.search.protocol.HitQuota;
 import wulan.coordinator.search.protocol.SearchMessages.QueryResult;
 import wulan.coordinator.search.protocol.SearchMessages.RunQuery;
+import wulan.coordinator.search.protocol.SearchMessages.SmallQueryResult;
 import wulan.coordinator.search.routing.SearchPeer;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.coordinator.search.scatter.NodePart;
@@ -43,15 +44,23 @@ final class NodeResult {
   private @Nullable PartialResult result;
 
   NodeResult(NodePart part) {
-    QueryResult queryResult = (QueryResult) part.result();
+
     this.peer = part.peer();
     this.shards = part.shards();
     this.quota = ((RunQuery) part.operation()).quota();
-    this.fetchId = queryResult.fetchId();
-    this.truncated = queryResult.truncated();
-    this.hasDeferredHits = queryResult.hasDeferredHits();
-    this.reservedBytes = queryResult.resultBytes();
-    this.encodedResult = queryResult.result();
+    this.reservedBytes = part.estimateBytes();
+    if (part.result() instanceof SmallQueryResult small) {
+      this.fetchId = small.fetchId();
+      this.truncated = small.truncated();
+      this.hasDeferredHits = false;
+      this.result = small.result();
+    } else {
+      QueryResult large = (QueryResult) part.result();
+      this.fetchId = large.fetchId();
+      this.truncated = large.truncated();
+      this.hasDeferredHits = large.hasDeferredHits();
+      this.encodedResult = large.result();
+    }
   }
 
   PartialResult getResult() {

@@ -119,6 +119,17 @@ public final class SearchMessages {
       @Since(3) boolean hasDeferredHits)
       implements ShardsResult {}
 
+  /**
+   * As a {@link QueryResult} without deferred hits that is neither encoded nor decoded apart from
+   * its message. That saves a copy of its sources at each end, and suits a result that takes
+   * microseconds on an event loop.
+   */
+  @TypeId(4)
+  @Since(4)
+  public record SmallQueryResult(
+      PartialResult result, long resultBytes, long fetchId, boolean truncated)
+      implements ShardsResult {}
+
   @TypeId(2)
   public record StatisticsResult(ScoreStatistics statistics) implements ShardsResult {}
 

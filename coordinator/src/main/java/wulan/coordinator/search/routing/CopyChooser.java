@@ -40,6 +40,9 @@ public final class CopyChooser {
   /** How long after the first search for it a restarted copy is expected to become active. */
   private static final long MAX_ACTIVATION_NANOS = Nanos.ofSeconds(30);
 
+  /** The penalty of a copy that was tried, or that the preference excludes. */
+  private static final int INELIGIBLE = Integer.MAX_VALUE;
+
   private final SearchServices services;
   private final SearchTargets targets;
   private final @Nullable SearchPeer avoidedPeer;
@@ -55,6 +58,9 @@ public final class CopyChooser {
   private @Nullable ClusterState confirmedState;
 
   private boolean confirmationEnded;
+  private SearchTargets.@Nullable Index listedIndex;
+  private long listedNanos;
+  private List<CopyDirectory.ShardCopies> copiesByShard = List.of();
 
   public CopyChooser(SearchServices services, SearchTargets targets, @Nullable PeerHint hint) {
     this.services = services;
@@ -76,8 +82,12 @@ public final class CopyChooser {
           ? List.of(requireNonNull(targets.contextPeers().get(shard.getOrdinal())))
           : List.of();
     }
-    List<List<CopyDirectory.Copy>> copiesByShard =
-        services.directory().getCopiesByShard(shard.index().metadata().uuid());
+    // The copies are read once for each index and time, so that one dispatch sees one state.
+    if (shard.index() != listedIndex || nowNanos != listedNanos) {
+      listedIndex = shard.index();
+      listedNanos = nowNanos;
+      copiesByShard = services.directory().getCopiesByShard(listedIndex.metadata().uuid());
+    }
     if (copiesByShard.isEmpty()) {
       return List.of();
     }
@@ -85,7 +95,8 @@ public final class CopyChooser {
         selectBestPeers(copiesByShard.get(shard.number()), triedPeers, nowNanos);
     return peers.isEmpty() && confirmedState != null
         ? selectBestPeers(
-            listOfflineCopies(shard, triedPeers, OfflinePeers.Status.REACHABLE),
+            new CopyDirectory.ShardCopies(
+                listOfflineCopies(shard, triedPeers, OfflinePeers.Status.REACHABLE)),
             triedPeers,
             nowNanos)
         : peers;
@@ -207,20 +218,28 @@ public final class CopyChooser {
         .matchesNode(copy.peer().getNode(), copy.peer().isLocal(), copy.primary());
   }
 
+  /** Allocates nothing in the usual case, in which all copies are equally good. */
   private List<SearchPeer> selectBestPeers(
-      List<CopyDirectory.Copy> copies, List<SearchPeer> triedPeers, long nowNanos) {
-    List<SearchPeer> peers = new ArrayList<>(2);
-    int bestPenalty = Integer.MAX_VALUE;
-    for (CopyDirectory.Copy copy : copies) {
-      if (!isEligible(copy, triedPeers)) {
-        continue;
-      }
-      int penalty = computePenalty(copy, nowNanos);
+      CopyDirectory.ShardCopies shardCopies, List<SearchPeer> triedPeers, long nowNanos) {
+    List<CopyDirectory.Copy> copies = shardCopies.copies();
+    int bestPenalty = INELIGIBLE;
+    int bestCount = 0;
+    for (int i = 0; i < copies.size(); i++) {
+      int penalty = computePenalty(copies.get(i), triedPeers, nowNanos);
       if (penalty < bestPenalty) {
         bestPenalty = penalty;
-        peers.clear();
+        bestCount = 0;
       }
-      if (penalty == bestPenalty) {
+      bestCount += penalty == bestPenalty ? 1 : 0;
+    }
+    if (bestPenalty == INELIGIBLE) {
+      return List.of();
+    } else if (bestCount == copies.size()) {
+      return shardCopies.peers();
+    }
+    List<SearchPeer> peers = new ArrayList<>(bestCount);
+    for (CopyDirectory.Copy copy : copies) {
+      if (computePenalty(copy, triedPeers, nowNanos) == bestPenalty) {
         peers.add(copy.peer());
       }
     }
@@ -228,7 +247,10 @@ public final class CopyChooser {
   }
 
   /** Each criterion outweighs the sum of all later ones. */
-  private int computePenalty(CopyDirectory.Copy copy, long nowNanos) {
+  private int computePenalty(CopyDirectory.Copy copy, List<SearchPeer> triedPeers, long nowNanos) {
+    if (!isEligible(copy, triedPeers)) {
+      return INELIGIBLE;
+    }
     SearchPeer peer = copy.peer();
     boolean avoided =
         peer == avoidedPeer

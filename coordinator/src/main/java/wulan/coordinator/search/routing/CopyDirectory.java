@@ -27,9 +27,16 @@ import wulan.state.shard.ShardRouting;
  */
 public final class CopyDirectory {
   /** A copy that is in sync in the process of {@code peer}. */
-  public record Copy(SearchPeer peer, boolean primary) {}
+  record Copy(SearchPeer peer, boolean primary) {}
 
-  private record Layout(IndexState index, List<List<Copy>> copiesByShard) {}
+  /** Copies of one shard, and their nodes in the same order. */
+  record ShardCopies(List<Copy> copies, List<SearchPeer> peers) {
+    ShardCopies(List<Copy> copies) {
+      this(List.copyOf(copies), copies.stream().map(Copy::peer).toList());
+    }
+  }
+
+  private record Layout(IndexState index, List<ShardCopies> copiesByShard) {}
 
   private final NodeId localNodeId;
   private final ClusterView clusterView;
@@ -58,7 +65,7 @@ public final class CopyDirectory {
   /**
    * Returns the copies of each shard of {@code uuid} in the latest state; empty if it is deleted.
    */
-  public List<List<Copy>> getCopiesByShard(IndexUuid uuid) {
+  List<ShardCopies> getCopiesByShard(IndexUuid uuid) {
     dropOutdatedEntries();
     IndexState index = state.getIndex(uuid);
     if (index == null) {
@@ -66,7 +73,10 @@ public final class CopyDirectory {
     }
     Layout layout = layouts.get(uuid);
     if (layout == null || layout.index() != index) {
-      layout = new Layout(index, index.shards().stream().map(this::listActiveCopies).toList());
+      layout =
+          new Layout(
+              index,
+              index.shards().stream().map(this::listActiveCopies).map(ShardCopies::new).toList());
       layouts.put(uuid, layout);
     }
     return layout.copiesByShard();
@@ -84,7 +94,7 @@ public final class CopyDirectory {
    *
    * @param confirmedState the state whose in-sync set counts, or null for that state
    */
-  public List<Copy> listOfflineCopies(ShardId shardId, @Nullable ClusterState confirmedState) {
+  List<Copy> listOfflineCopies(ShardId shardId, @Nullable ClusterState confirmedState) {
     ShardRouting routing = getRouting(confirmedState == null ? state : confirmedState, shardId);
     List<Copy> copies = new ArrayList<>(0);
     for (ShardCopy copy : routing.copies()) {

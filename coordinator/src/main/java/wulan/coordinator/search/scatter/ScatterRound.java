@@ -1,5 +1,7 @@
 package wulan.coordinator.search.scatter;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -140,14 +142,29 @@ public final class ScatterRound {
       handleExhaustedShards(exhaustedShards, nowNanos);
     }
     if (!sendableShards.isEmpty()) {
-      chooser
-          .selectCover(candidates, nowNanos)
-          .forEach(
-              (peer, indices) ->
-                  sendRequest(peer, selectShards(sendableShards, indices), nowNanos));
+      sendRequests(sendableShards, chooser.selectCover(candidates, nowNanos), nowNanos);
     }
     if (tracker.isFinished()) {
       completeRound();
+    }
+  }
+
+  /**
+   * The local request comes last, so that the others are on the network while its readers are
+   * acquired.
+   */
+  private void sendRequests(
+      List<ShardProgress> shards, Map<SearchPeer, BitSet> cover, long nowNanos) {
+    SearchPeer localPeer = null;
+    for (Map.Entry<SearchPeer, BitSet> entry : cover.entrySet()) {
+      if (entry.getKey().isLocal()) {
+        localPeer = entry.getKey();
+      } else {
+        sendRequest(entry.getKey(), selectShards(shards, entry.getValue()), nowNanos);
+      }
+    }
+    if (localPeer != null) {
+      sendRequest(localPeer, selectShards(shards, requireNonNull(cover.get(localPeer))), nowNanos);
     }
   }
 

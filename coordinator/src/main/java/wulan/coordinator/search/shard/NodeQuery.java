@@ -18,6 +18,7 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Callback;
+import wulan.runtime.Unit;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.memory.MemoryPool;
 
@@ -25,41 +26,52 @@ import wulan.runtime.memory.MemoryPool;
 public final class NodeQuery {
   /**
    * {@code request} is the request as it was run, with the quota's limit; {@code rankedHits} have
-   * no content.
+   * no content. {@code result} is null if {@code encodedResult} has it.
    */
   public record Outcome(
       ShardSearchRequest request,
-      EncodedMessage result,
+      @Nullable PartialResult result,
+      @Nullable EncodedMessage encodedResult,
       long resultBytes,
       List<Hit> rankedHits,
       boolean fullyFetched,
       boolean truncated,
       boolean hasDeferredHits) {}
 
+  /**
+   * What all tasks share, so that the node decodes and compiles the request once.
+   *
+   * @param request has the limits of the quota
+   * @param limitsHits whether the quota ranks fewer hits than the search asks for
+   */
+  private record Preparation(
+      ShardSearchRequest request, NodeSearcher.PreparedSearch search, boolean limitsHits) {}
+
   private final NodeSearcher searcher;
   private final RunQuery query;
   private final List<Shard> shards;
   private final ShardsWork work;
+  private final long maxSmallResultBytes;
   private final Function<PartialResult, EncodedMessage> encoder;
 
   /** Holds the results of subsets of the shards until they are merged. */
   private final MemoryPool.Reservation unmergedMemory = MemoryPool.AGGREGATIONS.createReservation();
 
-  /** The request with the limits of the quota, once the first task has decoded it. */
-  private @Nullable ShardSearchRequest decodedRequest;
-
   /**
-   * Whether the quota ranks fewer hits than the search asks for. Set with {@link #decodedRequest}.
+   * Null until the first task has decoded the request. No other task starts before that one ends.
    */
-  private boolean limitsHits;
+  private @Nullable Preparation preparation;
 
+  /** {@code encoder} gets a result above {@code maxSmallResultBytes}, on a pool thread. */
   public NodeQuery(
       NodeSearcher searcher,
       RunQuery query,
       List<Shard> shards,
       ShardsWork work,
+      long maxSmallResultBytes,
       Function<PartialResult, EncodedMessage> encoder) {
     this.encoder = encoder;
+    this.maxSmallResultBytes = maxSmallResultBytes;
     this.searcher = searcher;
     this.query = query;
     this.shards = shards;
@@ -75,6 +87,15 @@ public final class NodeQuery {
       work.submitTask(() -> fetchQuota(searchShards(shards)), callback);
       return;
     }
+    work.submitTask(
+        () -> {
+          getPreparation().search().compileSearch(shards, work::checkDeadline);
+          return Unit.INSTANCE;
+        },
+        callback.onResult(_ -> splitQuery(taskCount, callback)));
+  }
+
+  private void splitQuery(int taskCount, Callback<Outcome> callback) {
     // Results are merged in shard order, so that floating-point sums do not depend on timing.
     Map<Integer, List<PartialResult>> resultsByTask = new TreeMap<>();
     for (int i = 0; i < taskCount; i++) {
@@ -102,30 +123,30 @@ public final class NodeQuery {
     }
   }
 
-  /** Returns the same instance to all tasks, so that the node decodes the request once. */
-  private synchronized ShardSearchRequest getRequest() {
-    if (decodedRequest == null) {
+  private Preparation getPreparation() {
+    if (preparation == null) {
       ShardSearchRequest request = query.request().decodeRequest();
       SearchBody body = request.body();
       HitQuota quota = query.quota();
-      limitsHits = quota.limit() < body.hits().getLimit();
-      decodedRequest =
-          limitsHits || quota.countLimit() < body.totalHitsLimit()
-              ? request.withBody(
-                  body.withLimits(
-                      quota.limit(), Math.min(quota.countLimit(), body.totalHitsLimit())))
-              : request;
+      boolean limitsHits = quota.limit() < body.hits().getLimit();
+      if (limitsHits || quota.countLimit() < body.totalHitsLimit()) {
+        request =
+            request.withBody(
+                body.withLimits(
+                    quota.limit(), Math.min(quota.countLimit(), body.totalHitsLimit())));
+      }
+      preparation = new Preparation(request, searcher.prepareSearch(request), limitsHits);
     }
-    return decodedRequest;
+    return preparation;
   }
 
   private List<PartialResult> searchShards(List<Shard> subset) {
-    ShardSearchRequest request = getRequest();
+    Preparation prepared = getPreparation();
     return work.runIsolatingFailures(
         subset,
-        !request.body().aggregations().isEmpty(),
+        !prepared.request().body().aggregations().isEmpty(),
         someShards -> {
-          PartialResult result = searcher.searchShards(request, someShards, work::checkDeadline);
+          PartialResult result = prepared.search().searchShards(someShards, work::checkDeadline);
           if (someShards.size() < shards.size()) {
             unmergedMemory.reserveBytes(result.estimateBytes());
           }
@@ -134,7 +155,8 @@ public final class NodeQuery {
   }
 
   private Outcome fetchQuota(List<PartialResult> results) throws IOException {
-    ShardSearchRequest request = getRequest();
+    Preparation prepared = getPreparation();
+    ShardSearchRequest request = prepared.request();
     HitQuota quota = query.quota();
     PartialResult result = PartialResult.mergeResults(request.body(), results);
     // The fetch can wait for its turn among the long searches.
@@ -154,13 +176,17 @@ public final class NodeQuery {
     long resultBytes = fetchedResult.estimateBytes();
     work.getBudget().releaseBytes(rankedBytes);
     work.getBudget().reserveBytes(resultBytes);
+    boolean hasDeferredHits =
+        request.defersTopHits() && !DeferredHit.listHits(result.aggregations()).isEmpty();
+    boolean isSmall = resultBytes <= maxSmallResultBytes && !hasDeferredHits;
     return new Outcome(
         request,
-        encoder.apply(fetchedResult),
+        isSmall ? fetchedResult : null,
+        isSmall ? null : encoder.apply(fetchedResult),
         resultBytes,
         result.hits().hits(),
         fetchedHits.size() == hits.size(),
-        limitsHits && hits.size() == quota.limit(),
-        request.defersTopHits() && !DeferredHit.listHits(result.aggregations()).isEmpty());
+        prepared.limitsHits() && hits.size() == quota.limit(),
+        hasDeferredHits);
   }
 }

@@ -58,7 +58,7 @@ final class ShardAcquisition {
   private final ShardsRequest request;
   private final Map<Integer, Failure> failures;
   private final Consumer<List<Shard>> listener;
-  private final List<Shard> shards = new ArrayList<>();
+  private final List<Shard> shards;
 
   /** The shards that need the data loop. */
   private final List<Target> deferredTargets = new ArrayList<>(0);
@@ -78,6 +78,7 @@ final class ShardAcquisition {
     this.request = request;
     this.failures = failures;
     this.listener = listener;
+    this.shards = new ArrayList<>(request.indices().getFirst().shardNumbers().length);
   }
 
   void acquireShards() {
@@ -86,9 +87,9 @@ final class ShardAcquisition {
       IndexState indexState =
           leased ? services.clusterView().getState().getIndex(index.index()) : null;
       for (int number : index.shardNumbers()) {
-        Target target = new Target(index, new ShardId(index.index(), number));
-        if (indexState == null || !tryAcquireAtOnce(target, indexState)) {
-          deferredTargets.add(target);
+        ShardId id = new ShardId(index.index(), number);
+        if (indexState == null || !tryAcquireAtOnce(index, id, indexState)) {
+          deferredTargets.add(new Target(index, id));
         }
       }
     }
@@ -101,17 +102,16 @@ final class ShardAcquisition {
     }
   }
 
-  private boolean tryAcquireAtOnce(Target target, IndexState indexState) {
-    Object store = services.copies().findReadableStore(target.id());
-    NodeSearcher.ShardReader reader =
-        store == null ? null : services.searcher().acquireReader(target.id());
+  private boolean tryAcquireAtOnce(IndexShards index, ShardId id, IndexState indexState) {
+    Object store = services.copies().findReadableStore(id);
+    NodeSearcher.ShardReader reader = store == null ? null : services.searcher().acquireReader(id);
     if (reader == null) {
       return false;
-    } else if (services.copies().findReadableStore(target.id()) != store) {
+    } else if (services.copies().findReadableStore(id) != store) {
       reader.releaseReference();
       return false;
     }
-    addShard(target, indexState, reader);
+    addShard(index, id, indexState, reader);
     return true;
   }
 
@@ -191,18 +191,15 @@ final class ShardAcquisition {
       failures.put(
           target.getOrdinal(), SearchFailures.createNoCopy("the copy is not open on this node"));
     } else {
-      addShard(target, indexState, reader);
+      addShard(target.index(), target.id(), indexState, reader);
     }
   }
 
-  private void addShard(Target target, IndexState indexState, NodeSearcher.ShardReader reader) {
+  private void addShard(
+      IndexShards index, ShardId id, IndexState indexState, NodeSearcher.ShardReader reader) {
     shards.add(
         new Shard(
-            target.getOrdinal(),
-            target.id(),
-            indexState.metadata(),
-            target.index().filter(),
-            reader));
+            index.firstOrdinal() + id.number(), id, indexState.metadata(), index.filter(), reader));
   }
 
   private boolean tryAddWait() {
@@ -228,9 +225,12 @@ final class ShardAcquisition {
 
   /** Gives {@code shards} the metadata that their indices have in {@code state}. */
   static void applyMetadata(List<Shard> shards, ClusterState state) {
+    IndexState index = null;
     for (int i = 0; i < shards.size(); i++) {
       Shard shard = shards.get(i);
-      IndexState index = state.getIndex(shard.id().index());
+      if (index == null || !index.metadata().uuid().equals(shard.id().index())) {
+        index = state.getIndex(shard.id().index());
+      }
       if (index != null && index.metadata() != shard.index()) {
         shards.set(i, shard.withIndex(index.metadata()));
       }

@@ -1,5 +1,7 @@
 package wulan.coordinator.search.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +32,7 @@ import wulan.coordinator.search.protocol.SearchMessages.RunQuery;
 import wulan.coordinator.search.protocol.SearchMessages.ShardsRequest;
 import wulan.coordinator.search.protocol.SearchMessages.ShardsResponse;
 import wulan.coordinator.search.protocol.SearchMessages.ShardsResult;
+import wulan.coordinator.search.protocol.SearchMessages.SmallQueryResult;
 import wulan.coordinator.search.protocol.SearchMessages.StatisticsResult;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
@@ -46,6 +49,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.Lane;
@@ -62,6 +66,9 @@ import wulan.state.shard.ShardSearchCounter;
 public final class ShardSearchService {
   /** Longer than the interval at which the count of copied bytes is updated. */
   private static final long COPY_ACTIVITY_NANOS = Nanos.ofSeconds(2);
+
+  /** A result of this size is encoded and decoded on the event loops in under 0.2 ms. */
+  private static final long MAX_SMALL_RESULT_BYTES = 32 << 10;
 
   @FunctionalInterface
   private interface Fetcher {
@@ -174,6 +181,10 @@ public final class ShardSearchService {
     if (bootId != identity.bootId()) {
       throw SearchFailures.createNoCopy("the node has restarted").toException();
     }
+  }
+
+  private long getMaxSmallResultBytes() {
+    return Feature.SMALL_QUERY_RESULTS.isEnabled(format.getVersion()) ? MAX_SMALL_RESULT_BYTES : -1;
   }
 
   private boolean isCopyingFiles() {
@@ -356,7 +367,7 @@ public final class ShardSearchService {
       }
       switch (request.operation()) {
         case RunQuery query ->
-            new NodeQuery(searcher, query, shards, work, this::wrapResult)
+            new NodeQuery(searcher, query, shards, work, getMaxSmallResultBytes(), this::wrapResult)
                 .runQuery(
                     queue.chooseTaskCount(firstIndex, query.request().shapeHash(), shards.size()),
                     Callback.createCallback(
@@ -426,12 +437,15 @@ public final class ShardSearchService {
       }
       latencyListener.accept(latencyNanos);
       sendResult(
-          new QueryResult(
-              outcome.result(),
-              outcome.resultBytes(),
-              fetchId,
-              outcome.truncated(),
-              outcome.hasDeferredHits()));
+          outcome.result() != null
+              ? new SmallQueryResult(
+                  outcome.result(), outcome.resultBytes(), fetchId, outcome.truncated())
+              : new QueryResult(
+                  requireNonNull(outcome.encodedResult()),
+                  outcome.resultBytes(),
+                  fetchId,
+                  outcome.truncated(),
+                  outcome.hasDeferredHits()));
     }
 
     private void sendResult(@Nullable ShardsResult result) {

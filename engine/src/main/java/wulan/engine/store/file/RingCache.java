@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A cache of short byte strings outside the heap, in which the newest entries overwrite the oldest.
@@ -50,22 +49,24 @@ public final class RingCache {
     PrivateMemory.requestHugePages(ring);
   }
 
-  /** Returns a copy of the value of {@code key}, which is not 0, or null. */
-  public byte @Nullable [] findValue(long key) {
+  /**
+   * Copies the value of {@code key}, which is not 0, to the start of {@code target}, which has at
+   * least {@link #MAX_VALUE_BYTES}. Returns its length, or -1 if the cache lacks it.
+   */
+  public int readValue(long key, byte[] target) {
     long hash = computeHash(key);
     int slot = slots.getAtIndex(ValueLayout.JAVA_INT, Math.unsignedMultiplyHigh(hash, slotCount));
     long offset = (long) (slot >>> TAG_BITS) * ALIGNMENT_BYTES;
     if ((slot & TAG_MASK) != computeTag(hash) || ring.get(ValueLayout.JAVA_LONG, offset) != key) {
-      return null;
+      return -1;
     }
     int length = ring.get(ValueLayout.JAVA_INT, offset + LENGTH_OFFSET);
     int checksum = ring.get(ValueLayout.JAVA_INT, offset + CHECKSUM_OFFSET);
     if (length < 0 || length > MAX_VALUE_BYTES) {
-      return null;
+      return -1;
     }
-    byte[] value = new byte[length];
-    MemorySegment.copy(ring, ValueLayout.JAVA_BYTE, offset + HEADER_BYTES, value, 0, length);
-    return checksum == computeChecksum(hash, value, length) ? value : null;
+    MemorySegment.copy(ring, ValueLayout.JAVA_BYTE, offset + HEADER_BYTES, target, 0, length);
+    return checksum == computeChecksum(hash, target, length) ? length : -1;
   }
 
   /** Keeps the first {@code length} bytes of {@code value}, at most {@link #MAX_VALUE_BYTES}. */

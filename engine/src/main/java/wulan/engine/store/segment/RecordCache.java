@@ -17,6 +17,10 @@ final class RecordCache {
   private static final AtomicLong NEXT_KEY = new AtomicLong(1);
   private static final RingCache ENTRIES = createRing();
 
+  /** Holds an entry while it is read or written. A decoded record keeps no reference to it. */
+  private static final ThreadLocal<byte[]> BUFFER =
+      ThreadLocal.withInitial(() -> new byte[RingCache.MAX_VALUE_BYTES]);
+
   private final long firstKey;
 
   /** Creates the view of one segment. Its entries stay until others replace them. */
@@ -25,17 +29,15 @@ final class RecordCache {
   }
 
   @Nullable StoredRecord findRecord(int doc) throws IOException {
-    byte[] bytes = ENTRIES.findValue(firstKey + doc);
-    return bytes == null
-        ? null
-        : RecordFormat.readRecord((_, _) -> bytes, 0, bytes.length, true, null);
+    byte[] bytes = BUFFER.get();
+    int length = ENTRIES.readValue(firstKey + doc, bytes);
+    return length < 0 ? null : RecordFormat.readRecord((_, _) -> bytes, 0, length, true, null);
   }
 
   /** Keeps the write {@code stored}, whose head is not compressed, unless it is large. */
   void putRecord(int doc, StoredRecord stored) throws IOException {
-    int maxLength = RecordFormat.computeMaxLength(stored);
-    if (maxLength <= RingCache.MAX_VALUE_BYTES) {
-      byte[] bytes = new byte[maxLength];
+    if (RecordFormat.computeMaxLength(stored) <= RingCache.MAX_VALUE_BYTES) {
+      byte[] bytes = BUFFER.get();
       ByteArrayDataOutput output = new ByteArrayDataOutput(bytes);
       RecordFormat.writeRecord(output, stored);
       ENTRIES.putValue(firstKey + doc, bytes, output.getPosition());

@@ -16,11 +16,20 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RingCacheTest {
+  private static final ThreadLocal<byte[]> BUFFER =
+      ThreadLocal.withInitial(() -> new byte[RingCache.MAX_VALUE_BYTES]);
+
   private static byte[] createValue(long key) {
     SplittableRandom random = new SplittableRandom(key);
     byte[] value = new byte[key % 100 == 0 ? RingCache.MAX_VALUE_BYTES : random.nextInt(700)];
     random.nextBytes(value);
     return value;
+  }
+
+  private static byte[] findValue(RingCache cache, long key) {
+    byte[] buffer = BUFFER.get();
+    int length = cache.readValue(key, buffer);
+    return length < 0 ? null : Arrays.copyOf(buffer, length);
   }
 
   @Test
@@ -29,11 +38,12 @@ class RingCacheTest {
     for (long key = 1; key <= 10_000; key++) {
       byte[] value = createValue(key);
       cache.putValue(key, Arrays.copyOf(value, value.length + 3), value.length);
-      assertThat(cache.findValue(key)).isEqualTo(value);
+      assertThat(findValue(cache, key)).isEqualTo(value);
     }
 
-    assertThat(LongStream.rangeClosed(1, 5_000).mapToObj(cache::findValue)).containsOnlyNulls();
-    assertThat(LongStream.rangeClosed(9_001, 10_000).mapToObj(cache::findValue))
+    assertThat(LongStream.rangeClosed(1, 5_000).mapToObj(key -> findValue(cache, key)))
+        .containsOnlyNulls();
+    assertThat(LongStream.rangeClosed(9_001, 10_000).mapToObj(key -> findValue(cache, key)))
         .doesNotContainNull();
   }
 
@@ -47,7 +57,7 @@ class RingCacheTest {
           int hitCount = 0;
           for (int i = 0; i < 200_000; i++) {
             int key = ThreadLocalRandom.current().nextInt(1, values.size());
-            byte[] found = cache.findValue(key);
+            byte[] found = findValue(cache, key);
             if (found == null) {
               cache.putValue(key, values.get(key), values.get(key).length);
             } else if (Arrays.equals(found, values.get(key))) {
