@@ -48,6 +48,24 @@ public class ArrayPostings implements Postings {
   }
 
   @Override
+  public final int countMembers(long[] words) {
+    int count = 0;
+    int index = start;
+    if (docSet != null) {
+      // The last word of the bits can have later documents.
+      int lastBlock = getLastDoc() >> DocSet.BLOCK_SHIFT;
+      for (int block = 0; block < lastBlock; block++) {
+        count += Long.bitCount(docSet[block] & words[block]);
+      }
+      index = findBlockStart(lastBlock);
+    }
+    for (; index < end; index += stride) {
+      count += (int) (words[entries[index] >> DocSet.BLOCK_SHIFT] >>> entries[index]) & 1;
+    }
+    return count;
+  }
+
+  @Override
   public final void retainIn(DocSet docs) {
     docs.retainRange(getFirstDoc(), getLastDoc());
     if (docSet != null) {

@@ -30,12 +30,24 @@ public final class FieldLengths implements Closeable {
   private final AtomicLong reservedBytes = new AtomicLong();
 
   /** Returns the totals of {@code liveDocs} in {@code field}, whose terms are {@code terms}. */
-  Totals computeTotals(SegmentIndex index, String field, Terms terms, FixedBitSet liveDocs)
+  Totals computeTotals(SegmentIndex index, String field, Terms terms, LiveDocuments liveDocs)
       throws IOException {
+    DeletionLog.View deletions = liveDocs.deletions();
+    if (deletions != null) {
+      return getCachedField(field).computeTotals(index, terms, liveDocs.docs(), deletions);
+    }
+    IntToLongFunction recorded = findRecordedLengths(terms);
+    IntToLongFunction lengths =
+        recorded != null ? recorded : getCachedField(field).loadLengths(index, terms);
+    FixedBitSet docs = liveDocs.docs();
+    return docs.cardinality() < docs.length() / 2
+        ? adjustTotals(new Totals(0, 0), _ -> 0, docs, lengths)
+        : adjustTotals(getTotals(terms), _ -> -1, docs, lengths);
+  }
+
+  private static @Nullable IntToLongFunction findRecordedLengths(Terms terms) {
     Column recorded = terms instanceof FieldTerms fieldTerms ? fieldTerms.findLengths() : null;
-    return recorded != null
-        ? adjustTotals(getTotals(terms), null, liveDocs, doc -> readValueOrZero(recorded, doc))
-        : getCachedField(field).computeTotals(index, terms, liveDocs);
+    return recorded == null ? null : doc -> readValueOrZero(recorded, doc);
   }
 
   /** Returns the fields whose lengths have been restored. */
@@ -65,18 +77,18 @@ public final class FieldLengths implements Closeable {
     return new Totals(terms.getDocCount(), terms.getSumTotalTermFreq());
   }
 
-  /** Converts the {@code totals} of {@code oldDocs} (null for all) to those of {@code newDocs}. */
+  /**
+   * Converts the {@code totals} of the documents in {@code oldWords}, by block, to those of {@code
+   * newDocs}.
+   */
   private static Totals adjustTotals(
-      Totals totals,
-      @Nullable FixedBitSet oldDocs,
-      FixedBitSet newDocs,
-      IntToLongFunction lengths) {
+      Totals totals, IntToLongFunction oldWords, FixedBitSet newDocs, IntToLongFunction lengths) {
     int docCount = totals.docCount();
     long tokenCount = totals.tokenCount();
-    long[] oldWords = oldDocs == null ? null : oldDocs.getBits();
+
     long[] newWords = newDocs.getBits();
     for (int block = 0, end = DocSet.countBlocks(newDocs.length()); block < end; block++) {
-      long changedBits = (oldWords == null ? -1L : oldWords[block]) ^ newWords[block];
+      long changedBits = oldWords.applyAsLong(block) ^ newWords[block];
       for (; changedBits != 0; changedBits &= changedBits - 1) {
         int doc = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(changedBits);
         long length = doc < newDocs.length() ? lengths.applyAsLong(doc) : 0;
@@ -136,7 +148,8 @@ public final class FieldLengths implements Closeable {
     private final String field;
     private @Nullable IntToLongFunction lengths;
     private @Nullable FixedBitSet countedDocs;
-    private @Nullable Totals totals;
+    private int countedPosition;
+    private Totals totals = new Totals(0, 0);
 
     CachedField(String field) {
       this.field = field;
@@ -150,14 +163,24 @@ public final class FieldLengths implements Closeable {
       return lengths;
     }
 
-    synchronized Totals computeTotals(SegmentIndex index, Terms terms, FixedBitSet liveDocs)
+    synchronized Totals computeTotals(
+        SegmentIndex index, Terms terms, FixedBitSet liveDocs, DeletionLog.View deletions)
         throws IOException {
-      if (totals == null) {
-        totals = adjustTotals(getTotals(terms), null, liveDocs, loadLengths(index, terms));
+      IntToLongFunction docLengths = loadLengths(index, terms);
+      if (countedDocs == null) {
+        totals = adjustTotals(getTotals(terms), _ -> -1, liveDocs, docLengths);
         reserveBytes(liveDocs.ramBytesUsed());
-      } else if (countedDocs == null || countedDocs.getBits() != liveDocs.getBits()) {
-        totals = adjustTotals(totals, countedDocs, liveDocs, loadLengths(index, terms));
+      } else if (deletions.coversPosition(countedPosition)) {
+        for (int position = countedPosition; position < deletions.end(); position++) {
+          long length = docLengths.applyAsLong(deletions.getDoc(position));
+          totals =
+              new Totals(totals.docCount() - Long.signum(length), totals.tokenCount() - length);
+        }
+      } else {
+        long[] countedWords = countedDocs.getBits();
+        totals = adjustTotals(totals, block -> countedWords[block], liveDocs, docLengths);
       }
+      countedPosition = deletions.end();
       countedDocs = liveDocs;
       return totals;
     }

@@ -1,6 +1,7 @@
 package wulan.engine.index;
 
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The live documents of a segment that has deleted ones. Scores use only their statistics, so that
@@ -8,21 +9,17 @@ import org.apache.lucene.util.FixedBitSet;
  *
  * @param docs never modified
  * @param lengths shared by all views of the segment
+ * @param deletions those that led to {@code docs}; null for a tail, and for a part of the live
+ *     documents
  */
-public record LiveDocuments(FixedBitSet docs, FieldLengths lengths) {
-  /** Returns the number of live documents in {@code postings}. */
+public record LiveDocuments(
+    FixedBitSet docs, FieldLengths lengths, DeletionLog.@Nullable View deletions) {
+  /** Returns the number of live documents in {@code postings}, which are those of one term. */
   int countDocs(Postings postings) {
-    int startBlock = postings.getFirstDoc() >> DocSet.BLOCK_SHIFT;
-    int endBlock = (postings.getLastDoc() >> DocSet.BLOCK_SHIFT) + 1;
-    Cancellation.getCurrent().countSteps(endBlock - startBlock);
-    Workspace workspace = Workspace.getCurrent();
-    DocSet matches = workspace.acquireSet();
-    matches.resetSpan(startBlock, endBlock);
-    System.arraycopy(
-        docs.getBits(), startBlock, matches.getWords(), startBlock, endBlock - startBlock);
-    postings.retainIn(matches);
-    int docCount = matches.countDocs();
-    workspace.returnSet(matches);
-    return docCount;
+    return deletions == null
+            || postings.getDocFreq() < LiveDocCounts.MIN_DOC_FREQ
+            || postings.getTermId() == Postings.NO_TERM_ID
+        ? postings.countMembers(docs.getBits())
+        : deletions.termCounts().countDocs(postings, docs, deletions);
   }
 }

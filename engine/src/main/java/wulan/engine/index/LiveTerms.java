@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * #getSumDocFreq} and {@link #size}, on which no score depends, are upper bounds.
  */
 final class LiveTerms extends FilterLeafReader.FilterTerms {
-  /** Up to this many postings are iterated, because an intersection costs their whole span. */
+  /** Up to this many postings are iterated, which costs less than looking the term up again. */
   private static final int MAX_ITERATED_DOC_COUNT = 128;
 
   private final SegmentIndex index;
@@ -59,7 +59,7 @@ final class LiveTerms extends FilterLeafReader.FilterTerms {
   }
 
   private FieldLengths.Totals computeTotals() throws IOException {
-    return liveDocs.lengths().computeTotals(index, field, in, liveDocs.docs());
+    return liveDocs.lengths().computeTotals(index, field, in, liveDocs);
   }
 
   /** Skips the terms without a live document, which would displace others from an expansion. */

@@ -7,11 +7,33 @@ import org.jspecify.annotations.Nullable;
  * Immutable and thread-safe.
  */
 public interface Postings {
+  long NO_TERM_ID = -1;
+
   int getDocFreq();
 
   int getFirstDoc();
 
   int getLastDoc();
+
+  /**
+   * Returns a number that identifies the field and the term in a segment file, or {@link
+   * #NO_TERM_ID}.
+   */
+  default long getTermId() {
+    return NO_TERM_ID;
+  }
+
+  /** Requires a {@link #getTermId}. */
+  default boolean containsDoc(int doc) {
+    throw new UnsupportedOperationException("these postings have no term ID");
+  }
+
+  /**
+   * Returns how many of one term's documents are set in {@code words}, which covers the segment.
+   */
+  default int countMembers(long[] words) {
+    throw new UnsupportedOperationException("these postings are not those of one term");
+  }
 
   /** Removes from {@code docs} the documents without the term. */
   void retainIn(DocSet docs);

@@ -94,7 +94,7 @@ class DecodedLuceneIndexTest {
       SegmentIndex index = new DecodedLuceneIndex(reader.leaves().getFirst().reader());
       SegmentReader live =
           new SegmentReader(
-              index, new LiveDocuments(new FixedBitSet(new long[] {1}, 2), lengths), 1);
+              index, new LiveDocuments(new FixedBitSet(new long[] {1}, 2), lengths, null), 1);
       assertThat(live.docFreq(new Term("title", "sepeda"))).isEqualTo(1);
       assertThat(live.docFreq(new Term("title", "mobil"))).isZero();
       assertThat(live.getDocCount("title")).isEqualTo(1);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.store.DataOutput;
 import wulan.engine.index.BlockKernels;
+import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
@@ -182,6 +183,44 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
         : ABSENT;
   }
 
+  boolean containsDoc(MemorySegment memory, int doc) {
+    return encoding == RANKED_BITMAP
+        ? doc >= firstDoc
+            && doc <= lastDoc
+            && (getWord(memory, doc >> DocSet.BLOCK_SHIFT) & (1L << doc)) != 0
+        : findRank(memory, doc) != ABSENT;
+  }
+
+  /** Returns how many members are set in {@code words}, which covers the segment. */
+  int countMembers(MemorySegment memory, long[] words) {
+    int memberCount = 0;
+    if (encoding < LIST) {
+      Cancellation.getCurrent().countSteps(getBlockCount());
+      for (int block = getFirstBlock(); block <= lastDoc >> DocSet.BLOCK_SHIFT; block++) {
+        memberCount +=
+            Long.bitCount(
+                words[block] & (encoding == RANGE ? getRangeWord(block) : getWord(memory, block)));
+      }
+      return memberCount;
+    }
+    PackedArray ranks = getRanks();
+    PackedArray lowBits = getLowBits();
+    for (int bucket = 0, rank = 0; rank < count; bucket++) {
+      int base = firstDoc + (bucket << lowBits.width());
+      for (int end = getBucketStart(memory, ranks, bucket + 1); rank < end; rank++) {
+        int doc = base + (int) lowBits.getElement(memory, rank);
+        memberCount += (int) (words[doc >> DocSet.BLOCK_SHIFT] >>> doc) & 1;
+      }
+    }
+    return memberCount;
+  }
+
+  /** Returns the members of a range in one of its blocks. */
+  private long getRangeWord(int block) {
+    return (block == getFirstBlock() ? -1L << firstDoc : -1L)
+        & (block == lastDoc >> DocSet.BLOCK_SHIFT ? -1L >>> ~lastDoc : -1L);
+  }
+
   /** Sets {@code result[i]} to what {@link #findRank} returns for the ascending {@code docs[i]}. */
   void findRanks(MemorySegment memory, int[] docs, int docCount, int[] result) {
     if (encoding == RANKED_BITMAP) {
@@ -317,9 +356,7 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
       return;
     } else if (encoding == RANGE) {
       for (int block = startBlock; block < endBlock; block++) {
-        words[block] |=
-            (block == getFirstBlock() ? -1L << firstDoc : -1L)
-                & (block == lastDoc >> DocSet.BLOCK_SHIFT ? -1L >>> ~lastDoc : -1L);
+        words[block] |= getRangeWord(block);
       }
     } else if (encoding < LIST) {
       long base = offset - (long) Long.BYTES * getFirstBlock();

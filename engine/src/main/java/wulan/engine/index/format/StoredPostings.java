@@ -32,6 +32,22 @@ record StoredPostings(Section section, TermEntry entry) implements Postings {
     return entry.docs().lastDoc();
   }
 
+  /** The offset is inside the term's entry, also in a field without impacts. */
+  @Override
+  public long getTermId() {
+    return entry.impactsOffset();
+  }
+
+  @Override
+  public boolean containsDoc(int doc) {
+    return entry.docs().containsDoc(entry.docs().loadDocs(section), doc);
+  }
+
+  @Override
+  public int countMembers(long[] words) {
+    return entry.docs().countMembers(entry.docs().loadDocs(section), words);
+  }
+
   @Override
   public void retainIn(DocSet docs) {
     entry.docs().retainIn(section, docs);

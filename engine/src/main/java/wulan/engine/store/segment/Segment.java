@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.DeletionLog;
 import wulan.engine.index.FieldLengths;
 
 /**
@@ -26,6 +27,7 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
   final FieldLengths fieldLengths = new FieldLengths();
 
   private FixedBitSet deletedDocs = new FixedBitSet(0);
+  private DeletionLog deletionLog = new DeletionLog(0);
   private int deletedDocCount;
   private int deletedWriteCount;
   private @Nullable SegmentView view;
@@ -97,6 +99,9 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
     if (!deletedDocs.get(rootDoc)) {
       int start = findBlockStart(rootDoc);
       deletedDocs.set(start, rootDoc + 1);
+      for (int doc = start; doc <= rootDoc && this instanceof DiskSegment; doc++) {
+        deletionLog.addDoc(doc);
+      }
       deletedDocCount += rootDoc + 1 - start;
       deletedWriteCount++;
     }
@@ -126,6 +131,7 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
   public final void copyDeletions(Segment source) {
     deletedDocs = source.deletedDocs.clone();
     deletedDocCount = source.deletedDocCount;
+    deletionLog = new DeletionLog(deletedDocCount);
     deletedWriteCount = source.deletedWriteCount;
   }
 
@@ -143,7 +149,14 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
     }
     SegmentView.Content content =
         previous != null && sameContent ? previous.content() : createContent();
-    view = new SegmentView(this, content, createLiveDocs(), deletedDocCount, deletedWriteCount);
+    view =
+        new SegmentView(
+            this,
+            content,
+            createLiveDocs(),
+            this instanceof DiskSegment ? deletionLog.createView() : null,
+            deletedDocCount,
+            deletedWriteCount);
     return view;
   }
 

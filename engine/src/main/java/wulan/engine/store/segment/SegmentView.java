@@ -7,6 +7,7 @@ import java.util.List;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.DeletionLog;
 import wulan.engine.index.LiveDocuments;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
@@ -16,11 +17,13 @@ import wulan.engineapi.store.LostDocumentException;
  * A segment at one point in time. Immutable.
  *
  * @param liveDocs null if no document is deleted
+ * @param deletions see {@link LiveDocuments#deletions}
  */
 public record SegmentView(
     Segment segment,
     Content content,
     @Nullable FixedBitSet liveDocs,
+    DeletionLog.@Nullable View deletions,
     int deletedDocCount,
     int deletedWriteCount) {
   /**
@@ -51,7 +54,7 @@ public record SegmentView(
   /** Returns a view for searches in which only {@code docs}, a part of the live ones, are live. */
   public SegmentView restrictDocuments(FixedBitSet docs) {
     return new SegmentView(
-        segment, content, docs, content.docCount() - docs.cardinality(), deletedWriteCount);
+        segment, content, docs, null, content.docCount() - docs.cardinality(), deletedWriteCount);
   }
 
   public boolean isLive(int doc) {
@@ -157,7 +160,7 @@ public record SegmentView(
   public LeafReader openReader() throws IOException {
     return new SegmentReader(
         IncompleteDocuments.guardIndex(this),
-        liveDocs == null ? null : new LiveDocuments(liveDocs, segment.fieldLengths),
+        liveDocs == null ? null : new LiveDocuments(liveDocs, segment.fieldLengths, deletions),
         getLiveDocCount());
   }
 }
