@@ -75,7 +75,8 @@ final class NodeAssembly implements Closeable {
             ? new LuceneStoreProvider(
                 FileDisk.createDisk(runtime.getDisk().directory().resolve("shards")).directory(),
                 schemas,
-                memory)
+                memory,
+                runtime.getFormat()::getVersion)
             : null;
     NodeServices.Storage storage =
         stores == null

@@ -19,8 +19,9 @@ import wulan.runtime.memory.NodeMemory;
 
 /**
  * The exact token count of each field in each document of one segment, for the field statistics of
- * its live documents. A tail records the lengths. A file has only rounded norms, so its lengths are
- * restored on first use and count in {@link NodeMemory} until {@link #close}. Thread-safe.
+ * its live documents. A tail and a file of format version 4 record the lengths. An earlier file has
+ * only rounded norms, so its lengths are restored on first use and count in {@link NodeMemory}
+ * until {@link #close}. Thread-safe.
  */
 public final class FieldLengths implements Closeable {
   /** The number of documents with a token in a field, and the number of those tokens. */
@@ -110,7 +111,10 @@ public final class FieldLengths implements Closeable {
   private IntToLongFunction restoreLengths(SegmentIndex index, String field, Terms terms)
       throws IOException {
     int maxDoc = index.getMaxDoc();
-    if (terms.getDocCount() == maxDoc && terms.getSumTotalTermFreq() == maxDoc) {
+    IntToLongFunction recorded = findRecordedLengths(terms);
+    if (recorded != null) {
+      return recorded;
+    } else if (terms.getDocCount() == maxDoc && terms.getSumTotalTermFreq() == maxDoc) {
       return _ -> 1;
     }
     Column norms = index.findNorms(field);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IOUtils;
@@ -61,6 +62,7 @@ public final class LuceneShardStore implements ShardStore {
   private final StoreFiles files;
   private final IndexSchemas schemas;
   private final StoreLimits limits;
+  private final IntSupplier formatVersion;
   private final Consumer<LuceneShardStore> closeListener;
   private final CommitFiles commits;
   private final StoreState state;
@@ -99,6 +101,7 @@ public final class LuceneShardStore implements ShardStore {
     this.schemas = schemas;
     this.closeListener = closeListener;
     limits = nodeMaintenance.getLimits();
+    formatVersion = nodeMaintenance.getFormatVersion();
     commits = new CommitFiles(files);
     DictionarySelector dictionaries = nodeMaintenance.getDictionarySelector(index.uuid());
     try (CommitLoader loader =
@@ -566,7 +569,8 @@ public final class LuceneShardStore implements ShardStore {
         path -> {
           SchemaField field = schema.findField(path);
           return field != null && field.getType() == FieldType.GEO_POINT;
-        });
+        },
+        formatVersion.getAsInt());
   }
 
   private TombstoneExpiry computeExpiry(long nowMillis) {

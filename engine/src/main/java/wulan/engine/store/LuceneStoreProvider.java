@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -35,6 +36,7 @@ import wulan.engineapi.store.StoreImport;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.disk.CorruptDataException;
 import wulan.runtime.memory.NodeMemory;
 import wulan.state.index.IndexMetadata;
@@ -60,18 +62,22 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
 
   private volatile BiConsumer<ShardId, IndexMetadata> openListener = (_, _) -> {};
 
-  /** Uses the memory budgets of this process. */
+  /** Uses the memory budgets of this process, and the latest format version. */
   public LuceneStoreProvider(Path directory, IndexSchemas schemas) throws IOException {
-    this(directory, schemas, NodeMemory.measureProcess());
+    this(directory, schemas, NodeMemory.measureProcess(), FormatVersions::getLatest);
   }
 
-  /** Creates {@code directory} if it is missing. */
-  public LuceneStoreProvider(Path directory, IndexSchemas schemas, NodeMemory memory)
+  /**
+   * Creates {@code directory} if it is missing. New segments have the current {@code
+   * formatVersion}.
+   */
+  public LuceneStoreProvider(
+      Path directory, IndexSchemas schemas, NodeMemory memory, IntSupplier formatVersion)
       throws IOException {
     this(
         directory,
         schemas,
-        new StoreMaintenance(StoreLimits.createDefault(memory)),
+        new StoreMaintenance(StoreLimits.createDefault(memory), formatVersion),
         StoreDirectory::new);
   }
 

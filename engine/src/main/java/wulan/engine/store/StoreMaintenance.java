@@ -18,6 +18,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import org.apache.lucene.util.IOBooleanSupplier;
 import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
@@ -28,6 +29,7 @@ import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.codec.FormatVersions;
 
 /**
  * Schedules the flushes, merges and garbage collections of a node's stores, and bounds the heap of
@@ -50,6 +52,7 @@ final class StoreMaintenance implements Closeable {
   private static final int SEARCH_IDLE_TICK_COUNT = 20;
 
   private final StoreLimits limits;
+  private final IntSupplier formatVersion;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong pinnedBytes = new AtomicLong();
   private final Semaphore largeWritePermits;
@@ -71,6 +74,12 @@ final class StoreMaintenance implements Closeable {
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the timer thread writes the tick.
   StoreMaintenance(StoreLimits limits) {
+    this(limits, FormatVersions::getLatest);
+  }
+
+  /** {@code formatVersion} returns the version in which new segments are written. */
+  StoreMaintenance(StoreLimits limits, IntSupplier formatVersion) {
+    this.formatVersion = formatVersion;
     this.limits = limits;
     largeWritePermits =
         new Semaphore(Math.clamp(limits.tailBudgetBytes() / LARGE_WRITE_BYTES, 1, 64));
@@ -85,6 +94,10 @@ final class StoreMaintenance implements Closeable {
         TICK_MILLIS,
         TICK_MILLIS,
         TimeUnit.MILLISECONDS);
+  }
+
+  IntSupplier getFormatVersion() {
+    return formatVersion;
   }
 
   StoreLimits getLimits() {

@@ -16,7 +16,7 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
 import wulan.engine.index.Postings;
@@ -31,12 +31,14 @@ class DeletionStatisticsTest {
   private record Version(ShardSnapshot snapshot, Map<Integer, List<String>> wordsById) {}
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void countsOnlyLiveDocuments(int seed, @TempDir Path directory) throws IOException {
+  @CsvSource({"1, 3", "2, 4", "3, 4"})
+  void countsOnlyLiveDocuments(int seed, int formatVersion, @TempDir Path directory)
+      throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     Map<Integer, List<String>> wordsById = new HashMap<>();
     List<Version> versions = new ArrayList<>();
-    try (SearchedShard shard = new SearchedShard(directory, "{\"title\":{\"type\":\"text\"}}")) {
+    try (SearchedShard shard =
+        new SearchedShard(directory, "{\"title\":{\"type\":\"text\"}}", formatVersion)) {
       int docCount = 6_000;
       shard.addDocuments(docCount, id -> generateSource(id, random, wordsById));
       shard.getStore().commitStore(new byte[0]);

@@ -22,6 +22,8 @@ import wulan.engineapi.store.ShardStore;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.memory.NodeMemory;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
 import wulan.state.settings.Settings;
@@ -37,6 +39,10 @@ final class SearchedShard implements AutoCloseable {
   private long nextSeqNo;
 
   SearchedShard(Path directory, String properties) throws IOException {
+    this(directory, properties, FormatVersions.getLatest());
+  }
+
+  SearchedShard(Path directory, String properties, int formatVersion) throws IOException {
     index =
         new IndexMetadata(
             new IndexUuid(1),
@@ -47,7 +53,9 @@ final class SearchedShard implements AutoCloseable {
             Mapping.EMPTY.mergePatch(Json.parseJson("{\"properties\":" + properties + "}")),
             new TreeMap<>());
     id = new ShardId(index.uuid(), 0);
-    provider = new LuceneStoreProvider(directory, schemas);
+    provider =
+        new LuceneStoreProvider(
+            directory, schemas, NodeMemory.measureProcess(), () -> formatVersion);
     store = provider.openStore(id, index);
     searcher = new LuceneNodeSearcher(provider, schemas);
   }

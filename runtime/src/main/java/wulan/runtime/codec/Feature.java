@@ -7,6 +7,9 @@ package wulan.runtime.codec;
 public enum Feature {
   /** Raft entries, state snapshots and master requests hold a repeated JSON value once. */
   SHARED_VALUES(3),
+
+  /** A segment stores the exact length of each field in each document. */
+  STORED_FIELD_LENGTHS(4),
   /**
    * A first scroll ID is refused after its page was delivered. Until the upgrade is finalized, an
    * operator can still set {@code search.scroll.allow_first_id_reuse} without a failed request.

@@ -13,8 +13,8 @@ import wulan.engine.index.FieldInfoFactory;
 import wulan.engine.index.ValueOrder;
 import wulan.engine.store.file.Section;
 import wulan.runtime.codec.Codec;
-import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.RecordCodec;
+import wulan.runtime.codec.Since;
 
 /**
  * Locates the parts of an index section. The section is the data of each field, then this record,
@@ -134,13 +134,16 @@ record IndexLayout(
    * A field's terms. The rest of each dictionary entry is a {@link TermEntry}.
    *
    * @param chunkOffsets where each chunk of postings starts
+   * @param lengths the exact number of tokens in each document that has any; null before format
+   *     version 4
    */
   record PostingsParts(
       DictionaryParts terms,
       long[] chunkOffsets,
       int docCount,
       long sumDocFreq,
-      long sumTotalTermFreq) {}
+      long sumTotalTermFreq,
+      @Since(4) @Nullable ColumnParts lengths) {}
 
   /**
    * A term dictionary. Its entries are in the order of their terms, and each starts with the term's
@@ -164,9 +167,9 @@ record IndexLayout(
   }
 
   /** Ends the section. */
-  void writeLayout(IndexOutput output) throws IOException {
+  void writeLayout(IndexOutput output, int formatVersion) throws IOException {
     long offset = output.getFilePointer();
-    byte[] bytes = CODEC.encodeVersioned(this, FormatVersions.BASE);
+    byte[] bytes = CODEC.encodeVersioned(this, formatVersion);
     output.writeBytes(bytes, bytes.length);
     output.writeLong(offset);
   }

@@ -26,6 +26,7 @@ import wulan.engine.index.format.IndexLayout.ColumnParts;
 import wulan.engine.index.format.IndexLayout.DictionaryParts;
 import wulan.engine.index.format.IndexLayout.PostingsParts;
 import wulan.engine.store.MetaFields;
+import wulan.runtime.codec.Feature;
 
 /**
  * Writes the live documents of any segments as one sorted index section, without analyzing them
@@ -116,7 +117,7 @@ public final class IndexMerger {
       }
     }
     new IndexLayout(order.docCount(), order.sortFields(), order.filterShares(), fields)
-        .writeLayout(output);
+        .writeLayout(output, goal.formatVersion());
     return order.docMaps();
   }
 
@@ -155,7 +156,8 @@ public final class IndexMerger {
           sharesTerms = sharesTerms && term.equals(values.advanceTerm());
         }
       }
-      postings = writer.finishField();
+      postings =
+          writer.finishField(buffer, Feature.STORED_FIELD_LENGTHS.isEnabled(goal.formatVersion()));
     }
     DictionaryParts valueTerms = null;
     if (sharesTerms && postings != null && values.advanceTerm() == null) {

@@ -6,7 +6,6 @@ import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Impacts;
 import wulan.engine.index.format.IndexLayout.PostingsParts;
@@ -26,7 +25,7 @@ final class PostingsWriter {
   private final byte[] normByDoc;
   private final DictionaryWriter dictionary;
   private final Impacts impacts = new Impacts();
-  private final FixedBitSet docsWithTerms;
+  private final int[] lengthByDoc;
   private final ByteArrayBuffer termData = new ByteArrayBuffer();
   private final ByteArrayBuffer chunk = new ByteArrayBuffer();
   private long[] chunkOffsets = {};
@@ -40,7 +39,7 @@ final class PostingsWriter {
     options = TermEntry.Options.selectOptions(info);
     tierSelector = new TierSelector(normByDoc);
     this.normByDoc = normByDoc;
-    docsWithTerms = new FixedBitSet(normByDoc.length);
+    lengthByDoc = new int[normByDoc.length];
   }
 
   /** Adds the next higher term, whose {@code postings} {@code source} has read. There is one. */
@@ -52,7 +51,7 @@ final class PostingsWriter {
       int frequency = starts[rank + 1] - starts[rank];
       maxFrequency = Math.max(maxFrequency, frequency);
       impacts.addPosting(frequency, Byte.toUnsignedInt(normByDoc[postings.docs[rank]]));
-      docsWithTerms.set(postings.docs[rank]);
+      lengthByDoc[postings.docs[rank]] += frequency;
     }
     sumDocFreq += docCount;
     sumTotalTermFreq += postings.getValueCount();
@@ -123,12 +122,30 @@ final class PostingsWriter {
   }
 
   /** Writes the last chunk and the dictionary. Returns null if no term was added. */
-  @Nullable PostingsParts finishField() throws IOException {
+  @Nullable PostingsParts finishField(PostingBuffer buffer, boolean storesLengths)
+      throws IOException {
     writeChunk();
     IndexLayout.DictionaryParts terms = dictionary.finishDictionary(true);
-    return terms == null
-        ? null
-        : new PostingsParts(
-            terms, chunkOffsets, docsWithTerms.cardinality(), sumDocFreq, sumTotalTermFreq);
+    if (terms == null) {
+      return null;
+    }
+    buffer.clearDocs();
+    for (int doc = 0; doc < lengthByDoc.length; doc++) {
+      if (lengthByDoc[doc] > 0) {
+        buffer.addDoc(doc, 1, lengthByDoc[doc]);
+      }
+    }
+    IndexLayout.ColumnParts lengths =
+        storesLengths
+            ? new ColumnWriter(
+                    output,
+                    buffer,
+                    (length, _) -> length,
+                    lengthByDoc.length,
+                    ColumnWriter.Usage.NORMS)
+                .writeColumn(null)
+            : null;
+    return new PostingsParts(
+        terms, chunkOffsets, buffer.docCount, sumDocFreq, sumTotalTermFreq, lengths);
   }
 }

@@ -9,6 +9,7 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.Column;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
 import wulan.engine.index.Prefetcher;
@@ -18,6 +19,7 @@ import wulan.engine.store.file.Section;
 /** The terms, postings and statistics of one field in the section. Immutable. */
 final class StoredTerms extends FieldTerms {
   private final Section section;
+  private final @Nullable Column lengths;
   private final TermEntry.Options options;
   private final long[] chunkOffsets;
   private final StoredDictionary dictionary;
@@ -34,6 +36,12 @@ final class StoredTerms extends FieldTerms {
     options = TermEntry.Options.selectOptions(info);
     chunkOffsets = parts.chunkOffsets();
     dictionary = new StoredDictionary(section, parts.terms());
+    lengths = parts.lengths() == null ? null : new StoredColumn(section, parts.lengths());
+  }
+
+  @Override
+  protected @Nullable Column findLengths() {
+    return lengths;
   }
 
   /** Its constructor reads nothing of the terms, which may not be cached yet. */

@@ -37,6 +37,7 @@ import org.apache.lucene.util.FixedBitSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Impacts;
@@ -134,6 +135,30 @@ class IndexFormatTest {
         positions[i] = postings.nextPosition();
       }
       assertThat(positions).isEqualTo(IntStream.range(doc % 7, doc % 7 + 1_700 + doc).toArray());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void storesFieldLengthsFromFormatVersion4On(int formatVersion) throws IOException {
+    SegmentIndex tail =
+        RandomSegments.indexDocuments(
+            100,
+            doc -> {
+              Document document = new Document();
+              document.add(new TextField("body", "meja ".repeat(doc), Field.Store.NO));
+              return document;
+            });
+    StoredIndex index =
+        RandomSegments.mergeSegments(
+                List.of(new IndexMerger.Input(tail, null, null)),
+                new OrderGoal(null, Map.of(), _ -> false, formatVersion))
+            .index();
+    Column lengths = ((StoredTerms) index.findTerms("body")).findLengths();
+    assertThat(lengths != null).isEqualTo(formatVersion == 4);
+    for (int doc = 0; lengths != null && doc < 100; doc++) {
+      assertThat(lengths.findValueIndex(doc) == Column.NO_VALUE ? 0 : lengths.readValue(doc))
+          .isEqualTo(doc);
     }
   }
 

@@ -28,6 +28,7 @@ import org.apache.lucene.util.FixedBitSet;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.store.file.Section;
 import wulan.engine.store.tail.TailIndex;
+import wulan.runtime.codec.FormatVersions;
 
 /** Generates segments whose fields cover every encoding of the format, and merges them. */
 final class RandomSegments {
@@ -61,7 +62,7 @@ final class RandomSegments {
   }
 
   static OrderGoal createGoal(Map<String, Float> filterShares) {
-    return new OrderGoal(null, filterShares, POINT_FIELD::equals);
+    return new OrderGoal(null, filterShares, POINT_FIELD::equals, FormatVersions.getLatest());
   }
 
   static SegmentIndex indexDocuments(int docCount, IntFunction<Document> documents)

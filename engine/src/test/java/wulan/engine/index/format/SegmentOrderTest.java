@@ -29,6 +29,7 @@ import wulan.engine.index.Postings;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.store.TestIndices;
 import wulan.runtime.Nanos;
+import wulan.runtime.codec.FormatVersions;
 import wulan.state.index.IndexMetadata;
 
 /** A segment's order follows the observed searches, and changes when they do. */
@@ -56,7 +57,8 @@ class SegmentOrderTest {
   @Test
   void putsAnIndexSortFirst() throws IOException {
     Sort sort = new Sort(new SortedNumericSortField("c", SortField.Type.LONG, true));
-    StoredIndex index = sortListings(new OrderGoal(sort, Map.of("b", 1f), _ -> false));
+    StoredIndex index =
+        sortListings(new OrderGoal(sort, Map.of("b", 1f), _ -> false, FormatVersions.getLatest()));
     assertThat(index.getSortFields()).containsExactly("c", "b");
     Column column = index.findColumn("c");
     assertThat(IntStream.range(0, DOC_COUNT).mapToObj(column::readValue).toList())
@@ -91,7 +93,8 @@ class SegmentOrderTest {
       inputs.add(
           new IndexMerger.Input(RandomSegments.indexDocuments(1, _ -> document), null, null));
     }
-    OrderGoal goal = new OrderGoal(schema.getIndexSort(), Map.of(), _ -> false);
+    OrderGoal goal =
+        new OrderGoal(schema.getIndexSort(), Map.of(), _ -> false, FormatVersions.getLatest());
     assertThat(RandomSegments.mergeSegments(inputs, goal).docMaps())
         .isDeepEqualTo(new int[][] {{2}, {1}, {0}});
   }
