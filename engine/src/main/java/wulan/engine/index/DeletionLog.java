@@ -3,8 +3,8 @@ package wulan.engine.index;
 import java.util.Arrays;
 
 /**
- * The latest deleted documents of a segment file, in the order of their deletion, so that a
- * statistic of its live documents is corrected for new deletions instead of being computed again. A
+ * The latest deleted documents of a segment, in the order of their deletion, so that a statistic of
+ * its live documents is corrected for new deletions instead of being computed again. A
  * <em>position</em> is the number of documents that the segment had deleted at some time. Guarded
  * by the store; its views are thread-safe.
  */

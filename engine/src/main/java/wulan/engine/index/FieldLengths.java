@@ -3,7 +3,9 @@ package wulan.engine.index;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
@@ -27,31 +29,27 @@ public final class FieldLengths implements Closeable {
   /** The number of documents with a token in a field, and the number of those tokens. */
   record Totals(int docCount, long tokenCount) {}
 
+  private static final int MAX_KEPT_TOTALS_COUNT = 4;
+
   private final Map<String, CachedField> cachedFields = new ConcurrentHashMap<>();
   private final AtomicLong reservedBytes = new AtomicLong();
 
   /** Returns the totals of {@code liveDocs} in {@code field}, whose terms are {@code terms}. */
   Totals computeTotals(SegmentIndex index, String field, Terms terms, LiveDocuments liveDocs)
       throws IOException {
+    CachedField cached = getCachedField(field);
+    IntToLongFunction lengths = cached.loadLengths(index, terms);
     DeletionLog.View deletions = liveDocs.deletions();
-    if (deletions != null) {
-      return getCachedField(field).computeTotals(index, terms, liveDocs.docs(), deletions);
+    if (deletions == null) {
+      return sumLengths(liveDocs.docs(), true, lengths);
     }
-    IntToLongFunction recorded = findRecordedLengths(terms);
-    IntToLongFunction lengths =
-        recorded != null ? recorded : getCachedField(field).loadLengths(index, terms);
-    FixedBitSet docs = liveDocs.docs();
-    return docs.cardinality() < docs.length() / 2
-        ? adjustTotals(new Totals(0, 0), _ -> 0, docs, lengths)
-        : adjustTotals(getTotals(terms), _ -> -1, docs, lengths);
+    Totals deleted = cached.sumDeleted(liveDocs.docs(), deletions, lengths);
+    return new Totals(
+        terms.getDocCount() - deleted.docCount(),
+        terms.getSumTotalTermFreq() - deleted.tokenCount());
   }
 
-  private static @Nullable IntToLongFunction findRecordedLengths(Terms terms) {
-    Column recorded = terms instanceof FieldTerms fieldTerms ? fieldTerms.findLengths() : null;
-    return recorded == null ? null : doc -> readValueOrZero(recorded, doc);
-  }
-
-  /** Returns the fields whose lengths have been restored. */
+  /** Returns the fields whose lengths searches have needed. */
   public Set<String> listRestoredFields() {
     return Set.copyOf(cachedFields.keySet());
   }
@@ -74,30 +72,17 @@ public final class FieldLengths implements Closeable {
     return cachedFields.computeIfAbsent(field, CachedField::new);
   }
 
-  private static Totals getTotals(Terms terms) throws IOException {
-    return new Totals(terms.getDocCount(), terms.getSumTotalTermFreq());
-  }
-
-  /**
-   * Converts the {@code totals} of the documents in {@code oldWords}, by block, to those of {@code
-   * newDocs}.
-   */
-  private static Totals adjustTotals(
-      Totals totals, IntToLongFunction oldWords, FixedBitSet newDocs, IntToLongFunction lengths) {
-    int docCount = totals.docCount();
-    long tokenCount = totals.tokenCount();
-
-    long[] newWords = newDocs.getBits();
-    for (int block = 0, end = DocSet.countBlocks(newDocs.length()); block < end; block++) {
-      long changedBits = oldWords.applyAsLong(block) ^ newWords[block];
-      for (; changedBits != 0; changedBits &= changedBits - 1) {
-        int doc = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(changedBits);
-        long length = doc < newDocs.length() ? lengths.applyAsLong(doc) : 0;
-        if (length > 0) {
-          int sign = newDocs.get(doc) ? 1 : -1;
-          docCount += sign;
-          tokenCount += sign * length;
-        }
+  /** Returns the totals of the documents whose bit in {@code docs} equals {@code isSet}. */
+  private static Totals sumLengths(FixedBitSet docs, boolean isSet, IntToLongFunction lengths) {
+    int docCount = 0;
+    long tokenCount = 0;
+    long[] words = docs.getBits();
+    for (int block = 0, end = DocSet.countBlocks(docs.length()); block < end; block++) {
+      for (long word = isSet ? words[block] : ~words[block]; word != 0; word &= word - 1) {
+        int doc = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(word);
+        long length = doc < docs.length() ? lengths.applyAsLong(doc) : 0;
+        docCount += Long.signum(length);
+        tokenCount += length;
       }
     }
     return new Totals(docCount, tokenCount);
@@ -111,10 +96,7 @@ public final class FieldLengths implements Closeable {
   private IntToLongFunction restoreLengths(SegmentIndex index, String field, Terms terms)
       throws IOException {
     int maxDoc = index.getMaxDoc();
-    IntToLongFunction recorded = findRecordedLengths(terms);
-    if (recorded != null) {
-      return recorded;
-    } else if (terms.getDocCount() == maxDoc && terms.getSumTotalTermFreq() == maxDoc) {
+    if (terms.getDocCount() == maxDoc && terms.getSumTotalTermFreq() == maxDoc) {
       return _ -> 1;
     }
     Column norms = index.findNorms(field);
@@ -147,46 +129,53 @@ public final class FieldLengths implements Closeable {
     NodeMemory.addReservedBytes(byteCount);
   }
 
-  /** One field's lengths and last totals, so that a deletion costs one lookup of a length. */
+  /** One field's restored lengths, and the totals of its deleted documents in recent views. */
   private final class CachedField {
     private final String field;
-    private @Nullable IntToLongFunction lengths;
-    private @Nullable FixedBitSet countedDocs;
-    private int countedPosition;
-    private Totals totals = new Totals(0, 0);
+    private @Nullable IntToLongFunction restoredLengths;
+
+    /** By the {@link DeletionLog} position, for the views that concurrent searches still use. */
+    private final NavigableMap<Integer, Totals> deletedByPosition = new TreeMap<>();
 
     CachedField(String field) {
       this.field = field;
     }
 
     synchronized IntToLongFunction loadLengths(SegmentIndex index, Terms terms) throws IOException {
-      if (lengths == null) {
+      Column recorded = terms instanceof FieldTerms fieldTerms ? fieldTerms.findLengths() : null;
+      if (recorded != null) {
+        return doc -> readValueOrZero(recorded, doc);
+      } else if (restoredLengths == null) {
         // Not cancellable: otherwise, each search with a short timeout would start it again.
-        lengths = Cancellation.runCancellable(() -> {}, () -> restoreLengths(index, field, terms));
+        restoredLengths =
+            Cancellation.runCancellable(() -> {}, () -> restoreLengths(index, field, terms));
       }
-      return lengths;
+      return restoredLengths;
     }
 
-    synchronized Totals computeTotals(
-        SegmentIndex index, Terms terms, FixedBitSet liveDocs, DeletionLog.View deletions)
-        throws IOException {
-      IntToLongFunction docLengths = loadLengths(index, terms);
-      if (countedDocs == null) {
-        totals = adjustTotals(getTotals(terms), _ -> -1, liveDocs, docLengths);
-        reserveBytes(liveDocs.ramBytesUsed());
-      } else if (deletions.coversPosition(countedPosition)) {
-        for (int position = countedPosition; position < deletions.end(); position++) {
-          long length = docLengths.applyAsLong(deletions.getDoc(position));
-          totals =
-              new Totals(totals.docCount() - Long.signum(length), totals.tokenCount() - length);
+    /**
+     * Returns the totals of the documents that are not {@code liveDocs}, those of {@code
+     * deletions}.
+     */
+    synchronized Totals sumDeleted(
+        FixedBitSet liveDocs, DeletionLog.View deletions, IntToLongFunction lengths) {
+      Map.Entry<Integer, Totals> known = deletedByPosition.floorEntry(deletions.end());
+      Totals deleted;
+      if (known != null && deletions.coversPosition(known.getKey())) {
+        deleted = known.getValue();
+        for (int position = known.getKey(); position < deletions.end(); position++) {
+          long length = lengths.applyAsLong(deletions.getDoc(position));
+          deleted =
+              new Totals(deleted.docCount() + Long.signum(length), deleted.tokenCount() + length);
         }
       } else {
-        long[] countedWords = countedDocs.getBits();
-        totals = adjustTotals(totals, block -> countedWords[block], liveDocs, docLengths);
+        deleted = sumLengths(liveDocs, false, lengths);
       }
-      countedPosition = deletions.end();
-      countedDocs = liveDocs;
-      return totals;
+      deletedByPosition.put(deletions.end(), deleted);
+      if (deletedByPosition.size() > MAX_KEPT_TOTALS_COUNT) {
+        deletedByPosition.pollFirstEntry();
+      }
+      return deleted;
     }
   }
 }

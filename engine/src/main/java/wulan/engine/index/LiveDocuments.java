@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param docs never modified
  * @param lengths shared by all views of the segment
- * @param deletions those that led to {@code docs}; null for a tail, and for a part of the live
+ * @param deletions those that led to {@code docs}; null if those are only a part of the live
  *     documents
  */
 public record LiveDocuments(

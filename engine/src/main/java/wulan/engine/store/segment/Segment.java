@@ -99,7 +99,7 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
     if (!deletedDocs.get(rootDoc)) {
       int start = findBlockStart(rootDoc);
       deletedDocs.set(start, rootDoc + 1);
-      for (int doc = start; doc <= rootDoc && this instanceof DiskSegment; doc++) {
+      for (int doc = start; doc <= rootDoc; doc++) {
         deletionLog.addDoc(doc);
       }
       deletedDocCount += rootDoc + 1 - start;
@@ -154,7 +154,7 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
             this,
             content,
             createLiveDocs(),
-            this instanceof DiskSegment ? deletionLog.createView() : null,
+            deletionLog.createView(),
             deletedDocCount,
             deletedWriteCount);
     return view;
