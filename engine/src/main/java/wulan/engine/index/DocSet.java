@@ -263,7 +263,17 @@ public final class DocSet {
 
   /** Adds the members of {@code other} that are in this set's span. */
   public void unionSet(DocSet other) {
-    unionWords(other.words, other.start, other.end);
+    if (!other.isSparse()) {
+      unionWords(other.words, other.start, other.end);
+      return;
+    }
+    long[] target = getWords();
+    for (int i = 0; i < other.blockCount; i++) {
+      int block = other.blocks[i];
+      if (block >= start && block < end) {
+        target[block] |= other.words[block];
+      }
+    }
   }
 
   /** Adds the members of the words {@code [fromBlock, toBlock)} that are in this set's span. */

@@ -93,8 +93,7 @@ final class MatchPass {
     for (int end = docs.getEnd(); start < end && needsAllMatches(); ) {
       int length = (int) Math.min(end - start, estimateWindowLength());
       docs.resetSpan(start, start + length);
-      docs.fillSpan();
-      plan.retainMatches(index, docs);
+      plan.findMatchesInSpan(index, docs);
       hits = appendDocs(hits, docs, countMatches(index, docs));
       countedBlockCount += length;
       start += length;
