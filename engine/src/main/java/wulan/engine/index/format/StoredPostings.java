@@ -54,6 +54,11 @@ record StoredPostings(Section section, TermEntry entry) implements Postings {
   }
 
   @Override
+  public void trimSpan(DocSet docs) {
+    entry.docs().trimSpan(section, docs);
+  }
+
+  @Override
   public void addTo(DocSet docs) {
     entry.docs().addTo(entry.docs().loadDocs(section), docs);
   }
