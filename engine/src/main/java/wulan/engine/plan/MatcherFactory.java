@@ -19,6 +19,7 @@ import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.SynonymQuery;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
@@ -75,7 +76,8 @@ final class MatcherFactory {
   /** Returns whether rewriting {@code query} reads no index and leaves only known clauses. */
   static boolean isReaderIndependent(Query query) {
     return switch (query) {
-      case TermQuery _, ColumnQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ -> true;
+      case TermQuery _, SynonymQuery _, ColumnQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ ->
+          true;
       case MultiTermQuery terms -> terms.getRewriteMethod() == TermUnionQuery.REWRITE;
       case IndexOrDocValuesQuery either -> isReaderIndependent(either.getIndexQuery());
       case PhraseQuery phrase -> isExactPhrase(phrase);
@@ -98,6 +100,7 @@ final class MatcherFactory {
     return switch (query) {
       case TermQuery term -> new TermFilter(addTerm(term.getTerm()));
       case PhraseQuery phrase when isExactPhrase(phrase) -> new TermFilter(addPhrase(phrase));
+      case SynonymQuery synonyms -> new TermFilter(addSynonyms(synonyms));
       case ConstantScoreQuery constant -> createFilter(constant.getQuery());
       case BoostQuery boosted -> createFilter(boosted.getQuery());
       // Lucene keeps the boosts inside these, which decide what reaches a min_score.
@@ -171,6 +174,11 @@ final class MatcherFactory {
         Arrays.stream(phrase.getTerms()).map(this::addTerm).toList(), phrase.getPositions());
   }
 
+  /** The compiler gives no term of {@code synonyms} a boost of its own. */
+  private GroupSynonyms addSynonyms(SynonymQuery synonyms) {
+    return new GroupSynonyms(synonyms.getTerms().stream().map(this::addTerm).toList());
+  }
+
   static ColumnFilter createColumnFilter(ColumnQuery column) {
     return switch (column.getCondition()) {
       case ColumnQuery.Range range -> new RangeFilter(column.getField(), range);
@@ -199,6 +207,7 @@ final class MatcherFactory {
       }
       case PhraseQuery phrase when isExactPhrase(phrase) ->
           new TermScorer(addPhrase(phrase), null, null, boost);
+      case SynonymQuery synonyms -> new TermScorer(addSynonyms(synonyms), null, null, boost);
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
       case ConstantScoreQuery _,
           ColumnQuery _,
@@ -300,6 +309,7 @@ final class MatcherFactory {
                   : bool.clauses().size();
           case DisjunctionMaxQuery disjunction -> disjunction.getDisjuncts().size();
           case PhraseQuery phrase -> phrase.getTerms().length;
+          case SynonymQuery synonyms -> synonyms.getTerms().size();
           case TermInSetQuery termSet when isSmallTermSet(termSet) -> (int) termSet.getTermsCount();
           default -> 0;
         };

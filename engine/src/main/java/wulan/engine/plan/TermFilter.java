@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Postings;
 
-/** Matches the documents that have a term or a phrase. */
+/** Matches the documents that have a term, a phrase or one of some synonyms. */
 final class TermFilter extends Matcher {
   private final GroupPostings term;
 

@@ -18,8 +18,9 @@ import wulan.engine.index.Workspace;
 import wulan.engineapi.search.ScoreStatistics;
 
 /**
- * Scores one term or phrase with BM25. In each segment, its postings are ranked in up to two
- * <em>tiers</em>: the {@link Postings.TopTier}, and then all others.
+ * Scores one term, one phrase or the synonyms of one position with BM25. In each segment, its
+ * postings are ranked in up to two <em>tiers</em>: the {@link Postings.TopTier}, and then all
+ * others.
  */
 final class TermScorer extends ScoringMatcher.Leaf {
   private static final int MAX_NORM = 0xFF;
@@ -284,6 +285,18 @@ final class TermScorer extends ScoringMatcher.Leaf {
         fieldCounts == null
             ? context.shard.getFieldStatistics(field)
             : new FieldStatistics(field, fieldCounts.docCount(), fieldCounts.sumTotalTermFreq());
+    if (term instanceof GroupSynonyms) {
+      // Lucene takes the most frequent of the terms that the shard has.
+      long maxDocFreq = 0;
+      for (GroupTerm synonym : term.listTerms()) {
+        long docFreq = countLiveDocs(context, synonym);
+        maxDocFreq =
+            Math.max(
+                maxDocFreq,
+                docFreq == 0 || global == null ? docFreq : findDocFreq(context, synonym));
+      }
+      return new TermWeight(statistics, statistics.computeWeight(maxDocFreq, boost));
+    }
     double idfSum = 0;
     for (GroupTerm part : term.listTerms()) {
       idfSum += statistics.computeWeight(findDocFreq(context, part), 1);
@@ -308,6 +321,10 @@ final class TermScorer extends ScoringMatcher.Leaf {
     } else if (termStates != null) {
       return termStates.docFreq();
     }
+    return countLiveDocs(context, part);
+  }
+
+  private static long countLiveDocs(PlanContext context, GroupTerm part) {
     long docFreq = 0;
     int endIndex = context.group.getFirstSegmentIndex(context.shardIndex + 1);
     for (int i = context.group.getFirstSegmentIndex(context.shardIndex); i < endIndex; i++) {

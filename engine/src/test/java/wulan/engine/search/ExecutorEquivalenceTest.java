@@ -12,6 +12,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
@@ -63,7 +64,7 @@ class ExecutorEquivalenceTest {
   private IndexMetadata index;
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("wulan.test.seed_count", 6));
+    return IntStream.range(0, Integer.getInteger("wulan.test.seed_count", 8));
   }
 
   @ParameterizedTest
@@ -76,6 +77,18 @@ class ExecutorEquivalenceTest {
     if (sorted) {
       settings.put("index.sort.field", new TextNode("price"));
       properties.putObject("parts").put("type", "object").put("enabled", false);
+    }
+    if (seed % 8 >= 6) {
+      Map.of(
+              "filter.rules.type",
+              "synonym_graph",
+              "filter.rules.synonyms",
+              "w1, w9\nw2, w3, w40\nw4, w300, absent\nw5 => w6, w7\nw8, w10 w1",
+              "analyzer.default_search.tokenizer",
+              "standard",
+              "analyzer.default_search.filter",
+              "rules")
+          .forEach((key, value) -> settings.put("index.analysis." + key, new TextNode(value)));
     }
     index =
         new IndexMetadata(

@@ -143,8 +143,9 @@ public final class KernelBenchmark implements Callable<Integer> {
     return (ShardGroup)
         loader
             .loadClass(StoredShardGroup.class.getName())
-            .getConstructor(Path.class, int.class, String.class)
-            .newInstance(directory, shardCount, Listing.MAPPINGS);
+            .getConstructor(Path.class, int.class, String.class, List.class)
+            .newInstance(
+                directory, shardCount, Listing.MAPPINGS, SearchKinds.listSynonymRules(listings));
   }
 
   /** Searches run meanwhile, because they select the merge policy and the order of documents. */

@@ -2,9 +2,12 @@ package wulan.server.kernel;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import wulan.bench.workload.Listing;
 import wulan.bench.workload.ListingGenerator;
 import wulan.bench.workload.OperationKind;
@@ -52,9 +55,34 @@ final class SearchKinds {
     all.addTemplate(
         "text-by-date", "{'sort':[{'bumped_at':'desc'}],'query':{'match':{'title':'$TITLE'}}}");
     all.addTemplate(
+        "synonyms", "{'query':{'match':{'title':{'query':'$WORDS','analyzer':'synonyms'}}}}");
+    all.addTemplate("fuzzy", "{'query':{'match':{'title':{'query':'$WORDS','fuzziness':'AUTO'}}}}");
+    all.addTemplate("autocomplete", "{'query':{'match_bool_prefix':{'title':'$PREFIX'}}}");
+    all.addTemplate(
+        "collapse", "{'collapse':{'field':'seller'},'query':{'match':{'title':'$WORDS'}}}");
+    all.addTemplate(
+        "rescore",
+        "{'query':{'match':{'title':'$WORDS'}},'rescore':{'window_size':500,'query':{'rescore_query':{'match_phrase':{'description':'$PHRASE'}}}}}");
+    all.addTemplate(
         "two-keys",
         "{'sort':['price',{'bumped_at':'desc'}],'query':{'term':{'category':'$CATEGORY'}}}");
     return all.kinds;
+  }
+
+  /** Returns rules that pair the first words of titles, for the analyzer {@code synonyms}. */
+  static List<String> listSynonymRules(ListingGenerator listings) {
+    return IntStream.range(0, 10_000)
+        .mapToObj(
+            id ->
+                listings
+                    .generateLoadedListing(0, id)
+                    .title()
+                    .split(" ")[0]
+                    .toLowerCase(Locale.ROOT))
+        .distinct()
+        .gather(Gatherers.windowFixed(2))
+        .map(words -> String.join(",", words))
+        .toList();
   }
 
   private void addBuyerKind(String name, double share, OperationKind kind) {
@@ -77,8 +105,15 @@ final class SearchKinds {
   private String fillTemplate(String template, SplittableRandom random) {
     Listing listing = listings.generateLoadedListing(0, random.nextInt(100_000));
     List<String> words = List.of(listing.description().split(" "));
+    List<String> titleWords = List.of(listing.title().split(" "));
     return template
         .replace('\'', '"')
+        .replace("$WORDS", titleWords.get(0) + " " + titleWords.get(1))
+        .replace(
+            "$PREFIX",
+            titleWords.get(0)
+                + " "
+                + titleWords.get(1).substring(0, Math.min(3, titleWords.get(1).length())))
         .replace("$ID", Integer.toString(listing.id()))
         .replace("$DIGITS", Integer.toString(random.nextInt(100, 1000)))
         .replace("$TITLE", listing.title())

@@ -1,5 +1,6 @@
 package wulan.server.kernel;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import wulan.api.search.Hit;
@@ -31,7 +33,7 @@ import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
 import wulan.state.settings.Settings;
 
-/** Real stores and their searcher. It calls only methods that release 0.1.0 has too. */
+/** Real stores and their searcher. Every compared build must have the methods that it calls. */
 public final class StoredShardGroup implements ShardGroup {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -40,7 +42,21 @@ public final class StoredShardGroup implements ShardGroup {
   private final LuceneNodeSearcher searcher;
   private final List<ShardStore> stores = new ArrayList<>();
 
-  public StoredShardGroup(Path directory, int shardCount, String mappings) throws IOException {
+  public StoredShardGroup(
+      Path directory, int shardCount, String mappings, List<String> synonymRules)
+      throws IOException {
+    SortedMap<String, JsonNode> settings = new TreeMap<>();
+    Map.of(
+            "filter.rules.type",
+            "synonym_graph",
+            "filter.rules.synonyms",
+            synonymRules,
+            "analyzer.synonyms.tokenizer",
+            "standard",
+            "analyzer.synonyms.filter",
+            "lowercase,rules")
+        .forEach(
+            (key, value) -> settings.put("index.analysis." + key, Json.MAPPER.valueToTree(value)));
     index =
         createRecord(
             IndexMetadata.class,
@@ -52,7 +68,7 @@ public final class StoredShardGroup implements ShardGroup {
                 "shardCount",
                 shardCount,
                 "settings",
-                new Settings(new TreeMap<>()),
+                new Settings(settings),
                 "mapping",
                 Mapping.EMPTY.mergePatch(Json.parseJson(mappings)),
                 "aliases",
