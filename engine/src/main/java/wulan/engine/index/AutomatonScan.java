@@ -24,6 +24,12 @@ final class AutomatonScan extends FilterLeafReader.FilterTermsEnum {
   /** The least accepted string can be infinite, so a seek appends at most this many bytes. */
   private static final int MAX_APPENDED_LENGTH = 32;
 
+  /** A scan with fewer seeks, such as that of a prefix, does not pay for {@link TermPrefixes}. */
+  private static final int MIN_SEEK_COUNT_FOR_PREFIXES = 32;
+
+  /** Passing more terms in the {@link TermPrefixes} costs more than a seek. */
+  private static final int MAX_SKIPPED_TERM_COUNT = 1024;
+
   private final Automaton automaton;
   private final ByteRunAutomaton table;
   private final int sinkState;
@@ -35,6 +41,8 @@ final class AutomatonScan extends FilterLeafReader.FilterTermsEnum {
   private int[] states = {};
 
   private boolean isStarted;
+  private int seekCount;
+  private @Nullable TermPrefixes prefixes;
 
   /** Starts after {@code startTerm}, or at the first term if it is null. */
   AutomatonScan(TermsEnum terms, CompiledAutomaton compiled, @Nullable BytesRef startTerm) {
@@ -52,7 +60,7 @@ final class AutomatonScan extends FilterLeafReader.FilterTermsEnum {
     while (term != null) {
       int state = runAutomaton(term);
       if (state == DEAD_STATE) {
-        term = findTarget(term) && in.seekCeil(target.get()) != SeekStatus.END ? in.term() : null;
+        term = skipRejected(term) ? in.term() : null;
       } else if (table.isAccept(state)) {
         return term;
       } else {
@@ -85,14 +93,56 @@ final class AutomatonScan extends FilterLeafReader.FilterTermsEnum {
     return state;
   }
 
-  /** Sets {@link #target} after the rejected {@code term}; returns false if nothing follows. */
-  private boolean findTarget(BytesRef term) {
+  /**
+   * Moves from the rejected {@code term} to the next one that can match; returns false at the end.
+   */
+  private boolean skipRejected(BytesRef term) throws IOException {
     states = ArrayUtil.growNoCopy(states, term.length + 1);
     states[0] = 0;
     int length = 0;
     for (; states[length] != DEAD_STATE; length++) {
       states[length + 1] = table.step(states[length], term.bytes[term.offset + length] & 0xFF);
     }
+    if (++seekCount == MIN_SEEK_COUNT_FOR_PREFIXES
+        && in instanceof FieldTerms.HashedTermsEnum terms) {
+      prefixes = terms.findPrefixes();
+    }
+    int ordinal =
+        prefixes == null || length > TermPrefixes.MAX_SHARED_LENGTH
+            ? -1
+            : findCandidate(prefixes, length);
+    if (ordinal >= 0) {
+      in.seekExact(ordinal);
+      return true;
+    }
+    return findTarget(term, length) && in.seekCeil(target.get()) != SeekStatus.END;
+  }
+
+  /**
+   * Returns the next ordinal, if it is near, of a term that the automaton does not reject by its
+   * shared prefix and next byte; otherwise -1.
+   *
+   * @param rejectedLength the length of the shortest rejected prefix of the current term
+   */
+  private int findCandidate(TermPrefixes termPrefixes, int rejectedLength) throws IOException {
+    int start = (int) in.ord() + 1;
+    int end = (int) Math.min(termPrefixes.getTermCount(), (long) start + MAX_SKIPPED_TERM_COUNT);
+    int length = rejectedLength;
+    for (int ordinal = start; ordinal < end; ordinal++) {
+      int sharedLength = termPrefixes.getSharedLength(ordinal);
+      if (sharedLength < length) {
+        if (table.step(states[sharedLength], termPrefixes.getNextByte(ordinal)) != DEAD_STATE) {
+          return ordinal;
+        }
+        length = sharedLength + 1;
+      }
+    }
+    return -1;
+  }
+
+  /** Sets {@link #target} after the rejected {@code term}; returns false if nothing follows. */
+  private boolean findTarget(BytesRef term, int rejectedLength) {
+    int length = rejectedLength;
     while (--length >= 0) {
       int label = findLabel(states[length], (term.bytes[term.offset + length] & 0xFF) + 1);
       if (label >= 0) {

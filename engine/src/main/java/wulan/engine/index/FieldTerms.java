@@ -43,6 +43,13 @@ public abstract class FieldTerms extends Terms {
       return seekExact(target) ? () -> true : null;
     }
 
+    /**
+     * Returns the prefixes of all terms, by the ordinals of this iterator, or null if it has none.
+     */
+    protected @Nullable TermPrefixes findPrefixes() {
+      return null;
+    }
+
     @Override
     public final boolean preferSeekExact() {
       return true;

@@ -2,6 +2,7 @@ package wulan.engine.index.format;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.ref.SoftReference;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermsEnum;
@@ -14,12 +15,17 @@ import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermLookup;
+import wulan.engine.index.TermPrefixes;
 import wulan.engine.store.file.Section;
 
 /** The terms, postings and statistics of one field in the section. Immutable. */
 final class StoredTerms extends FieldTerms {
   private final Section section;
   private final @Nullable Column lengths;
+
+  /** Built by the first scan that seeks often, with 2 bytes for each term. */
+  private volatile @Nullable SoftReference<TermPrefixes> prefixes;
+
   private final TermEntry.Options options;
   private final long[] chunkOffsets;
   private final StoredDictionary dictionary;
@@ -163,6 +169,18 @@ final class StoredTerms extends FieldTerms {
       }
       seekExact(ceiling);
       return index >= 0 ? SeekStatus.FOUND : SeekStatus.NOT_FOUND;
+    }
+
+    @Override
+    protected TermPrefixes findPrefixes() {
+      SoftReference<TermPrefixes> reference = prefixes;
+      TermPrefixes result = reference == null ? null : reference.get();
+      if (result == null) {
+
+        result = new TermPrefixes(dictionary);
+        prefixes = new SoftReference<>(result);
+      }
+      return result;
     }
 
     private boolean isBelow(int probedOrdinal, BytesRef target) {
