@@ -12,7 +12,9 @@ import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.ColumnQuery;
@@ -22,6 +24,7 @@ import wulan.engine.document.Similarities;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
+import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.ScoreStatistics;
 
@@ -310,6 +313,12 @@ public final class QueryPlan {
    * Takes the filters around a single scored clause, and returns that clause; null if none scores.
    */
   private @Nullable Query separateFilters(Query query) throws IOException {
+    if (query instanceof CombinedScoreQuery combined && combined.keepsAllMatches()) {
+      // Filters add nothing to the score that the functions modify, so they can run outside.
+      Query clause = separateFilters(combined.getQuery());
+      return combined.withQuery(
+          clause != null ? clause : new BoostQuery(MatchAllDocsQuery.INSTANCE, 0));
+    }
     if (!(query instanceof BooleanQuery bool)
         || !bool.getClauses(Occur.SHOULD).isEmpty()
         || bool.getMinimumNumberShouldMatch() > 0) {

@@ -59,6 +59,10 @@ public final class CombinedScoreQuery extends Query {
     return query;
   }
 
+  public CombinedScoreQuery withQuery(Query newQuery) {
+    return new CombinedScoreQuery(newQuery, combination);
+  }
+
   public ScoreCombination getCombination() {
     return combination;
   }

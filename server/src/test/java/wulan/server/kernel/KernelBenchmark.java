@@ -63,6 +63,9 @@ public final class KernelBenchmark implements Callable<Integer> {
   @Option(names = "--count-limit", description = "NAME=LIMIT: a build's track_total_hits.")
   private Map<String, Integer> countLimits = Map.of();
 
+  @Option(names = "--force-merge", description = "Starts with one segment file in each shard.")
+  private boolean mergesFirst;
+
   @Option(names = "--warm-up-seconds")
   private int warmUpSeconds = 20;
 
@@ -94,6 +97,9 @@ public final class KernelBenchmark implements Callable<Integer> {
       if (!Files.exists(directory.resolve("loaded"))) {
         loadGroup(group);
         Files.createFile(directory.resolve("loaded"));
+      }
+      if (mergesFirst) {
+        group.mergeShards();
       }
     }
     for (int shard = 0; shard < shardCount; shard++) {

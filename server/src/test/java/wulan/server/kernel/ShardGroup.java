@@ -23,6 +23,9 @@ public interface ShardGroup extends Closeable {
 
   void commitShards() throws IOException;
 
+  /** Rewrites each shard as one segment, in the order of documents that this build selects. */
+  void mergeShards() throws IOException;
+
   /** Parses all {@code bodies} first, as a coordinating node would have, and then runs them. */
   List<Result> runSearches(List<String> bodies) throws IOException;
 

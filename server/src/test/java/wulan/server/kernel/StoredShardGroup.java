@@ -109,6 +109,13 @@ public final class StoredShardGroup implements ShardGroup {
   }
 
   @Override
+  public void mergeShards() throws IOException {
+    for (ShardStore store : stores) {
+      store.forceMerge(1);
+    }
+  }
+
+  @Override
   public List<Result> runSearches(List<String> bodies) throws IOException {
     List<ShardSearchRequest> jobs = new ArrayList<>();
     for (String json : bodies) {
