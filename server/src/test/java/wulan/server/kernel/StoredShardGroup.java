@@ -122,19 +122,20 @@ public final class StoredShardGroup implements ShardGroup {
       SearchBody body = SearchBodyParser.parseBody(Json.parseJson(json), null, false).body();
       jobs.add(createRecord(ShardSearchRequest.class, Map.of("body", body)));
     }
-    List<Shard> shards = new ArrayList<>();
-    for (int shard = 0; shard < stores.size(); shard++) {
-      ShardId id = new ShardId(index.uuid(), shard);
-      shards.add(new Shard(shard, id, index, null, searcher.acquireReader(id)));
-    }
     Hits[] hits = new Hits[jobs.size()];
     long[] cpuNanos = new long[jobs.size()];
     for (int i = 0; i < hits.length; i++) {
+      // A store counts acquisitions as searches, and selects its tail size and merges by them.
+      List<Shard> shards = new ArrayList<>();
+      for (int shard = 0; shard < stores.size(); shard++) {
+        ShardId id = new ShardId(index.uuid(), shard);
+        shards.add(new Shard(shard, id, index, null, searcher.acquireReader(id)));
+      }
       long startNanos = THREADS.getCurrentThreadCpuTime();
       hits[i] = searcher.searchShards(jobs.get(i), shards, () -> {}).hits();
       cpuNanos[i] = THREADS.getCurrentThreadCpuTime() - startNanos;
+      shards.forEach(shard -> shard.reader().releaseReference());
     }
-    shards.forEach(shard -> shard.reader().releaseReference());
     return IntStream.range(0, hits.length)
         .mapToObj(
             i ->
