@@ -123,7 +123,7 @@ final class DocSorter {
   }
 
   private void addFilterKeys(List<String> fields, Map<String, Float> shares) throws IOException {
-    int maxRunCount = rootCount / DocSet.BLOCK_SIZE;
+    int maxRunCount = rootCount / MIN_RUN_LENGTH;
     List<Candidate> candidates = new ArrayList<>();
     for (String field : fields.subList(0, Math.min(fields.size(), MAX_CANDIDATE_COUNT))) {
       SortField key =
@@ -139,10 +139,9 @@ final class DocSorter {
     candidates.sort(Comparator.comparingDouble(Candidate::benefit).reversed());
     for (Candidate candidate : candidates) {
       Ranks refined = refineRanks(candidate.ranks());
-      if (refined.count() > maxRunCount) {
-        break; // A key with a lower benefit would scatter the points, which are sorted last.
+      if (refined.count() <= maxRunCount) {
+        addKey(candidate.field(), refined);
       }
-      addKey(candidate.field(), refined);
     }
   }
 
