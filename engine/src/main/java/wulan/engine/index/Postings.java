@@ -38,12 +38,6 @@ public interface Postings {
   /** Removes from {@code docs} the documents without the term. */
   void retainIn(DocSet docs);
 
-  /**
-   * May remove blocks without the term from both ends of the span of {@code docs}. Reads no word of
-   * it.
-   */
-  default void trimSpan(DocSet docs) {}
-
   /** Adds the documents in the span of {@code docs} that have the term. */
   void addTo(DocSet docs);
 

@@ -32,12 +32,6 @@ abstract class Matcher {
    */
   void narrowSpan(PlanContext context, DocSet docs) throws IOException {}
 
-  /**
-   * As {@link #narrowSpan}, but reads the clause's data at both ends of the span. If the other
-   * filters have left one run of the segment's first sort keys, this finds that of the next key.
-   */
-  void trimSpan(PlanContext context, DocSet docs) throws IOException {}
-
   /** Returns about which share of the segment's documents match, or 1 if that is unknown. */
   float estimateShare(PlanContext context) {
     return 1;

@@ -1,6 +1,5 @@
 package wulan.engine.plan;
 
-import java.io.IOException;
 import org.apache.lucene.index.PointValues.Relation;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocCursor;
@@ -26,28 +25,6 @@ abstract class PointFilter extends ColumnFilter {
   @Override
   final Cost getCost() {
     return Cost.POINTS;
-  }
-
-  @Override
-  final void trimSpan(PlanContext context, DocSet docs) throws IOException {
-    Column column = context.segment.getIndex().findColumn(getField());
-    if (column == null || column.getBounds() != Column.Bounds.BOX) {
-      return;
-    }
-    int start = docs.getStart();
-    int end = docs.getEnd();
-    while (start < end && isOutside(column, start)) {
-      start++;
-    }
-    while (start < end && isOutside(column, end - 1)) {
-      end--;
-    }
-    docs.narrowSpan(start, end);
-  }
-
-  private boolean isOutside(Column column, int block) {
-    return relateBox(column.getBlockMin(block), column.getBlockMax(block))
-        == Relation.CELL_OUTSIDE_QUERY;
   }
 
   @Override

@@ -38,11 +38,6 @@ public final class QueryPlan {
   private static final ColumnQuery.Range ALL_VALUES =
       new ColumnQuery.Range(Long.MIN_VALUE, Long.MAX_VALUE);
 
-  private static final int UNKNOWN_SPAN = -1;
-
-  /** The words of a shorter span fill only a few cache lines. */
-  private static final int MIN_TRIMMED_BLOCK_COUNT = 32;
-
   private final PlanContext context;
   private final MatcherFactory factory = new MatcherFactory();
   private final List<Matcher> filters = new ArrayList<>();
@@ -85,11 +80,6 @@ public final class QueryPlan {
   private @Nullable MatchScorer scorer;
 
   private float constantScore;
-
-  /** By segment, the result of {@link #findSpan}, which each step of the ranking needs again. */
-  private int[] spanStarts = {};
-
-  private int[] spanEnds = {};
 
   /**
    * @param globalStatistics the statistics to score with, or null for each shard's own
@@ -135,9 +125,6 @@ public final class QueryPlan {
   /** Looks the query's terms up in all segments of {@code group}. */
   public void bindGroup(SearchGroup group) throws IOException {
     context.bindGroup(group);
-    spanStarts = new int[group.getSegments().length];
-    spanEnds = new int[spanStarts.length];
-    Arrays.fill(spanEnds, UNKNOWN_SPAN);
     factory.bindGroup(group, context.cancellation);
     if (shardDependentQuery != null) {
       context.bindShard(0);
@@ -196,18 +183,8 @@ public final class QueryPlan {
    */
   public boolean findSpan(int segmentIndex, DocSet docs) throws IOException {
     bindSegment(segmentIndex);
-    if (spanEnds[segmentIndex] == UNKNOWN_SPAN) {
-      docs.resetSpan(0, DocSet.countBlocks(context.segment.getMaxDoc()));
-      root.narrowSpan(context, docs);
-      for (int i = 0;
-          i < filters.size() && docs.getEnd() - docs.getStart() >= MIN_TRIMMED_BLOCK_COUNT;
-          i++) {
-        filters.get(i).trimSpan(context, docs);
-      }
-      spanStarts[segmentIndex] = docs.getStart();
-      spanEnds[segmentIndex] = docs.getEnd();
-    }
-    docs.resetSpan(spanStarts[segmentIndex], spanEnds[segmentIndex]);
+    docs.resetSpan(0, DocSet.countBlocks(context.segment.getMaxDoc()));
+    root.narrowSpan(context, docs);
     return docs.getStart() < docs.getEnd();
   }
 

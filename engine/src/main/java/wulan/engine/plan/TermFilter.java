@@ -43,14 +43,6 @@ final class TermFilter extends Matcher {
   }
 
   @Override
-  void trimSpan(PlanContext context, DocSet docs) {
-    Postings postings = findPostings(context);
-    if (postings != null) {
-      postings.trimSpan(docs);
-    }
-  }
-
-  @Override
   void retainMatches(PlanContext context, DocSet docs) {
     retainPostings(findPostings(context), docs);
   }

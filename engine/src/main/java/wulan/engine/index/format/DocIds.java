@@ -310,43 +310,6 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
     return resultCount;
   }
 
-  /** Narrows the span of {@code docs} to the blocks from its first member to its last. */
-  void trimSpan(Section section, DocSet docs) {
-    docs.narrowSpan(getFirstBlock(), getFirstBlock() + getBlockCount());
-    int start = docs.getStart();
-    int end = docs.getEnd();
-    if (encoding == RANGE || start == end) {
-      return;
-    }
-    MemorySegment memory = loadDocs(section);
-    if (encoding >= LIST) {
-      // A bucket without members has the first rank of the next one.
-      PackedArray ranks = getRanks();
-      int width = encoding - LIST;
-      int first = (Math.max(firstDoc, start << DocSet.BLOCK_SHIFT) - firstDoc) >>> width;
-      int last = (Math.min(lastDoc, (end << DocSet.BLOCK_SHIFT) - 1) - firstDoc) >>> width;
-      int firstRank = getBucketStart(memory, ranks, first);
-      int endRank = getBucketStart(memory, ranks, last + 1);
-      while (first < last && getBucketStart(memory, ranks, first + 1) == firstRank) {
-        first++;
-      }
-      while (first < last && getBucketStart(memory, ranks, last) == endRank) {
-        last--;
-      }
-      docs.narrowSpan(
-          (firstDoc + (first << width)) >> DocSet.BLOCK_SHIFT,
-          (int) ((firstDoc + ((last + 1L) << width) - 1) >> DocSet.BLOCK_SHIFT) + 1);
-      return;
-    }
-    while (start < end && getWord(memory, start) == 0) {
-      start++;
-    }
-    while (start < end && getWord(memory, end - 1) == 0) {
-      end--;
-    }
-    docs.narrowSpan(start, end);
-  }
-
   /** Removes from {@code docs} the documents that are not members. */
   void retainIn(Section section, DocSet docs) {
     docs.retainRange(firstDoc, lastDoc);

@@ -54,11 +54,6 @@ record StoredPostings(Section section, TermEntry entry) implements Postings {
   }
 
   @Override
-  public void trimSpan(DocSet docs) {
-    entry.docs().trimSpan(section, docs);
-  }
-
-  @Override
   public void addTo(DocSet docs) {
     entry.docs().addTo(entry.docs().loadDocs(section), docs);
   }
