@@ -36,10 +36,6 @@ import wulan.state.settings.Settings;
  */
 public final class SchemaField {
   private final FieldMapping mapping;
-
-  /** Interned; see {@link wulan.engine.index.FieldNumbers}. */
-  private final String path;
-
   private final FieldHandler handler;
   private final NumberEncoding encoding;
   private final @Nullable String nestedPath;
@@ -81,7 +77,6 @@ public final class SchemaField {
       Settings settings,
       IndexAnalyzers analyzers) {
     this.mapping = mapping;
-    path = mapping.path().intern();
     handler = FieldHandler.getHandler(mapping.type());
     encoding = Objects.requireNonNullElse(handler.findEncoding(), NumberEncoding.LONG);
     nestedPath =
@@ -182,7 +177,7 @@ public final class SchemaField {
 
   /** Returns the full path, which is also the Lucene field name. */
   public String getPath() {
-    return path;
+    return mapping.path();
   }
 
   public FieldType getType() {

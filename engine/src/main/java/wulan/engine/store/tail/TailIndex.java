@@ -92,7 +92,7 @@ public final class TailIndex {
   private final List<TailField> fields = new ArrayList<>();
   private final List<TailField> documentFields = new ArrayList<>();
   private @Nullable FieldInfos fieldInfos;
-  private FieldNumbers numbers = FieldNumbers.getShared(FieldInfos.EMPTY);
+  private FieldNumbers numbers = new FieldNumbers(Map.of());
   private int docCount;
 
   /** Adds a document with the next doc ID. */
