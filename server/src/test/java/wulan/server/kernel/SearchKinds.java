@@ -55,6 +55,9 @@ final class SearchKinds {
     all.addTemplate(
         "text-by-date", "{'sort':[{'bumped_at':'desc'}],'query':{'match':{'title':'$TITLE'}}}");
     all.addTemplate(
+        "all-words",
+        "{'query':{'multi_match':{'query':'$TITLE','fields':['title','description'],'operator':'and'}}}");
+    all.addTemplate(
         "synonyms", "{'query':{'match':{'title':{'query':'$WORDS','analyzer':'synonyms'}}}}");
     all.addTemplate("fuzzy", "{'query':{'match':{'title':{'query':'$WORDS','fuzziness':'AUTO'}}}}");
     all.addTemplate("autocomplete", "{'query':{'match_bool_prefix':{'title':'$PREFIX'}}}");
