@@ -263,17 +263,7 @@ public final class DocSet {
 
   /** Adds the members of {@code other} that are in this set's span. */
   public void unionSet(DocSet other) {
-    if (!other.isSparse()) {
-      unionWords(other.words, other.start, other.end);
-      return;
-    }
-    long[] target = getWords();
-    for (int i = 0; i < other.blockCount; i++) {
-      int block = other.blocks[i];
-      if (block >= start && block < end) {
-        target[block] |= other.words[block];
-      }
-    }
+    unionWords(other.words, other.start, other.end);
   }
 
   /** Adds the members of the words {@code [fromBlock, toBlock)} that are in this set's span. */

@@ -21,7 +21,6 @@ final class BooleanFilter extends Matcher {
   private final Matcher[] prohibited;
   private final int minimumMatchCount;
   private final Cost cost;
-  private final boolean canLead;
 
   /** Whether every clause sees every segment, which {@link ScoringMatcher} requires. */
   private final boolean evaluatesAllClauses;
@@ -42,20 +41,6 @@ final class BooleanFilter extends Matcher {
         getHighestCost(
             this.prohibited,
             getHighestCost(this.optional, getHighestCost(this.required, Cost.POSTINGS)));
-    canLead =
-        prohibited.isEmpty()
-            && (required.isEmpty()
-                ? minimumMatchCount == 1 && canAllLead(this.optional)
-                : minimumMatchCount == 0 && optional.isEmpty() && canAllLead(this.required));
-  }
-
-  private static boolean canAllLead(Matcher[] matchers) {
-    for (Matcher matcher : matchers) {
-      if (!matcher.canLead()) {
-        return false;
-      }
-    }
-    return true;
   }
 
   static BooleanFilter matchAll(List<? extends Matcher> matchers) {
@@ -130,56 +115,9 @@ final class BooleanFilter extends Matcher {
   }
 
   @Override
-  boolean canLead() {
-    return canLead;
-  }
-
-  @Override
-  void addAllMatches(PlanContext context, DocSet result) throws IOException {
-    if (required.length > 0) {
-      DocSet matches = context.workspace.acquireSet();
-      matches.resetSpan(result.getStart(), result.getEnd());
-      narrowSpan(context, matches);
-      findMatches(context, matches);
-      result.unionSet(matches);
-      context.workspace.returnSet(matches);
-    }
-    for (Matcher matcher : optional) {
-      context.countPass(result);
-      matcher.addAllMatches(context, result);
-    }
-  }
-
-  /**
-   * Sets {@code docs} to the matches in its span. The rarest required clause leads if it can: it
-   * writes its own documents, and the other clauses test only those.
-   */
-  void findMatches(PlanContext context, DocSet docs) throws IOException {
-    boolean isSparse = selectLead(context) < MAX_SPARSE_SHARE;
-    if (required.length == 0 || !required[0].canLead()) {
-      docs.fillSpan();
-      docs.retainRange(0, context.segment.getMaxDoc() - 1);
-      retainRemaining(context, docs, 0, isSparse);
-      return;
-    }
-    context.countPass(docs);
-    required[0].addAllMatches(context, docs.clearWithSpan(docs));
-    if ((isSparse ? docs.listBlocks() > 0 : docs.trimSpan()) || (evaluatesAllClauses && !canLead)) {
-      retainRemaining(context, docs, 1, isSparse);
-    }
-  }
-
-  @Override
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
-    retainRemaining(
-        context, docs, 0, required.length > 1 && selectLead(context) < MAX_SPARSE_SHARE);
-  }
-
-  /** Applies all clauses but the required ones before {@code firstIndex}. */
-  private void retainRemaining(PlanContext context, DocSet docs, int firstIndex, boolean isSparse)
-      throws IOException {
-    for (int i = firstIndex; i < required.length; i++) {
-      Matcher matcher = required[i];
+    boolean isSparse = required.length > 1 && selectLead(context) < MAX_SPARSE_SHARE;
+    for (Matcher matcher : required) {
       context.countPass(docs);
       matcher.retainMatches(context, docs);
       if (!(isSparse ? docs.listBlocks() > 0 : docs.trimSpan()) && !evaluatesAllClauses) {
@@ -204,10 +142,7 @@ final class BooleanFilter extends Matcher {
 
   @Override
   void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
-    if (canLead && required.length > 0 && !candidates.isSparse()) {
-      addAllMatches(context, result);
-      return;
-    } else if (minimumMatchCount != 1 || required.length > 0 || prohibited.length > 0) {
+    if (minimumMatchCount != 1 || required.length > 0 || prohibited.length > 0) {
       super.addMatches(context, candidates, result);
       return;
     }

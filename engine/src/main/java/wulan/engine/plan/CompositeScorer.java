@@ -41,21 +41,11 @@ abstract class CompositeScorer extends ScoringMatcher {
 
   @Override
   final void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
-    if (isPureDisjunction() || canLead()) {
+    if (isPureDisjunction()) {
       filter.addMatches(context, candidates, result);
     } else {
       super.addMatches(context, candidates, result);
     }
-  }
-
-  @Override
-  final boolean canLead() {
-    return filter.canLead() && isStateless();
-  }
-
-  @Override
-  final void addAllMatches(PlanContext context, DocSet result) throws IOException {
-    filter.addAllMatches(context, result);
   }
 
   @Override

@@ -51,16 +51,6 @@ final class FunctionScorer extends ScoringMatcher {
   }
 
   @Override
-  boolean canLead() {
-    return clause.canLead();
-  }
-
-  @Override
-  void addAllMatches(PlanContext context, DocSet result) throws IOException {
-    clause.addAllMatches(context, result);
-  }
-
-  @Override
   void collectLeaves(List<Leaf> leaves) {
     clause.collectLeaves(leaves);
   }

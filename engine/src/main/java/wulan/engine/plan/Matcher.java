@@ -51,18 +51,6 @@ abstract class Matcher {
     context.workspace.returnSet(matches);
   }
 
-  /**
-   * Returns whether the clause consists of terms, keeps no state, and has {@link #addAllMatches}.
-   */
-  boolean canLead() {
-    return false;
-  }
-
-  /** Adds to {@code result} exactly the matches in its span, without a set of candidates. */
-  void addAllMatches(PlanContext context, DocSet result) throws IOException {
-    throw new UnsupportedOperationException("only a clause that can lead finds its own matches");
-  }
-
   /** Returns the highest among {@code minCost} and the costs of {@code matchers}. */
   static Cost getHighestCost(Matcher[] matchers, Cost minCost) {
     Cost highest = minCost;

@@ -49,7 +49,7 @@ public final class QueryPlan {
   /** Finds the documents with the terms of the scored phrases, before any column is read. */
   private @Nullable Matcher scorerApproximation;
 
-  private BooleanFilter root = BooleanFilter.matchAny(List.of());
+  private Matcher root = BooleanFilter.matchAny(List.of());
 
   /**
    * The root without a scorer that matches exactly the documents of its leaves, or else the root.
@@ -152,17 +152,9 @@ public final class QueryPlan {
   public void findCandidates(int segmentIndex, DocSet docs, @Nullable CandidateFilter filter)
       throws IOException {
     if (findSpan(segmentIndex, docs)) {
-      candidateFilter = filter;
-      findMatchesInSpan(segmentIndex, docs);
-      candidateFilter = null;
+      docs.fillSpan();
+      retainCandidates(root, docs, filter);
     }
-  }
-
-  /** As {@link #findMatches} in the span of {@code docs}, whose words are undefined. */
-  public void findMatchesInSpan(int segmentIndex, DocSet docs) throws IOException {
-    bindSegment(segmentIndex);
-    root.findMatches(context, docs);
-    docs.trimSpan();
   }
 
   /** As {@link #findMatches}, but may leave out the matches that score below {@code minScore}. */
@@ -344,7 +336,7 @@ public final class QueryPlan {
     }
   }
 
-  private BooleanFilter createConjunction(@Nullable Matcher scoredClause) {
+  private Matcher createConjunction(@Nullable Matcher scoredClause) {
     List<Matcher> required = new ArrayList<>(filters.size() + 2);
     required.add(candidateClause);
     required.addAll(filters);

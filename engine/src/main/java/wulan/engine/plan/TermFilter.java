@@ -58,19 +58,6 @@ final class TermFilter extends Matcher {
   }
 
   @Override
-  boolean canLead() {
-    return !(term instanceof GroupPhrase);
-  }
-
-  @Override
-  void addAllMatches(PlanContext context, DocSet result) {
-    Postings found = findPostings(context);
-    if (found != null) {
-      found.addTo(result);
-    }
-  }
-
-  @Override
   float estimateShare(PlanContext context) {
     Postings postings = findPostings(context);
     return postings == null ? 0 : (float) postings.getDocFreq() / context.segment.getMaxDoc();

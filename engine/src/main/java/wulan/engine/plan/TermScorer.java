@@ -93,16 +93,6 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   @Override
-  boolean canLead() {
-    return filter.canLead();
-  }
-
-  @Override
-  void addAllMatches(PlanContext context, DocSet result) throws IOException {
-    filter.addAllMatches(context, result);
-  }
-
-  @Override
   void retainKnownMatches(PlanContext context, DocSet docs) {
     filter.retainMatches(context, docs);
   }

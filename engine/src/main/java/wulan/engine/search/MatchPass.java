@@ -93,7 +93,8 @@ final class MatchPass {
     for (int end = docs.getEnd(); start < end && needsAllMatches(); ) {
       int length = (int) Math.min(end - start, estimateWindowLength());
       docs.resetSpan(start, start + length);
-      plan.findMatchesInSpan(index, docs);
+      docs.fillSpan();
+      plan.retainMatches(index, docs);
       hits = appendDocs(hits, docs, countMatches(index, docs));
       countedBlockCount += length;
       start += length;
