@@ -72,12 +72,12 @@ final class StoreMaintenance implements Closeable {
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("store-timer"));
   private volatile long tick = SEARCH_IDLE_TICK_COUNT;
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the timer thread writes the tick.
   StoreMaintenance(StoreLimits limits) {
     this(limits, FormatVersions::getLatest);
   }
 
   /** {@code formatVersion} returns the version in which new segments are written. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the timer thread writes the tick.
   StoreMaintenance(StoreLimits limits, IntSupplier formatVersion) {
     this.formatVersion = formatVersion;
     this.limits = limits;
