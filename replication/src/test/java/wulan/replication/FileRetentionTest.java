@@ -115,12 +115,10 @@ final class FileRetentionTest {
   void retainedLogSurvivesAFailedInspectionOfItsMissingStore() throws IOException {
     removeRetainedStore();
     first.startNode();
-    first.stores.failOperationAfter(0);
+    first.stores.setUnreadable(true);
+    fixture.runForMillis(200); // The assignment arrives before the inspection is repeated.
+    first.stores.setUnreadable(false);
     fixture.addCopy(first, null);
-    fixture.runForMillis(10_000);
-    if (fixture.getCopy(first) == null) {
-      fixture.addCopy(first, null);
-    }
     fixture.runForMillis(10_000);
     first.crashNode();
     moveStore("unmounted", "stores");

@@ -83,7 +83,7 @@ class RepositoryFaultScenarioTest {
   @Test
   void reportsNoRestoredShardBeforeItsWalRecordIsDurable() {
     startCluster(1);
-    BackupRun run = startHeldRestore("restored");
+    startHeldRestore("restored");
     List<SimulatedNode> nodes = checked.cluster.listDataNodes();
     holdTransfers(true);
     setAllocation("all");
@@ -91,7 +91,8 @@ class RepositoryFaultScenarioTest {
     nodes.forEach(node -> node.getMachine().setPoolStalled(NodeRuntime.Pool.SYNC, true));
     holdTransfers(false);
     checked.simulation.runFor(Nanos.ofMillis(400));
-    assertThat(getState().backups().getOutcomes(run.id())).isEmpty();
+    assertThat(getState().getIndex("restored").shards())
+        .allMatch(shard -> shard.primaryTerm() == 0);
 
     nodes.forEach(node -> node.getMachine().setPoolStalled(NodeRuntime.Pool.SYNC, false));
     waitUntilIdle();
