@@ -42,6 +42,8 @@ a reader waits only once the loads are an eighth of the capacity ahead. My first
 threshold above the memory that is still held after an eviction. With loads continuing meanwhile, the threshold rose
 without bound, which the existing capacity test showed. It now counts only the evicted memory that is not yet freed.
 
+References of tasks have since replaced the garbage collector; see [block-cache-references.md](block-cache-references.md).
+
 ## Huge pages and records
 
 Huge pages made searches 1.12 times faster in a prototype, but one written block commits 2 MiB. So only a section that is

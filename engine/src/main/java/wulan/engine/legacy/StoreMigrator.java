@@ -7,6 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.LuceneShardStore;
+import wulan.engine.store.file.SectionReader;
 
 /**
  * Converts the segments that release 0.1.0 wrote while their copy serves. It converts one segment
@@ -41,7 +42,7 @@ public final class StoreMigrator {
 
   private void convertSegments() {
     try {
-      while (store.convertSegment()) {
+      while (SectionReader.callTask(store::convertSegment)) {
         awaitCommit();
       }
     } catch (IOException | RuntimeException exception) {

@@ -25,6 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.MergePlanner.Goal;
+import wulan.engine.store.file.SectionReaderPool;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.engineapi.store.StoreRefusedException;
@@ -175,14 +176,12 @@ final class StoreMaintenance implements Closeable {
 
   private static ExecutorService createPool(String namePrefix, int threadCount) {
     ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
+        new SectionReaderPool(
             threadCount,
             threadCount,
-            1,
-            TimeUnit.MINUTES,
+            60,
             new LinkedBlockingQueue<>(),
-            createThreadFactory(namePrefix),
-            new ThreadPoolExecutor.DiscardPolicy());
+            createThreadFactory(namePrefix));
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.lucene.store.RateLimiter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.engine.store.file.SectionReader;
 
 /**
  * Verifies the checksums of open stores in the background, so that corruption in data that nobody
@@ -28,7 +29,10 @@ final class StoreScrubber implements Closeable {
   StoreScrubber(Collection<LuceneShardStore> stores, long pauseMillis) {
 
     executor.scheduleWithFixedDelay(
-        () -> stores.forEach(this::verifyFiles), pauseMillis, pauseMillis, TimeUnit.MILLISECONDS);
+        () -> stores.forEach(store -> SectionReader.runTask(() -> verifyFiles(store))),
+        pauseMillis,
+        pauseMillis,
+        TimeUnit.MILLISECONDS);
   }
 
   @Override

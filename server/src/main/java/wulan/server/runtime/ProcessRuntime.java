@@ -15,9 +15,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.engine.store.file.SectionReaderPool;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.NodeIdentity;
@@ -110,14 +110,12 @@ public final class ProcessRuntime implements NodeRuntime {
     // The caller bounds the threads of each repository, so that a stalled one blocks no other.
     pools.put(
         Pool.REPOSITORY,
-        new ThreadPoolExecutor(
+        new SectionReaderPool(
             0,
             Integer.MAX_VALUE,
             IDLE_THREAD_SECONDS,
-            TimeUnit.SECONDS,
             new SynchronousQueue<>(),
-            createThreadFactory(Pool.REPOSITORY),
-            new ThreadPoolExecutor.DiscardPolicy()));
+            createThreadFactory(Pool.REPOSITORY)));
     createPool(Pool.COPY, COPY_THREAD_COUNT);
   }
 
@@ -239,14 +237,8 @@ public final class ProcessRuntime implements NodeRuntime {
     // The queue is bounded by the callers; tasks are discarded only once the node has stopped.
     pools.put(
         pool,
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            createThreadFactory(pool),
-            new ThreadPoolExecutor.DiscardPolicy()));
+        new SectionReaderPool(
+            threadCount, threadCount, 0, new LinkedBlockingQueue<>(), createThreadFactory(pool)));
   }
 
   private void handleDefect(Throwable defect) {

@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.store.file.SectionReaderPool;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
@@ -60,15 +61,7 @@ final class SearchPool implements PriorityExecutor {
     this.callbackLoop = callbackLoop;
     permits = new Semaphore(threadCount, true);
     queue = new RecentThreadQueue(threadCount);
-    threads =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            0,
-            TimeUnit.SECONDS,
-            queue,
-            factory,
-            new ThreadPoolExecutor.DiscardPolicy());
+    threads = new SectionReaderPool(threadCount, threadCount, 0, queue, factory);
   }
 
   /** Returns the threads, for their statistics and their shutdown only. */

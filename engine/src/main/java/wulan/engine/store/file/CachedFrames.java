@@ -17,11 +17,13 @@ import wulan.runtime.disk.CorruptDataException;
 public final class CachedFrames implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CachedFrames.class);
 
+  private final ReadableFile file;
   private final Section section;
   private final long startOffset;
 
   /** Reads nothing yet, and does not take ownership of {@code file}. */
   public CachedFrames(ReadableFile file, long startOffset, long endOffset, BlockCache cache) {
+    this.file = file;
     this.startOffset = startOffset;
     section =
         new Section(
@@ -43,16 +45,21 @@ public final class CachedFrames implements Closeable {
     }
   }
 
-  /** Returns a reader of the copy for one request or merge, or null if there is no copy. */
+  /**
+   * Returns a reader of the copy, or null if there is none. After an eviction it reads the file.
+   */
   public @Nullable ByteSource findSource() {
+    return section.findMemory() == null ? null : this::readBytes;
+  }
+
+  private byte[] readBytes(long offset, int length) throws IOException {
     MemorySegment memory = section.findMemory();
-    return memory == null
-        ? null
-        : (offset, length) -> {
-          byte[] bytes = new byte[length];
-          MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset - startOffset, bytes, 0, length);
-          return bytes;
-        };
+    if (memory == null) {
+      return file.readBytes(offset, length);
+    }
+    byte[] bytes = new byte[length];
+    MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset - startOffset, bytes, 0, length);
+    return bytes;
   }
 
   /** Frees the memory at once. No reader may remain. */

@@ -40,11 +40,27 @@ final class PrivateMemory {
 
   private PrivateMemory() {}
 
-  /**
-   * Returns {@code length} zero bytes at a page boundary. Once no slice of them is reachable, they
-   * are unmapped and {@code releaseListener} runs.
-   */
-  static MemorySegment reserveMemory(long length, Runnable releaseListener) throws IOException {
+  /** Mapped addresses, of which {@code length} bytes from {@code alignedAddress} are used. */
+  record Mapping(long address, long mappedLength, long alignedAddress, long length) {
+    /** The caller unmaps the memory once {@code arena} is closed or no slice is reachable. */
+    MemorySegment createSegment(Arena arena) {
+      return MemorySegment.ofAddress(alignedAddress).reinterpret(length, arena, null);
+    }
+
+    void unmapMemory() {
+      callFunction(MUNMAP, address, mappedLength);
+    }
+  }
+
+  /** Returns {@code length} zero bytes, which are unmapped once no slice of them is reachable. */
+  static MemorySegment reserveMemory(long length) throws IOException {
+    Mapping mapping = mapMemory(length);
+    return MemorySegment.ofAddress(mapping.alignedAddress)
+        .reinterpret(length, Arena.ofAuto(), _ -> mapping.unmapMemory());
+  }
+
+  /** Maps {@code length} zero bytes at a page boundary. */
+  static Mapping mapMemory(long length) throws IOException {
     long alignment = length < HUGE_PAGE_BYTES ? 1 : HUGE_PAGE_BYTES;
     long mappedLength = length + alignment;
     long address =
@@ -54,19 +70,12 @@ final class PrivateMemory {
     }
     // Where huge pages are the default, one written block would otherwise take a whole one.
     adviseLinux(MemorySegment.ofAddress(address), mappedLength, MADV_NOHUGEPAGE);
-    return MemorySegment.ofAddress(Math.ceilDiv(address, alignment) * alignment)
-        .reinterpret(
-            length,
-            Arena.ofAuto(),
-            _ -> {
-              callFunction(MUNMAP, address, mappedLength);
-              releaseListener.run();
-            });
+    return new Mapping(address, mappedLength, Math.ceilDiv(address, alignment) * alignment, length);
   }
 
   /**
-   * Runs {@code writer}, which writes all pages of a result of {@link #reserveMemory} that are not
-   * yet written, and backs them with huge pages as far as the kernel has any.
+   * Runs {@code writer}, which writes all pages of a result of {@link #mapMemory} that are not yet
+   * written, and backs them with huge pages as far as the kernel has any.
    */
   static void fillHugePages(MemorySegment memory, IORunnable writer) throws IOException {
     long length = memory.byteSize() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
@@ -76,14 +85,12 @@ final class PrivateMemory {
     adviseLinux(memory, length, MADV_COLLAPSE);
   }
 
-  /**
-   * Backs a result of {@link #reserveMemory} with huge pages as it is written, if there are any.
-   */
+  /** Backs a result of {@link #mapMemory} with huge pages as it is written, if there are any. */
   static void requestHugePages(MemorySegment memory) {
     adviseLinux(memory, memory.byteSize() / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES, MADV_HUGEPAGE);
   }
 
-  /** Frees the physical pages of a result of {@link #reserveMemory} that nobody reads any more. */
+  /** Frees the physical pages of a result of {@link #mapMemory} that nobody reads any more. */
   static void discardPages(MemorySegment memory) {
     callFunction(MADVISE, memory, memory.byteSize(), MADV_DONTNEED);
   }

@@ -42,9 +42,9 @@ public final class RingCache {
         Math.clamp(capacityBytes, ALIGNMENT_BYTES * BYTES_PER_SLOT, MAX_RING_BYTES)
             & -ALIGNMENT_BYTES;
     slotCount = ringBytes / BYTES_PER_SLOT;
-    slots = PrivateMemory.reserveMemory(slotCount * Integer.BYTES, () -> {});
+    slots = PrivateMemory.reserveMemory(slotCount * Integer.BYTES);
     // An entry that starts before the end of the ring continues past it.
-    ring = PrivateMemory.reserveMemory(ringBytes + HEADER_BYTES + MAX_VALUE_BYTES, () -> {});
+    ring = PrivateMemory.reserveMemory(ringBytes + HEADER_BYTES + MAX_VALUE_BYTES);
     PrivateMemory.requestHugePages(slots);
     PrivateMemory.requestHugePages(ring);
   }

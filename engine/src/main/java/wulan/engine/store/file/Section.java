@@ -4,11 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.store.IndexInput;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +23,6 @@ public final class Section {
   static final int BLOCK_SHIFT = 16;
   static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
 
-  private static final VarHandle FLAGS = MethodHandles.arrayElementVarHandle(boolean[].class);
-
   private final String description;
   private final long length;
   private final BlockCache cache;
@@ -34,12 +30,12 @@ public final class Section {
   private final boolean optional;
 
   /** Null until the first read, and after an eviction. */
-  private volatile @Nullable Image image;
+  private volatile @Nullable SectionImage image;
 
   /** Whether the section was read since the cache last looked. A lost update is harmless. */
   private boolean referenced;
 
-  private boolean closed;
+  private volatile boolean closed;
 
   /** The cache evicts a section that is {@code optional} first: its owner can do without it. */
   Section(String description, long length, BlockCache cache, BlockReader reader, boolean optional) {
@@ -71,8 +67,8 @@ public final class Section {
   /**
    * Returns the whole section as read-only native memory that starts at a page boundary. Only the
    * range {@code [offset, offset + byteCount)} is certain to be loaded in it: another call can
-   * return other memory. Keep the result for one request or merge at most, because it cannot be
-   * evicted while it is reachable.
+   * return other memory. The result is valid until the calling thread's task ends; see {@link
+   * SectionReader}.
    *
    * @throws UncheckedIOException if a block is unreadable or corrupt, which has failed the store
    */
@@ -80,16 +76,16 @@ public final class Section {
     if (!referenced) {
       referenced = true;
     }
-    Image current = image;
-    return current != null && (current.complete || current.hasRange(offset, byteCount))
+    SectionImage current = image;
+    return current != null && current.shared
         ? current.readOnlyMemory
         : loadBlocks(offset, byteCount);
   }
 
-  /** Returns the section as {@link #loadRange} does if all of it is loaded, and otherwise null. */
+  /** Returns the section as {@link #loadRange} does if it is preloaded, and otherwise null. */
   public @Nullable MemorySegment findMemory() {
-    Image current = image;
-    return current != null && current.complete ? current.readOnlyMemory : null;
+    SectionImage current = image;
+    return current != null && current.shared ? current.readOnlyMemory : null;
   }
 
   /**
@@ -97,15 +93,10 @@ public final class Section {
    * for no disk, test no block and have fewer TLB misses.
    */
   public void preloadBlocks() throws IOException {
-    if (findMemory() == null && cache.hasRoom(length - getResidentBytes(), optional)) {
-      Image target = attachMemory();
-      PrivateMemory.fillHugePages(
-          target.memory,
-          () -> {
-            for (int blockIndex = 0; blockIndex < target.loadedBlocks.length; blockIndex++) {
-              loadBlock(target, blockIndex);
-            }
-          });
+    if (findMemory() == null && cache.hasCapacity(length - getResidentBytes(), optional)) {
+      SectionImage target = acquireImage();
+      PrivateMemory.fillHugePages(target.memory, () -> loadBlocks(target, 0, countBlocks(length)));
+      shareImage(target);
     }
   }
 
@@ -133,9 +124,9 @@ public final class Section {
     return optional;
   }
 
-  long getResidentBytes() {
-    Image current = image;
-    return current == null ? 0 : current.residentBytes.get();
+  private long getResidentBytes() {
+    SectionImage current = image;
+    return current == null ? 0 : current.getResidentBytes();
   }
 
   /** Returns whether the section was read since the previous call. */
@@ -145,34 +136,45 @@ public final class Section {
     return wasReferenced;
   }
 
-  /** Leaves the memory to its current readers, and returns its size. */
-  long detachMemory() {
-    long residentBytes = getResidentBytes();
-    image = null;
-    return residentBytes;
+  /** Leaves the image to the running tasks. The caller releases what is added to {@code images}. */
+  synchronized void detachImage(List<SectionImage> images) {
+    SectionImage current = takeImage();
+    if (current != null) {
+      current.markDetached();
+      if (current.shared) {
+        SectionReader.retainForRunningTasks(current);
+      }
+      images.add(current);
+    }
   }
 
   /** Frees the memory at once. No reader may remain. */
   synchronized void close() {
     closed = true;
-    Image current = image;
-    image = null;
+    SectionImage current = takeImage();
     if (current != null) {
-      cache.removeSection(this);
-      PrivateMemory.discardPages(current.memory);
-      cache.recordRelease(current.residentBytes.getAndSet(0));
+      current.discardPages();
     }
+  }
+
+  private synchronized @Nullable SectionImage takeImage() {
+    SectionImage current = image;
+    if (current != null) {
+      image = null;
+      cache.removeSection(this);
+    }
+    return current;
   }
 
   private MemorySegment loadBlocks(long offset, long byteCount) {
     Objects.checkFromIndexSize(offset, byteCount, length);
     try {
-      Image target = attachMemory();
-      int endIndex = countBlocks(offset + byteCount);
-      for (int blockIndex = (int) (offset >>> BLOCK_SHIFT); blockIndex < endIndex; blockIndex++) {
-        if (!target.hasBlock(blockIndex)) {
-          loadBlock(target, blockIndex);
-        }
+      SectionImage target = acquireImage();
+      // Sharing only below the cache's target bounds what an eviction hands to a long task.
+      if (loadBlocks(target, (int) (offset >>> BLOCK_SHIFT), countBlocks(offset + byteCount))
+          && target.isComplete()
+          && cache.hasCapacity(0, optional)) {
+        shareImage(target);
       }
       return target.readOnlyMemory;
     } catch (IOException exception) {
@@ -180,68 +182,57 @@ public final class Section {
     }
   }
 
-  private synchronized Image attachMemory() throws IOException {
-    if (closed) {
-      throw new IOException(description + " is closed");
+  /** Returns whether a block of {@code [startIndex, endIndex)} was missing. */
+  private boolean loadBlocks(SectionImage target, int startIndex, int endIndex) throws IOException {
+    boolean hasLoaded = false;
+    for (int blockIndex = startIndex; blockIndex < endIndex; blockIndex++) {
+      if (!target.hasBlock(blockIndex)) {
+        cache.evictIfFull();
+        target.loadBlock(blockIndex, getBlockLength(blockIndex), reader);
+        hasLoaded = true;
+      }
     }
-    Image current = image;
+    return hasLoaded;
+  }
+
+  /** Returns an image to which the calling thread has a reference. */
+  private SectionImage acquireImage() throws IOException {
+    checkOpen();
+    SectionReader holder = SectionReader.getCurrent();
+    SectionImage held = holder.findImage(this);
+    if (held == null) {
+      held = attachImage();
+      holder.addImage(this, held);
+    }
+    return held;
+  }
+
+  /** Returns the section's image, with a reference for the caller. */
+  private synchronized SectionImage attachImage() throws IOException {
+    checkOpen();
+    SectionImage current = image;
     if (current == null) {
-      current = new Image(length, cache);
+      current = new SectionImage(length, cache);
       image = current;
       cache.addSection(this);
     }
+    current.addReference();
     return current;
   }
 
-  private void loadBlock(Image target, int blockIndex) throws IOException {
-    cache.evictIfFull();
-    synchronized (target.loadedBlocks) {
-      if (!target.hasBlock(blockIndex)) {
-        int blockLength = getBlockLength(blockIndex);
-        reader.readBlock(
-            blockIndex,
-            target.memory.asSlice((long) blockIndex << BLOCK_SHIFT, blockLength).asByteBuffer());
-        cache.recordLoad(blockLength);
-        FLAGS.setRelease(target.loadedBlocks, blockIndex, true);
-        target.complete = target.residentBytes.addAndGet(blockLength) == length;
-      }
+  private synchronized void shareImage(SectionImage complete) {
+    if (image == complete) {
+      complete.shared = true;
+    }
+  }
+
+  private void checkOpen() throws IOException {
+    if (closed) {
+      throw new IOException(description + " is closed");
     }
   }
 
   private int getBlockLength(int blockIndex) {
     return (int) Math.min(BLOCK_BYTES, length - ((long) blockIndex << BLOCK_SHIFT));
-  }
-
-  /** The memory of a section between its first read and an eviction. Blocks are only added. */
-  private static final class Image {
-    final AtomicLong residentBytes;
-    final MemorySegment memory;
-    final MemorySegment readOnlyMemory;
-    final boolean[] loadedBlocks;
-    volatile boolean complete;
-
-    Image(long length, BlockCache cache) throws IOException {
-      // The listener must not refer to the image, which would keep the memory reachable.
-      AtomicLong chargedBytes = new AtomicLong();
-      residentBytes = chargedBytes;
-      memory =
-          PrivateMemory.reserveMemory(length, () -> cache.recordRelease(chargedBytes.getAndSet(0)));
-      readOnlyMemory = memory.asReadOnly();
-      loadedBlocks = new boolean[countBlocks(length)];
-    }
-
-    boolean hasBlock(int blockIndex) {
-      return (boolean) FLAGS.getAcquire(loadedBlocks, blockIndex);
-    }
-
-    boolean hasRange(long offset, long byteCount) {
-      int lastIndex = (int) ((offset + byteCount - 1) >> BLOCK_SHIFT);
-      for (int blockIndex = (int) (offset >> BLOCK_SHIFT); blockIndex <= lastIndex; blockIndex++) {
-        if (!hasBlock(blockIndex)) {
-          return false;
-        }
-      }
-      return true;
-    }
   }
 }

@@ -17,12 +17,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import wulan.engine.store.TestIndices;
 import wulan.engineapi.store.ReadFailedException;
 import wulan.runtime.disk.CorruptDataException;
 
@@ -121,21 +123,68 @@ class BlockFileTest {
     cache = new BlockCache(16L * sectionLength);
     byte[][] contents = writeFile(IntStream.generate(() -> sectionLength).limit(48).toArray());
     try (BlockFile file = openFile(new StoreDirectory(path))) {
-      MemorySegment retained = file.getSection("0").loadRange(0, sectionLength);
-      IntStream.range(0, 4 * contents.length)
-          .parallel()
-          .map(step -> step % contents.length)
-          .forEach(
-              index ->
-                  assertThat(readRange(file.getSection("" + index), 0, sectionLength))
-                      .isEqualTo(contents[index]));
-      for (int index = 1; index < contents.length; index++) {
-        readRange(file.getSection("" + index), 0, sectionLength);
-      }
+      SectionReader.runTask(() -> file.getSection("1").loadRange(0, sectionLength));
+      List<MemorySegment> retained = new ArrayList<>();
+      SectionReader.runTask(
+          () -> {
+            // Section 0 is incomplete, so this task takes a reference. It takes none to section 1.
+            retained.add(file.getSection("0").loadRange(0, BLOCK_BYTES));
+            retained.add(file.getSection("1").findMemory());
+            readInOtherThreads(file, contents);
 
-      assertThat(cache.getLoadedBytes()).isGreaterThan(64L * sectionLength);
-      assertThat(cache.getHeldBytes()).isLessThanOrEqualTo(20L * sectionLength);
-      assertThat(retained.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(contents[0]);
+            assertThat(cache.getLoadedBytes()).isGreaterThan(64L * sectionLength);
+            assertThat(retained.get(0).asSlice(0, BLOCK_BYTES).toArray(ValueLayout.JAVA_BYTE))
+                .isEqualTo(Arrays.copyOf(contents[0], BLOCK_BYTES));
+            assertThat(retained.get(1).toArray(ValueLayout.JAVA_BYTE)).isEqualTo(contents[1]);
+            assertThat(cache.getHeldBytes()).isLessThanOrEqualTo(28L * sectionLength);
+          });
+
+      // The slices are still reachable, so no garbage collection can have freed them.
+      assertThat(retained).noneMatch(memory -> memory.scope().isAlive());
+      assertThat(cache.getHeldBytes()).isLessThanOrEqualTo(17L * sectionLength);
+    }
+    assertThat(cache.getHeldBytes()).isZero();
+  }
+
+  @Test
+  void taskKeepsOneImageOfASectionThatIsEvictedRepeatedly() throws IOException {
+    int sectionLength = 16 * BLOCK_BYTES;
+    cache = new BlockCache(sectionLength);
+    byte[][] contents = writeFile(IntStream.generate(() -> sectionLength).limit(8).toArray());
+    try (BlockFile file = openFile(new StoreDirectory(path))) {
+      SectionReader.runTask(
+          () -> {
+            for (int round = 0; round < 5; round++) {
+              assertThat(
+                      file.getSection("0")
+                          .loadRange(0, sectionLength)
+                          .toArray(ValueLayout.JAVA_BYTE))
+                  .isEqualTo(contents[0]);
+              readInOtherThreads(file, contents);
+            }
+            assertThat(cache.getHeldBytes()).isLessThan(3L * sectionLength);
+          });
+    }
+  }
+
+  /** Reads every section four times, in four threads, and then once more in one. */
+  private static void readInOtherThreads(BlockFile file, byte[][] contents) {
+    for (int threadCount : List.of(4, 1)) {
+      try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+        IntStream.range(0, threadCount * contents.length)
+            .map(step -> step % contents.length)
+            .mapToObj(
+                index ->
+                    CompletableFuture.runAsync(
+                        () ->
+                            assertThat(
+                                    readRange(
+                                        file.getSection("" + index), 0, contents[index].length))
+                                .isEqualTo(contents[index]),
+                        executor))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
     }
   }
 
@@ -165,21 +214,34 @@ class BlockFileTest {
     try (BlockFile file = openFile(new StoreDirectory(path));
         ReadableFile raw = new ReadableFile(new StoreDirectory(path), "file");
         CachedFrames frames = new CachedFrames(raw, 5, 5 + sectionLength, cache)) {
-      frames.preloadFrames();
-      assertThat(frames.findSource().readBytes(100, 9)).isEqualTo(raw.readBytes(100, 9));
+      SectionReader.callTask(
+          () -> {
+            frames.preloadFrames();
+            return frames;
+          });
+      ByteSource source = frames.findSource();
+      assertThat(source.readBytes(100, 9)).isEqualTo(raw.readBytes(100, 9));
       readRange(file.getSection("0"), 0, sectionLength);
       readRange(file.getSection("1"), 0, sectionLength);
       readRange(file.getSection("2"), 0, sectionLength - BLOCK_BYTES);
       readRange(file.getSection("3"), 0, 2 * BLOCK_BYTES);
 
-      TestIndices.waitUntil(() -> frames.findSource() == null);
-      TestIndices.waitUntil(() -> cache.getHeldBytes() <= 3L * sectionLength);
-      assertThat(file.getSection("1").findMemory()).isNotNull();
+      assertThat(frames.findSource()).isNull();
+      assertThat(source.readBytes(100, 9)).isEqualTo(raw.readBytes(100, 9));
+      assertThat(cache.getHeldBytes()).isLessThanOrEqualTo(3L * sectionLength + BLOCK_BYTES);
+      long loadedBytes = cache.getLoadedBytes();
+      readRange(file.getSection("1"), 0, sectionLength);
+      assertThat(cache.getLoadedBytes()).isEqualTo(loadedBytes);
     }
   }
 
   private static byte[] readRange(Section section, long offset, long length) {
-    return section.loadRange(offset, length).asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE);
+    return SectionReader.callTask(
+        () ->
+            section
+                .loadRange(offset, length)
+                .asSlice(offset, length)
+                .toArray(ValueLayout.JAVA_BYTE));
   }
 
   /** Writes sections of random bytes, named by their indexes, and returns their contents. */

@@ -1,0 +1,133 @@
+package wulan.engine.store.file;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.Unit;
+
+/**
+ * The references of one thread to the memory of {@link Section}s. They last until the end of the
+ * thread's current task, so that memory must not be passed to another task or thread.
+ *
+ * <p>A thread that reads a store runs tasks, by {@link #runTask} or in a {@link SectionReaderPool}.
+ * Outside of a task, its references never end, and it gets none to a preloaded section: a read
+ * during that section's eviction throws an {@link IllegalStateException}.
+ */
+public final class SectionReader {
+  private static final Set<SectionReader> READERS = ConcurrentHashMap.newKeySet();
+  private static final ThreadLocal<SectionReader> CURRENT =
+      ThreadLocal.withInitial(SectionReader::registerThread);
+
+  private final Thread thread = Thread.currentThread();
+
+  /** A task keeps one image of a section, which bounds what a long task holds. Own thread only. */
+  private final Map<Section, SectionImage> imagesBySection = new WeakHashMap<>();
+
+  private @Nullable Section lastSection;
+  private @Nullable SectionImage lastImage;
+
+  /** One element for each reference that the current task holds. Guarded by {@code this}. */
+  private final List<SectionImage> referencedImages = new ArrayList<>();
+
+  /** Guarded by {@code this}. */
+  private boolean running;
+
+  private SectionReader() {}
+
+  /** Runs {@code task}, and then releases this thread's references. Tasks cannot be nested. */
+  public static <T, X extends Throwable> T callTask(ScopedValue.CallableOp<T, X> task) throws X {
+    SectionReader reader = getCurrent();
+    reader.startTask();
+    try {
+      return task.call();
+    } finally {
+      reader.finishTask();
+    }
+  }
+
+  /** As {@link #callTask}, without a result. */
+  public static void runTask(Runnable task) {
+    callTask(
+        () -> {
+          task.run();
+          return Unit.INSTANCE;
+        });
+  }
+
+  static SectionReader getCurrent() {
+    return CURRENT.get();
+  }
+
+  /**
+   * Gives every running task a reference to the shared {@code image}. Its section has already
+   * dropped it, so a task that starts later cannot see it.
+   */
+  static void retainForRunningTasks(SectionImage image) {
+    for (SectionReader reader : READERS) {
+      synchronized (reader) {
+        if (reader.running) {
+          image.addReference();
+          reader.referencedImages.add(image);
+        }
+      }
+    }
+  }
+
+  private static SectionReader registerThread() {
+    READERS.removeIf(reader -> !reader.thread.isAlive());
+    SectionReader reader = new SectionReader();
+    READERS.add(reader);
+    return reader;
+  }
+
+  synchronized void startTask() {
+    if (running) {
+      throw new IllegalStateException(thread + " is already running a task");
+    }
+    running = true;
+  }
+
+  void finishTask() {
+    List<SectionImage> releasedImages;
+    synchronized (this) {
+      running = false;
+      releasedImages = referencedImages.isEmpty() ? List.of() : List.copyOf(referencedImages);
+      referencedImages.clear();
+    }
+    releasedImages.forEach(SectionImage::releaseReference);
+    if (lastSection != null) {
+      lastSection = null;
+      lastImage = null;
+      imagesBySection.clear();
+    }
+  }
+
+  /** Returns the image of {@code section} to which this thread has a reference, or null. */
+  @Nullable SectionImage findImage(Section section) {
+    if (section != lastSection) {
+      SectionImage image = imagesBySection.get(section);
+      if (image == null) {
+        return null;
+      }
+      lastSection = section;
+      lastImage = image;
+    }
+    return lastImage;
+  }
+
+  /** Takes over one reference to {@code image}. */
+  void addImage(Section section, SectionImage image) {
+    synchronized (this) {
+      if (running) {
+        referencedImages.add(image);
+      }
+    }
+    imagesBySection.put(section, image);
+    lastSection = section;
+    lastImage = image;
+  }
+}
