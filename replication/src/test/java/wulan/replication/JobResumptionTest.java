@@ -29,7 +29,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
@@ -96,7 +96,7 @@ class JobResumptionTest {
             false);
 
     WriteResolver.BatchResult result;
-    try (MemoryPool.Reservation memory = MemoryPool.UPDATES.createReservation()) {
+    try (MemoryBudget.Reservation memory = MemoryBudget.UPDATES.createReservation()) {
       result =
           new WriteResolver(
                   new FlatDocumentProcessor(), (_, _) -> _ -> true, shard, 5, 1 << 20, memory)

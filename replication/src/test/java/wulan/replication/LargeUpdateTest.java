@@ -14,7 +14,7 @@ import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Limit;
 import wulan.runtime.ShardId;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.state.index.IndexBlock;
 
 /** A node that serves nothing else executes a request that exceeds its memory bounds. */
@@ -43,7 +43,7 @@ final class LargeUpdateTest extends WriteTestBase {
   void waitsForUpdateMemoryThatOtherShardsHold() {
     indexLargeDocuments();
     Reply<WriteResponse.Outcome> bulk;
-    try (MemoryPool.Reservation others = MemoryPool.UPDATES.createReservation()) {
+    try (MemoryBudget.Reservation others = MemoryBudget.UPDATES.createReservation()) {
       others.adjustBytes(2 * Limit.UPDATE_MEMORY.getValue());
       bulk = fixture.startWrite(primary, updates);
       fixture.runForMillis(1000);
@@ -52,6 +52,18 @@ final class LargeUpdateTest extends WriteTestBase {
     }
 
     assertThat(awaitResults(bulk)).containsOnly("UPDATED 2");
+  }
+
+  @Test
+  void rejectsTheUpdatesThatGetNoMemoryWithinTheTimeout() {
+    indexLargeDocuments();
+    try (MemoryBudget.Reservation others = MemoryBudget.UPDATES.createReservation()) {
+      others.adjustBytes(2 * Limit.UPDATE_MEMORY.getValue());
+      Reply<WriteResponse.Outcome> bulk = fixture.startWrite(primary, updates);
+      fixture.runForMillis(120_000);
+
+      assertThat(((WriteResponse.NotExecuted) bulk.value).failure().status()).isEqualTo(429);
+    }
   }
 
   @Test
@@ -87,7 +99,7 @@ final class LargeUpdateTest extends WriteTestBase {
     Reply<WriteResponse.Outcome> bulk = fixture.startWrite(primary, updates);
     fixture.waitUntil(() -> countOperations() > DOCUMENT_COUNT);
     List<String> results;
-    try (MemoryPool.Reservation others = MemoryPool.UPDATES.createReservation()) {
+    try (MemoryBudget.Reservation others = MemoryBudget.UPDATES.createReservation()) {
       others.adjustBytes(2 * Limit.UPDATE_MEMORY.getValue());
       results = awaitResults(bulk);
     }

@@ -14,7 +14,7 @@ import wulan.engineapi.store.StoredDocument;
 import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.ResponseBudget;
 
 /**
@@ -25,7 +25,7 @@ import wulan.runtime.memory.ResponseBudget;
 final class ReturnedSources {
   private final DispatchContext context;
   private final ClientWrite request;
-  private final MemoryPool.Reservation memory = MemoryPool.RESPONSES.createReservation();
+  private final MemoryBudget.Reservation memory = MemoryBudget.RESPONSES.createReservation();
   private boolean hasSource;
 
   ReturnedSources(DispatchContext context, ClientWrite request) {
@@ -52,11 +52,11 @@ final class ReturnedSources {
    */
   static WriteRequest.SourceLimit computeLimit(
       long earlierBytes, long nodeItemCount, long roundItemCount, boolean hasFirstItem) {
-    long freeBytes = MemoryPool.RESPONSES.getFreeBytes();
+    long freeBytes = MemoryBudget.RESPONSES.getFreeBytes();
     long maxBytes =
         Math.min(
             Math.max(0, ResponseBudget.getMaxResponseBytes() - earlierBytes),
-            Math.max(freeBytes, MemoryPool.UNPOOLED_BYTES));
+            Math.max(freeBytes, MemoryBudget.UNCOUNTED_BYTES));
     return new WriteRequest.SourceLimit(
         maxBytes * nodeItemCount / roundItemCount,
         freeBytes > 0 && earlierBytes == 0 && hasFirstItem);

@@ -25,7 +25,7 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.memory.MemoryBudget;
 
 /**
  * A {@code sum_other_doc_count} that takes several rounds is exact, or the search says otherwise.
@@ -35,7 +35,7 @@ class CountingRoundsTest {
   private static final int TERM_COUNT = 2000;
 
   private final SimulatedSearchCluster cluster = new SimulatedSearchCluster(1);
-  private final long initialReservedBytes = NodeMemory.getReservedBytes();
+  private final long initialReservedBytes = MemoryBudget.HEAP.getUsedBytes();
   private final IdentityHashMap<Object, Long> termDocCountsByReader = new IdentityHashMap<>();
 
   /** The count of each of those terms in a reader that is acquired now. */
@@ -57,7 +57,7 @@ class CountingRoundsTest {
     Limit limit = Limit.AGGREGATION_MEMORY;
     limit.setValue(limit.parseValue(limit.getDefaultText()));
     cluster.simulation.runFor(Nanos.ofSeconds(10));
-    assertThat(NodeMemory.getReservedBytes()).isEqualTo(initialReservedBytes);
+    assertThat(MemoryBudget.HEAP.getUsedBytes()).isEqualTo(initialReservedBytes);
     assertThat(cluster.nodes).allMatch(node -> node.readerReferenceCount == 0);
   }
 
@@ -115,7 +115,7 @@ class CountingRoundsTest {
     roundListener =
         partition -> {
           if (partition.count() < 20) {
-            throw NodeMemory.createRejection(0);
+            throw MemoryBudget.HEAP.createRejection(0);
           }
         };
 
@@ -126,7 +126,7 @@ class CountingRoundsTest {
   void failsIfTheSmallestPartitionIsRejected() {
     roundListener =
         _ -> {
-          throw NodeMemory.createRejection(0);
+          throw MemoryBudget.HEAP.createRejection(0);
         };
 
     assertThatThrownBy(this::runSearch)

@@ -23,7 +23,7 @@ import wulan.runtime.Json;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.network.Lane;
 
 /** What a search holds counts against the node's limits, and a limit fails the whole search. */
@@ -40,12 +40,12 @@ class SearchMemoryTest {
   @Test
   void countsTheResultsOfShardsThatAreSearchedOneAtATime() {
     Limit.AGGREGATION_MEMORY.setValue(MEBIBYTE);
-    long reservedBytes = NodeMemory.getReservedBytes();
+    long reservedBytes = MemoryBudget.HEAP.getUsedBytes();
     cluster.maxSearchedShardCount = 1;
     cluster.bucketKey = "x".repeat(MEBIBYTE * 3 / 4);
     assertStatus(429, createFacetRequest(0));
     cluster.simulation.runFor(Nanos.ofSeconds(10));
-    assertThat(NodeMemory.getReservedBytes()).isEqualTo(reservedBytes);
+    assertThat(MemoryBudget.HEAP.getUsedBytes()).isEqualTo(reservedBytes);
   }
 
   @Test
@@ -72,13 +72,13 @@ class SearchMemoryTest {
     cluster.simulation.runFor(Nanos.ofSeconds(1));
     Runnable check = cluster.deadlineChecks.getFirst();
     long excessBytes = Limit.RESERVED_MEMORY.getValue() + 1;
-    NodeMemory.addReservedBytes(excessBytes);
+    MemoryBudget.HEAP.addBytes(excessBytes);
     try {
       check.run();
       cluster.nodes.forEach(node -> node.readersPinMemory = true);
       assertThatThrownBy(check::run).hasMessageContaining("node.max_reserved_memory");
     } finally {
-      NodeMemory.addReservedBytes(-excessBytes);
+      MemoryBudget.HEAP.addBytes(-excessBytes);
     }
     assertThatThrownBy(check::run).hasMessageContaining("node.max_reserved_memory");
   }
@@ -123,7 +123,7 @@ class SearchMemoryTest {
   @ValueSource(booleans = {false, true})
   void completesLargeSearchesOfDifferentCoordinators(boolean limitsWholeNode) {
     if (limitsWholeNode) {
-      Limit.RESERVED_MEMORY.setValue(NodeMemory.getReservedBytes() + MEBIBYTE);
+      Limit.RESERVED_MEMORY.setValue(MemoryBudget.HEAP.getUsedBytes() + MEBIBYTE);
     } else {
       Limit.RESPONSE_MEMORY.setValue(MEBIBYTE);
     }

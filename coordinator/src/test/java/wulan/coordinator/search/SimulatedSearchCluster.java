@@ -54,7 +54,7 @@ import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
-import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.network.Lane;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
@@ -206,7 +206,7 @@ final class SimulatedSearchCluster {
       }
       if (shards.size() > maxSearchedShardCount
           || shards.stream().anyMatch(shard -> rejectedShards.contains(shard.ordinal()))) {
-        throw NodeMemory.createRejection(0);
+        throw MemoryBudget.HEAP.createRejection(0);
       }
       List<Hits> parts = new ArrayList<>();
       for (Shard shard : shards) {

@@ -16,8 +16,7 @@ import wulan.engine.index.Cancellation;
 import wulan.engine.index.Workspace;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Limit;
-import wulan.runtime.memory.MemoryPool;
-import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.memory.MemoryBudget;
 
 /** What the collectors of one {@link Aggregator} share: the schema and the memory account. */
 public final class AggregationContext {
@@ -45,7 +44,8 @@ public final class AggregationContext {
   private final Set<Vocabulary> grownVocabularies = new HashSet<>();
   private long usedBytes;
   private long allowedBytes = UNRESERVED_BYTES;
-  private final MemoryPool.Reservation reservation = MemoryPool.AGGREGATIONS.createReservation();
+  private final MemoryBudget.Reservation reservation =
+      MemoryBudget.AGGREGATIONS.createReservation();
 
   AggregationContext(
       AggregationPasses passes,
@@ -89,7 +89,7 @@ public final class AggregationContext {
   /** The term caches outlast searches, so they leave less of the shared heap to requests. */
   private static synchronized void countCaches() {
     long cachedBytes = Vocabulary.getCachedBytes() + TermHashes.getCachedBytes();
-    NodeMemory.addReservedBytes(cachedBytes - countedCacheBytes);
+    MemoryBudget.HEAP.addBytes(cachedBytes - countedCacheBytes);
     countedCacheBytes = cachedBytes;
   }
 

@@ -17,6 +17,7 @@ import org.apache.lucene.util.SmallFloat;
 import org.apache.lucene.util.packed.GrowableWriter;
 import org.apache.lucene.util.packed.PackedInts;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.NodeMemory;
 
 /**
@@ -65,7 +66,7 @@ public final class FieldLengths implements Closeable {
   @Override
   public void close() {
     cachedFields.clear();
-    NodeMemory.addReservedBytes(-reservedBytes.getAndSet(0));
+    MemoryBudget.HEAP.addBytes(-reservedBytes.getAndSet(0));
   }
 
   private CachedField getCachedField(String field) {
@@ -126,7 +127,7 @@ public final class FieldLengths implements Closeable {
 
   private void reserveBytes(long byteCount) {
     reservedBytes.addAndGet(byteCount);
-    NodeMemory.addReservedBytes(byteCount);
+    MemoryBudget.HEAP.addBytes(byteCount);
   }
 
   /** One field's restored lengths, and the totals of its deleted documents in recent views. */

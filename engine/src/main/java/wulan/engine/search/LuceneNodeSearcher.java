@@ -26,7 +26,7 @@ import wulan.engineapi.store.CorruptRecordException;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.task.BlockingExecutor;
@@ -176,7 +176,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         () -> {
           List<PartialResult> results = new ArrayList<>(1);
           List<List<Shard>> groups = groupByIndex(shards);
-          try (MemoryPool.Reservation memory = MemoryPool.AGGREGATIONS.createReservation()) {
+          try (MemoryBudget.Reservation memory = MemoryBudget.AGGREGATIONS.createReservation()) {
             for (List<Shard> indexShards : groups) {
               results.add(
                   TaskMemory.runTask(

@@ -3,6 +3,7 @@ package wulan.engine.store;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.NodeMemory;
 
 /**
@@ -78,19 +79,19 @@ final class TailUsage {
 
     synchronized void markFlushed() {
       reservedBytes = released ? 0 : PINNED_SIZE_FACTOR * byteCount;
-      NodeMemory.addReservedBytes(reservedBytes);
+      MemoryBudget.HEAP.addBytes(reservedBytes);
     }
 
     synchronized void releaseTail() {
       released = true;
       nodePinnedBytes.addAndGet(-byteCount);
-      NodeMemory.addReservedBytes(-reservedBytes);
+      MemoryBudget.HEAP.addBytes(-reservedBytes);
     }
   }
 
   /** A committed operation cannot be refused, so tails leave less to requests instead. */
   private void addNodeBytes(long byteCount) {
     nodeBytes.addAndGet(byteCount);
-    NodeMemory.addReservedBytes(byteCount);
+    MemoryBudget.HEAP.addBytes(byteCount);
   }
 }

@@ -6,15 +6,15 @@ import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import wulan.engine.aggregation.terms.TermHashes;
 import wulan.engine.aggregation.terms.Vocabulary;
-import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.memory.MemoryBudget;
 
 class TermCacheMemoryTest {
   @Test
   void countsCachedTermsInTheNodeMemoryAfterTheirSearch() {
     addTerms("first");
-    long uncachedBytes = NodeMemory.getReservedBytes() - getCachedBytes();
+    long uncachedBytes = MemoryBudget.HEAP.getUsedBytes() - getCachedBytes();
     addTerms("second");
-    assertThat(NodeMemory.getReservedBytes() - getCachedBytes())
+    assertThat(MemoryBudget.HEAP.getUsedBytes() - getCachedBytes())
         .isBetween(uncachedBytes - (4 << 20), uncachedBytes + (4 << 20));
   }
 

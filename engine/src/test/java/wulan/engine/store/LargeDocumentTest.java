@@ -26,7 +26,7 @@ import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.ShardStore.OperationReader;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.Limit;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 
 /** A store refuses to read a document that is too large for its node before it reads a value. */
 class LargeDocumentTest {
@@ -82,7 +82,7 @@ class LargeDocumentTest {
     Limit.RESPONSE_MEMORY.setValue(2 << 20);
 
     try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID);
-        MemoryPool.Reservation other = MemoryPool.RESPONSES.createReservation()) {
+        MemoryBudget.Reservation other = MemoryBudget.RESPONSES.createReservation()) {
       other.adjustBytes(2 << 20);
       assertThatThrownBy(() -> store.readOperation("large", ValueSelector.NONE))
           .hasMessageContaining("http.max_response_memory");

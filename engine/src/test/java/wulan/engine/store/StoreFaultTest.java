@@ -39,7 +39,7 @@ import wulan.engineapi.store.StoreFile;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.ShardId;
 import wulan.runtime.disk.CorruptDataException;
-import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.state.index.IndexMetadata;
 
 class StoreFaultTest {
@@ -377,10 +377,10 @@ class StoreFaultTest {
         store.commitStore(new byte[0]);
         store.refreshReader();
         assertThat(snapshot.hasSealedTail()).isTrue();
-        pinnedReservedBytes = NodeMemory.getReservedBytes();
+        pinnedReservedBytes = MemoryBudget.HEAP.getUsedBytes();
       }
       store.close();
-      assertThat(pinnedReservedBytes - NodeMemory.getReservedBytes()).isGreaterThan(tailBytes);
+      assertThat(pinnedReservedBytes - MemoryBudget.HEAP.getUsedBytes()).isGreaterThan(tailBytes);
     }
   }
 

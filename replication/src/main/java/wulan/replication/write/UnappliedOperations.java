@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
 import wulan.engineapi.store.JobRecordIds;
 import wulan.engineapi.store.Operation;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 
 /** The operations of a primary that its store has not applied, and their memory. Data loop only. */
 final class UnappliedOperations {
@@ -23,7 +23,7 @@ final class UnappliedOperations {
   private record BatchCost(long seqNo, long indexingBytes) {}
 
   /** The memory of the documents that a batch rewrote, held until the store has {@code seqNo}. */
-  private record HeldMemory(long seqNo, MemoryPool.Reservation reservation) {}
+  private record HeldMemory(long seqNo, MemoryBudget.Reservation reservation) {}
 
   private final Deque<Operation> operations = new ArrayDeque<>();
   private final Map<String, Operation> latestById = new HashMap<>();
@@ -54,7 +54,7 @@ final class UnappliedOperations {
   }
 
   /** Closes {@code reservation} once the operation {@code seqNo} is removed. */
-  void holdMemory(long seqNo, MemoryPool.Reservation reservation) {
+  void holdMemory(long seqNo, MemoryBudget.Reservation reservation) {
     heldMemory.add(new HeldMemory(seqNo, reservation));
   }
 

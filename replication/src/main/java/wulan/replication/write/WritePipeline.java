@@ -24,7 +24,7 @@ import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
 import wulan.state.job.IndexSwap;
@@ -164,7 +164,7 @@ public final class WritePipeline {
     long nowNanos = context.scheduler.getNanos();
     long wallMillis = context.scheduler.getWallMillis();
     boolean lastCopy = isLastActiveCopy(state);
-    MemoryPool.Reservation rewrittenBytes = MemoryPool.UPDATES.createReservation();
+    MemoryBudget.Reservation rewrittenBytes = MemoryBudget.UPDATES.createReservation();
     long maxBytes =
         Math.min(
             part == null ? MAX_BATCH_BYTES : part.maxBytes, context.options.maxInFlightBytes() / 4);
@@ -199,7 +199,12 @@ public final class WritePipeline {
         Callback.createCallback(
             result -> {
               long appendedBytes = log.getAppendedBytes();
-              finishBatch(batch, result, index.mapping().version(), part != null);
+              finishBatch(
+                  batch,
+                  result,
+                  rewrittenBytes.getRefusedBytes(),
+                  index.mapping().version(),
+                  part != null);
               if (part != null) {
                 scheduler.holdPartUntilIndexed(part, log.getAppendedBytes() - appendedBytes);
               }
@@ -208,7 +213,7 @@ public final class WritePipeline {
               }
               group.addIndexingCost(result.indexingBytes());
               holdUntilApplied(rewrittenBytes);
-              scheduler.completeBatch(result.memoryExhausted());
+              scheduler.completeBatch();
             },
             failure -> {
               rewrittenBytes.close();
@@ -216,7 +221,7 @@ public final class WritePipeline {
                 part.releasePart();
               }
               refuseBatch(batch, failure.getFailure());
-              scheduler.completeBatch(false);
+              scheduler.completeBatch();
             }));
   }
 
@@ -236,8 +241,8 @@ public final class WritePipeline {
     }
   }
 
-  private void holdUntilApplied(MemoryPool.Reservation reservation) {
-    if (reservation.isPooled()
+  private void holdUntilApplied(MemoryBudget.Reservation reservation) {
+    if (reservation.isCounted()
         && !group.isClosed()
         && store.getAppliedSeqNo() < log.getLastSeqNo()) {
       unapplied.holdMemory(log.getLastSeqNo(), reservation);
@@ -309,10 +314,13 @@ public final class WritePipeline {
   /**
    * Appends the entries of {@code batch}. If a block, a swap or an alias change has been applied
    * since {@link #takeBatch}, its writes return to the queue instead, so that none follows a drain.
+   *
+   * @param lackingBytes the update memory that the last resolved write needs, if that was exhausted
    */
   private void finishBatch(
       List<PendingWrite> batch,
       WriteResolver.BatchResult result,
+      long lackingBytes,
       long mappingVersion,
       boolean imported) {
     if (group.isClosed()) {
@@ -345,6 +353,8 @@ public final class WritePipeline {
             WulanException.createRejection(
                     "the request's [timeout] ended before this item was executed; send it again")
                 .getFailure());
+      } else if (result.memoryExhausted() && i == resolutions.size() - 1) {
+        scheduler.awaitUpdateMemory(write, lackingBytes);
       } else {
         scheduler.continueWrite(write);
       }

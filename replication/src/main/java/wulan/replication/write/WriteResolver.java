@@ -44,7 +44,7 @@ import wulan.runtime.Limit;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Feature;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
@@ -147,7 +147,7 @@ public final class WriteResolver {
   private final ReplacedRecord.Times times;
 
   /** The size of the documents that this batch has updated, which its requests' size omits. */
-  private final MemoryPool.Reservation rewrittenBytes;
+  private final MemoryBudget.Reservation rewrittenBytes;
 
   /** Of the log with this batch, which can hold the first operations of the term. */
   private final TermHistory terms;
@@ -167,7 +167,7 @@ public final class WriteResolver {
       ShardView shard,
       long nextSeqNo,
       long maxBytes,
-      MemoryPool.Reservation rewrittenBytes) {
+      MemoryBudget.Reservation rewrittenBytes) {
     this.documents = documents;
     this.filters = filters;
     this.shard = shard;

@@ -1,13 +1,16 @@
 package wulan.replication.write;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.ReplicationContext;
 import wulan.replication.group.ReplicationGroup;
 import wulan.replication.store.StoreDriver;
 import wulan.runtime.Callback;
-import wulan.runtime.Nanos;
+import wulan.runtime.Cancellable;
+import wulan.runtime.memory.MemoryBudget;
 
 /**
  * Queues the writes of one primary, and decides when the next batch starts and from which queue.
@@ -21,8 +24,6 @@ import wulan.runtime.Nanos;
 final class WriteScheduler {
   /** Larger writes wait for no pacing interval, and share no pool task with other shards. */
   static final long MAX_SMALL_BATCH_BYTES = 16 << 10;
-
-  private static final long MEMORY_POLL_NANOS = Nanos.ofMillis(10);
 
   /** Executes the batches. */
   @FunctionalInterface
@@ -44,6 +45,10 @@ final class WriteScheduler {
   private final WriteQueue smallWrites;
   private final WriteQueue imports;
   private final ImportParts importParts;
+
+  /** The writes that {@link #awaitUpdateMemory} keeps out of their queues, with their wake-ups. */
+  private final Map<PendingWrite, List<Cancellable>> memoryWaiters = new LinkedHashMap<>();
+
   private boolean batchScheduled;
   private boolean batchRunning;
   private boolean awaitingCapacity;
@@ -106,11 +111,45 @@ final class WriteScheduler {
     }
   }
 
+  /**
+   * Queues the next part of {@code write} once {@code byteCount} of update memory are free, or when
+   * it is too late for a further part. Other writes run meanwhile.
+   */
+  void awaitUpdateMemory(PendingWrite write, long byteCount) {
+    Runnable resume =
+        () -> {
+          if (removeMemoryWaiter(write)) {
+            continueWrite(write);
+            startNextBatch();
+          }
+        };
+    memoryWaiters.put(
+        write,
+        List.of(
+            MemoryBudget.UPDATES.awaitFreeBytes(
+                byteCount, () -> context.scheduler.executeTask(resume)),
+            context.scheduler.scheduleTask(
+                write.call.lastPartNanos - context.scheduler.getNanos(), resume)));
+  }
+
+  private boolean removeMemoryWaiter(PendingWrite write) {
+    List<Cancellable> wakeUps = memoryWaiters.remove(write);
+    if (wakeUps != null) {
+      wakeUps.forEach(Cancellable::cancelTask);
+    }
+    return wakeUps != null;
+  }
+
   /** Removes the queued writes whose deadline is at or before {@code nowNanos}. */
   void removeExpired(long nowNanos, Consumer<PendingWrite> onExpired) {
     context.importWindow.releaseExpiredParts();
     for (WriteQueue queue : List.of(smallWrites, imports)) {
       queue.removeMatching(write -> write.call.deadlineNanos <= nowNanos).forEach(onExpired);
+    }
+    for (PendingWrite write : List.copyOf(memoryWaiters.keySet())) {
+      if (write.call.deadlineNanos <= nowNanos && removeMemoryWaiter(write)) {
+        onExpired.accept(write);
+      }
     }
   }
 
@@ -133,16 +172,8 @@ final class WriteScheduler {
     importParts.holdUntilIndexed(part, byteCount);
   }
 
-  /**
-   * Ends the running batch. If {@code memoryExhausted}, the next one starts after a delay, because
-   * any shard of the node can release update memory.
-   */
-  void completeBatch(boolean memoryExhausted) {
+  void completeBatch() {
     batchRunning = false;
-    if (memoryExhausted) {
-      awaitingCapacity = true;
-      context.scheduler.scheduleTask(MEMORY_POLL_NANOS, this::resumeWithCapacity);
-    }
     startNextBatch();
   }
 

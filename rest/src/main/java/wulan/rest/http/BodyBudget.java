@@ -6,8 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import wulan.api.document.ByteSearch;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.MemoryPool;
-import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.memory.MemoryBudget;
 
 /**
  * Bounds the size of one request body, and the heap that all bodies take once they are parsed. A
@@ -34,7 +33,6 @@ final class BodyBudget {
 
   private final long maxContentLength;
 
-  private final AtomicLong reservedHeapBytes = new AtomicLong();
   private final Map<String, AtomicLong> heapBytesByClient = new ConcurrentHashMap<>();
 
   BodyBudget(long maxContentLength) {
@@ -93,10 +91,10 @@ final class BodyBudget {
               + Limit.REQUEST_MEMORY
               + "; send smaller requests");
     }
-    boolean fitsHeap = NodeMemory.addReservedBytes(heapBytes);
+    MemoryBudget.BODIES.addBytes(heapBytes);
     long reserveBytes = maxHeapBytes / RESERVE_DIVISOR;
     boolean holdsLittle = getClientBytes(clientName).addAndGet(heapBytes) <= reserveBytes;
-    if (reservedHeapBytes.addAndGet(heapBytes) > maxHeapBytes + (holdsLittle ? reserveBytes : 0)) {
+    if (MemoryBudget.BODIES.getFreeBytes() + (holdsLittle ? reserveBytes : 0) < 0) {
       releaseBytes(clientName, heapBytes);
       throw WulanException.createRejection(
           "the request bodies in flight would take more than the "
@@ -104,16 +102,15 @@ final class BodyBudget {
               + " bytes of "
               + Limit.REQUEST_MEMORY);
     }
-    if (!fitsHeap && heldBytes + heapBytes > MemoryPool.UNPOOLED_BYTES) {
+    if (MemoryBudget.HEAP.isExceeded() && heldBytes + heapBytes > MemoryBudget.UNCOUNTED_BYTES) {
       releaseBytes(clientName, heapBytes);
-      throw NodeMemory.createRejection(heldBytes + heapBytes);
+      throw MemoryBudget.HEAP.createRejection(heldBytes + heapBytes);
     }
   }
 
   void releaseBytes(String clientName, long heapBytes) {
     getClientBytes(clientName).addAndGet(-heapBytes);
-    NodeMemory.addReservedBytes(-heapBytes);
-    reservedHeapBytes.addAndGet(-heapBytes);
+    MemoryBudget.BODIES.addBytes(-heapBytes);
   }
 
   private AtomicLong getClientBytes(String clientName) {

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.FairShares;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 
 /** One request, from its headers to its rendered response. One thread uses it at a time. */
 final class HttpExchange {
@@ -49,7 +49,8 @@ final class HttpExchange {
 
   private final HttpServer server;
   private final RequestBody body;
-  private final MemoryPool.Reservation responseMemory = MemoryPool.RESPONSES.createReservation();
+  private final MemoryBudget.Reservation responseMemory =
+      MemoryBudget.RESPONSES.createReservation();
   private final IndexShares indexShares;
   private final List<FairShares<String>.Claim> claims = new ArrayList<>(0);
   private final HttpRequest request;
@@ -271,7 +272,7 @@ final class HttpExchange {
       long addedBytes = rendered.content().capacity() - responseMemory.getHeldBytes();
       try {
         int renderedBytes = rendered.content().capacity();
-        if (!firstIndex.isEmpty() && renderedBytes > MemoryPool.UNPOOLED_BYTES) {
+        if (!firstIndex.isEmpty() && renderedBytes > MemoryBudget.UNCOUNTED_BYTES) {
           claims.add(
               indexShares.claimResponse(
                   firstIndex, renderedBytes, response.status() < 300 && isRepeatableRead()));

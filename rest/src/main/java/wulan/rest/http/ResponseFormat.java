@@ -27,7 +27,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 
 /** Renders responses according to the parameters that every request accepts. */
 record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
@@ -132,7 +132,7 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
    */
   private static ByteBuf indentJson(ByteBuf compact) throws IOException {
     try (InputStream input = new ByteBufInputStream(compact.slice(), true);
-        MemoryPool.Reservation memory = MemoryPool.RESPONSES.createReservation()) {
+        MemoryBudget.Reservation memory = MemoryBudget.RESPONSES.createReservation()) {
       ByteBuf indented = compact.alloc().ioBuffer();
       AtomicBoolean complete = new AtomicBoolean();
       writeJson(

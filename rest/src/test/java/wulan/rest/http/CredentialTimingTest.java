@@ -32,7 +32,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
-import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -220,10 +220,10 @@ class CredentialTimingTest {
 
   @Test
   void reservesNoMemoryForTheBodyOfAProbe() {
-    long reservedBytes = NodeMemory.getReservedBytes();
+    long reservedBytes = MemoryBudget.HEAP.getUsedBytes();
     EmbeddedChannel channel =
         openChannel(formatHeaders("GET /_ready", "unknown", 100_001) + " ".repeat(100_000));
-    assertThat(NodeMemory.getReservedBytes()).isEqualTo(reservedBytes);
+    assertThat(MemoryBudget.HEAP.getUsedBytes()).isEqualTo(reservedBytes);
 
     sendText(channel, " ");
     completeActions();

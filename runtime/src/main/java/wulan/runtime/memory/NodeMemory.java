@@ -2,17 +2,13 @@ package wulan.runtime.memory;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.atomic.AtomicLong;
-import wulan.runtime.Limit;
-import wulan.runtime.WulanException;
 
 /**
  * Divides the memory of one node among its purposes.
  *
- * <p>Request bodies, responses, aggregations, updates and tail segments each have a limit of their
- * own, but reserve from one shared part of the heap, {@link Limit#RESERVED_MEMORY}. The rest is for
- * the writes on the node's primaries. The verified blocks and the recently read records of the
- * stores are outside the heap.
+ * <p>Request bodies, responses, aggregations, updates and tail segments reserve from the {@link
+ * MemoryBudget} tree. The rest is for the writes on the node's primaries. The verified blocks and
+ * the recently read records of the stores are outside the heap.
  *
  * @param heapBytes the maximum size of the heap
  * @param blockCacheBytes the memory for verified index blocks
@@ -24,9 +20,6 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
   public static final long MIN_BLOCK_CACHE_BYTES = 32 << 20;
   private static final long MAX_BACKLOG_BYTES = 48 << 20;
   private static final long MAX_WORD_CACHE_BYTES = 64 << 20;
-
-  /** Static, as the heap belongs to the process. */
-  private static final AtomicLong RESERVED_BYTES = new AtomicLong();
 
   /**
    * Returns the budgets of this process. In a container, the JVM reports its limit as the total.
@@ -48,36 +41,6 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
     return new NodeMemory(
         heapBytes,
         Math.max(MIN_BLOCK_CACHE_BYTES, (totalBytes - heapBytes - RUNTIME_BYTES) / 5 * 3));
-  }
-
-  /**
-   * Adds {@code byteCount}, which can be negative, to the shared part of the heap. Returns false if
-   * that part is then over its limit; a caller that can refuse its work subtracts the bytes again.
-   */
-  public static boolean addReservedBytes(long byteCount) {
-    return RESERVED_BYTES.addAndGet(byteCount) <= Limit.RESERVED_MEMORY.getValue();
-  }
-
-  /** Returns whether memory that cannot be refused has taken the shared part over its limit. */
-  public static boolean isOverLimit() {
-    return RESERVED_BYTES.get() > Limit.RESERVED_MEMORY.getValue();
-  }
-
-  public static long getReservedBytes() {
-    return RESERVED_BYTES.get();
-  }
-
-  /** Returns the 429 for a reservation of {@code byteCount} that the shared part cannot take. */
-  public static WulanException createRejection(long byteCount) {
-    return new WulanException(
-        429,
-        "circuit_breaking_exception",
-        "the request needs at least [%d] bytes, but this node has reserved [%d] of the [%d] of %s"
-            .formatted(
-                byteCount,
-                getReservedBytes(),
-                Limit.RESERVED_MEMORY.getValue(),
-                Limit.RESERVED_MEMORY));
   }
 
   /** Returns the heap above which tail segments are flushed. Writers wait at twice as much. */

@@ -22,7 +22,7 @@ public final class ResponseBudget implements AutoCloseable {
 
   private static final String SIZE_FAILURE_PREFIX = "the response takes more than the ";
 
-  private final MemoryPool.Reservation reservation = MemoryPool.RESPONSES.createReservation();
+  private final MemoryBudget.Reservation reservation = MemoryBudget.RESPONSES.createReservation();
 
   /** Returns the limit of one response. */
   public static long getMaxResponseBytes() {
@@ -91,7 +91,7 @@ public final class ResponseBudget implements AutoCloseable {
   }
 
   private void closeWhenWritable(Lane lane, NodeAddress caller) {
-    if (reservation.isPooled() && !lane.network().isWritable(caller)) {
+    if (reservation.isCounted() && !lane.network().isWritable(caller)) {
       lane.scheduler()
           .scheduleTask(SEND_POLL_INTERVAL_NANOS, () -> closeWhenWritable(lane, caller));
     } else {

@@ -2,17 +2,17 @@ package wulan.runtime.memory;
 
 /**
  * The heap that the calling thread's task holds until it returns, such as a compiled query or the
- * candidates of a sort. It counts in {@link MemoryPool#RESPONSES}. The account is bound to the
+ * candidates of a sort. It counts in {@link MemoryBudget#RESPONSES}. The account is bound to the
  * thread, so code that indexing shares with searches can report to it; indexing has none.
  */
 public final class TaskMemory {
-  private static final ScopedValue<MemoryPool.Reservation> CURRENT = ScopedValue.newInstance();
+  private static final ScopedValue<MemoryBudget.Reservation> CURRENT = ScopedValue.newInstance();
 
   private TaskMemory() {}
 
   /** Runs {@code task} with an account of its own, which is released when it returns. */
   public static <T, X extends Throwable> T runTask(ScopedValue.CallableOp<T, X> task) throws X {
-    try (MemoryPool.Reservation reservation = MemoryPool.RESPONSES.createReservation()) {
+    try (MemoryBudget.Reservation reservation = MemoryBudget.RESPONSES.createReservation()) {
       return ScopedValue.where(CURRENT, reservation).call(task);
     }
   }

@@ -30,19 +30,19 @@ class NodeMemoryTest {
   @Test
   void poolWithinItsOwnLimitIsRefusedWhenOthersHoldTheHeap() {
     long otherBytes = Limit.RESERVED_MEMORY.getValue();
-    long initialBytes = NodeMemory.getReservedBytes();
-    NodeMemory.addReservedBytes(otherBytes);
-    try (MemoryPool.Reservation aggregation = MemoryPool.AGGREGATIONS.createReservation();
-        MemoryPool.Reservation update = MemoryPool.UPDATES.createReservation()) {
-      aggregation.reserveBytes(MemoryPool.UNPOOLED_BYTES);
+    long initialBytes = MemoryBudget.HEAP.getUsedBytes();
+    MemoryBudget.HEAP.addBytes(otherBytes);
+    try (MemoryBudget.Reservation aggregation = MemoryBudget.AGGREGATIONS.createReservation();
+        MemoryBudget.Reservation update = MemoryBudget.UPDATES.createReservation()) {
+      aggregation.reserveBytes(MemoryBudget.UNCOUNTED_BYTES);
       assertThatThrownBy(() -> aggregation.reserveBytes(1 << 20))
           .isInstanceOf(WulanException.class)
           .hasMessageContaining("[node.max_reserved_memory]");
       assertThat(update.tryReserveBytes(1 << 20)).isTrue();
     } finally {
-      NodeMemory.addReservedBytes(-otherBytes);
+      MemoryBudget.HEAP.addBytes(-otherBytes);
     }
 
-    assertThat(NodeMemory.getReservedBytes()).isEqualTo(initialBytes);
+    assertThat(MemoryBudget.HEAP.getUsedBytes()).isEqualTo(initialBytes);
   }
 }

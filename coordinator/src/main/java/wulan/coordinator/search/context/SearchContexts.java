@@ -46,7 +46,7 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Feature;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
@@ -78,7 +78,7 @@ public final class SearchContexts {
     @Nullable ScrollPosition position;
 
     /** Holds the size of a scroll's search. */
-    MemoryPool.@Nullable Reservation memory;
+    MemoryBudget.@Nullable Reservation memory;
 
     Context(ContextId id, SearchTargets targets, long creationMillis, Lane lane) {
       this.leases = new ReaderLeases(lane, targets);
@@ -182,7 +182,7 @@ public final class SearchContexts {
       SearchTargets targets,
       long keepAliveNanos,
       Callback<SearchResponse> callback) {
-    MemoryPool.Reservation memory = MemoryPool.SEARCH_STATE.createReservation();
+    MemoryBudget.Reservation memory = MemoryBudget.SEARCH_STATE.createReservation();
     Callback<Context> opened =
         Callback.createCallback(
             context -> {

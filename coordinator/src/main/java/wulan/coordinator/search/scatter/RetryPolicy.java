@@ -6,7 +6,7 @@ import wulan.runtime.Failure;
 import wulan.runtime.FailureKind;
 import wulan.runtime.Invariants;
 import wulan.runtime.Nanos;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.ResponseBudget;
 
 /**
@@ -142,7 +142,7 @@ public final class RetryPolicy {
    * each fits alone. Those are restarted one at a time.
    */
   public Action handleSearchFailure(Failure failure, long nowNanos) {
-    if (!MemoryPool.isTransientRejection(failure)
+    if (!MemoryBudget.isTransientRejection(failure)
         || nowNanos >= serialRestartDeadlineNanos
         || serialRestartCount == MAX_SERIAL_RESTART_COUNT) {
       return Action.FAIL;

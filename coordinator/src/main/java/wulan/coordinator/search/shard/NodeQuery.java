@@ -20,7 +20,7 @@ import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Callback;
 import wulan.runtime.Unit;
 import wulan.runtime.codec.EncodedMessage;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 
 /** Searches a node's shards for one request and fetches the hits of its quota. */
 public final class NodeQuery {
@@ -55,7 +55,8 @@ public final class NodeQuery {
   private final Function<PartialResult, EncodedMessage> encoder;
 
   /** Holds the results of subsets of the shards until they are merged. */
-  private final MemoryPool.Reservation unmergedMemory = MemoryPool.AGGREGATIONS.createReservation();
+  private final MemoryBudget.Reservation unmergedMemory =
+      MemoryBudget.AGGREGATIONS.createReservation();
 
   /**
    * Null until the first task has decoded the request. No other task starts before that one ends.

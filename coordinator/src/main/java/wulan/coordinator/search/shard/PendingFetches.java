@@ -9,7 +9,7 @@ import wulan.coordinator.search.SearchFailures;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Nanos;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.task.Scheduler;
 
 /**
@@ -36,7 +36,7 @@ final class PendingFetches {
       List<Shard> shards,
       List<Hit> hits,
       boolean hasDeferredHits,
-      MemoryPool.Reservation memory,
+      MemoryBudget.Reservation memory,
       long expiryNanos) {
     void releaseEntry() {
       memory.close();
@@ -69,7 +69,7 @@ final class PendingFetches {
             shards,
             outcome.rankedHits(),
             outcome.hasDeferredHits(),
-            MemoryPool.SEARCH_STATE.createReservation(),
+            MemoryBudget.SEARCH_STATE.createReservation(),
             scheduler.getNanos() + retentionNanos);
     nextFetchId++;
     if (entry.memory().tryReserveBytes(Hits.EMPTY.withHits(entry.hits()).estimateBytes())) {
@@ -102,7 +102,7 @@ final class PendingFetches {
         entry.shards(),
         entry.hits(),
         false,
-        MemoryPool.SEARCH_STATE.createReservation(),
+        MemoryBudget.SEARCH_STATE.createReservation(),
         entry.expiryNanos());
   }
 

@@ -19,7 +19,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.NodeMemory;
+import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.Scheduler;
@@ -69,7 +69,7 @@ public final class ShardsWork {
 
   /** Returns whether the node is short of heap that releasing {@code shards} can free. */
   static boolean isPinningScarceMemory(List<Shard> shards) {
-    return NodeMemory.isOverLimit()
+    return MemoryBudget.HEAP.isExceeded()
         && shards.stream().anyMatch(shard -> shard.reader().pinsMemory());
   }
 

@@ -20,7 +20,7 @@ import wulan.engineapi.source.ValueDigest;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
 import wulan.runtime.Limit;
-import wulan.runtime.memory.MemoryPool;
+import wulan.runtime.memory.MemoryBudget;
 
 /** A write or a tombstone as a segment has it. Immutable. */
 public final class StoredRecord {
@@ -139,7 +139,7 @@ public final class StoredRecord {
     if (byteCount < MIN_RESERVED_BYTES) {
       return read.get();
     }
-    try (MemoryPool.Reservation reservation = MemoryPool.RESPONSES.createReservation()) {
+    try (MemoryBudget.Reservation reservation = MemoryBudget.RESPONSES.createReservation()) {
       reservation.reserveBytes(byteCount);
       return read.get();
     }
