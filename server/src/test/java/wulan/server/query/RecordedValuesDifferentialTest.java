@@ -24,15 +24,13 @@ class RecordedValuesDifferentialTest {
         new SearchServer(URI.create(System.getProperty(SearchServer.PEER_PROPERTY)));
     for (JsonNode step : RecordedRequestsTest.readSteps(name)) {
       JsonNode body = step.path("body");
-      JsonNode response =
-          peer.sendRequest(
+      SearchServer.Response response =
+          peer.fetchResponse(
               step.get("method").asText(),
               step.get("path").asText(),
               body.isObject() ? body.toString() : body.asText());
-      assertThat(response.path("status").asInt(200))
-          .as("%s", step)
-          .isEqualTo(step.get("status").asInt());
-      assertThat(JsonComparison.findDifference("", step.get("expected"), response, true))
+      assertThat(response.status()).as("%s", step).isEqualTo(step.get("status").asInt());
+      assertThat(JsonComparison.findDifference("", step.get("expected"), response.body(), true))
           .as("%s", step)
           .isNull();
     }

@@ -56,14 +56,21 @@ record SearchServer(URI uri) {
             body.toString()));
   }
 
+  record Response(int status, JsonNode body) {}
+
   JsonNode sendRequest(String method, String path, String body) {
+    return fetchResponse(method, path, body).body();
+  }
+
+  Response fetchResponse(String method, String path, String body) {
     HttpRequest request =
         HttpRequest.newBuilder(uri.resolve(path))
             .header("Content-Type", "application/json")
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build();
     try {
-      return MAPPER.readTree(CLIENT.send(request, HttpResponse.BodyHandlers.ofString()).body());
+      HttpResponse<String> response = CLIENT.send(request, HttpResponse.BodyHandlers.ofString());
+      return new Response(response.statusCode(), MAPPER.readTree(response.body()));
     } catch (IOException | InterruptedException exception) {
       throw new IllegalStateException(method + " " + path + " failed on " + uri, exception);
     }
