@@ -26,13 +26,17 @@ has exactly that time, so **the rule is safe for any clocks**: it only compares 
 | difficulty | solution | counterexample in `RequestTimeTest` |
 |---|---|---|
 | Times are not ordered in the log. | The table keeps the running maximum, and not the last value. | `refusesTheRetryOfAForgottenRequestWhateverTheOtherClocksShow` |
-| A restarted copy lacks the released operations. | Each WAL checkpoint stores the maximum. A truncation or a corrupt range after it limits what it covers. | `restartedCopiesKnowTheRequestTimesOfReleasedOperations` |
+| A restarted copy lacks the released operations. | Each WAL checkpoint stores the maximum of the released operations. A truncation or a corrupt range after it voids it. | `restartedCopiesKnowTheRequestTimesOfReleasedOperations` |
 | A copy that has recovered from a store has no operations. | It accepts a session only with the primary's request table. | `copyThatHasRecoveredFromAStoreRecognizesAnEarlierRequest` |
 | After a restore, no copy knows the earlier times. | A retry also names its first term, before which it has no operation. | `executesARetryWithAnEarlyTimeIfItsFirstTermBeganAfterEveryForgottenRequest` |
 | One wall clock that is a day ahead would make all other retries unverifiable for a day. | Each response has the shard's maximum, and the coordinator's `RequestClock` adopts it. | `RetryScenarioTest.lostWriteIsRetriedAfterTheTableHasForgottenOtherRequests` |
 
 The table travels in the probe that starts a session, on the copy's request. So it needs no timeout or retry of its own, and no copy is in sync without it.
 That ends the unknown outcomes of a primary that fails just after its successor has recovered.
+
+The first version stored the maximum of the whole log in a checkpoint. When 11 of 100 seeds of `AliasFaultScenarioTest` had an unknown outcome, I blamed that, and tightened it. That was a wrong guess:
+the same seeds failed, because the simulator's WAL of 64 KB had really released later operations, which a commit point could not have survived either. With a larger WAL, 150 seeds have no unknown outcome.
+The tighter bound stays, because the first checkpoint of a young WAL can be recent.
 
 A request with more operations than the table holds can never be verified, in 0.3.0 either. A hand-over now waits for such a request, and meanwhile runs one request at a time,
 because interleaved imports would postpone it for ever (`RetryScenarioTest.handOverDuringLargeImportsLeavesNoUnknownOutcome`).

@@ -27,5 +27,5 @@ removed index and a swap, and `WriteExecution` then resolves the name again, wit
 **Cost.** Each shard of a request carries its alias names. An alias change takes one more round trip to the nodes of its indices. In format version 3 the names are dropped, so only
 the coordinator's check and the refusal after a swap apply until the upgrade is finalized.
 
-**Tests.** `AliasChangeScenarioTest`, `WriteBlockTest.writeThatIsBeingResolvedGetsNoSequenceNumberAfterItsAliasHasChanged`,
+**Tests.** `AliasChangeScenarioTest`, `AliasFaultScenarioTest`, `WriteBlockTest.writeThatIsBeingResolvedGetsNoSequenceNumberAfterItsAliasHasChanged`,
 `DocumentCoordinatorTest.sendsAnUnexecutedWriteToTheRestoredIndexOfItsName` and `MaintenanceFailoverTest.refreshFollowsItsAliasIfItsIndexIsDeletedMeanwhile`.

@@ -40,6 +40,11 @@ final class EvictedRequests {
     return firstTimedSeqNo;
   }
 
+  /** Returns an upper bound of the request times from {@link #firstTimedSeqNo} on. */
+  long getLatestTime() {
+    return Math.max(horizonTime, latestTimes.getLastValue());
+  }
+
   /**
    * Returns whether an evicted operation above {@code afterSeqNo} can belong to the request with
    * {@code requestId} and {@code requestTime}, which is 0 if the request has none.
@@ -90,7 +95,7 @@ final class EvictedRequests {
   /** Forgets every request ID, because the evicted operations now end at {@code lastSeqNo}. */
   void truncateAfter(long lastSeqNo) {
     horizon = lastSeqNo;
-    horizonTime = Math.max(horizonTime, latestTimes.getLastValue());
+    horizonTime = getLatestTime();
     firstTimedSeqNo = Math.min(firstTimedSeqNo, lastSeqNo + 1);
     columns.forEach(column -> column.restartAt(0));
   }

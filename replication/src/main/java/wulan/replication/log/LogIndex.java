@@ -43,12 +43,10 @@ final class LogIndex {
   private long lastRewrittenSeqNo = -1;
 
   /**
-   * The time bound of a replayed summary, until the next entry or restart. It holds up to {@link
-   * #replayedBoundSeqNo}, and describes the released operations if the log restarts there.
+   * The time bound of a replayed summary, until the next entry, truncation or restart. It describes
+   * the released operations if the log restarts after them.
    */
   private RequestTable.@Nullable TimeBound replayedBound;
-
-  private long replayedBoundSeqNo;
 
   LogIndex(int requestTableSize) {
     requests = new RequestTable(requestTableSize);
@@ -76,9 +74,9 @@ final class LogIndex {
 
   void replayTimeBound(WalRecord.Summary summary) {
     replayedBound =
-        Objects.requireNonNullElse(summary.timeBound(), new RequestTable.TimeBound(0, 0));
-    replayedBoundSeqNo = summary.lastSeqNo();
-    requests.addTimeBound(replayedBound, replayedBoundSeqNo);
+        Objects.requireNonNullElse(
+            summary.timeBound(), new RequestTable.TimeBound(0, summary.lastSeqNo(), 0));
+    requests.addTimeBound(replayedBound);
   }
 
   /** A corrupt range can have truncated and replaced the operations of an earlier summary. */
@@ -87,14 +85,14 @@ final class LogIndex {
     replayedBound = null;
   }
 
-  /** Returns a bound that holds up to the end of the log, also before a commit is attached. */
+  /**
+   * Returns the bound of the operations before the first entry. A bound of the whole log would make
+   * a restarted copy refuse the retry of every request that began before the checkpoint.
+   */
   RequestTable.TimeBound computeTimeBound() {
-    if (recordedLastSeqNo <= getLastSeqNo()) {
-      return requests.getTimeBound();
-    }
-    return replayedBound != null && replayedBoundSeqNo >= recordedLastSeqNo
+    return replayedBound != null && replayedBound.lastSeqNo() >= positions.getStart()
         ? replayedBound
-        : new RequestTable.TimeBound(recordedLastSeqNo + 1, 0);
+        : requests.computeTimeBound(positions.getStart() - 1);
   }
 
   /** Moves entries that the log already has to {@code newPositions}. */
@@ -119,7 +117,9 @@ final class LogIndex {
     discardedEntries.clear();
     positions.removeFrom(lastSeqNo + 1);
     requests.truncateAfter(getLastSeqNo());
-    replayedBoundSeqNo = Math.min(replayedBoundSeqNo, lastSeqNo);
+    if (replayedBound != null && replayedBound.lastSeqNo() > lastSeqNo) {
+      replayedBound = null;
+    }
     terms = terms.truncateAfter(lastSeqNo);
     commitPoint = Math.min(commitPoint, lastSeqNo);
     recordedLastSeqNo = Math.min(recordedLastSeqNo, lastSeqNo);
@@ -130,7 +130,7 @@ final class LogIndex {
     positions.restartAt(seqNo);
     requests.restartAt(seqNo);
     if (replayedBound != null) {
-      requests.addTimeBound(replayedBound, replayedBoundSeqNo);
+      requests.addTimeBound(replayedBound);
       replayedBound = null;
     }
     terms = TermHistory.EMPTY;

@@ -31,8 +31,10 @@ public final class RequestTable {
       long version,
       List<UnwrittenItem> unwrittenItems) {}
 
-  /** No operation from {@code firstSeqNo} on has a request time above {@code latestTime}. */
-  record TimeBound(long firstSeqNo, long latestTime) {}
+  /**
+   * No operation from {@code firstSeqNo} to {@code lastSeqNo} has a time above {@code latestTime}.
+   */
+  record TimeBound(long firstSeqNo, long lastSeqNo, long latestTime) {}
 
   /** A table's content from {@code firstSeqNo} on, for a copy that has recovered from a store. */
   public record Snapshot(
@@ -147,14 +149,20 @@ public final class RequestTable {
     restored = true;
   }
 
-  TimeBound getTimeBound() {
-    return new TimeBound(evictedRequests.getFirstTimedSeqNo(), latestTime);
+  /** Requires that the table's log reaches {@code lastSeqNo}. */
+  TimeBound computeTimeBound(long lastSeqNo) {
+    return new TimeBound(
+        evictedRequests.getFirstTimedSeqNo(),
+        lastSeqNo,
+        Math.max(
+            evictedRequests.getLatestTime(),
+            lastSeqNo > getHorizon() ? latestTimes.getValue(lastSeqNo) : 0));
   }
 
-  /** Records {@code bound}, which holds for the operations up to {@code lastSeqNo}. */
-  void addTimeBound(TimeBound bound, long lastSeqNo) {
+  /** Records {@code bound} if it extends the operations whose times are known without a gap. */
+  void addTimeBound(TimeBound bound) {
     long firstTimedSeqNo = evictedRequests.getFirstTimedSeqNo();
-    if (bound.firstSeqNo < firstTimedSeqNo && lastSeqNo + 1 >= firstTimedSeqNo) {
+    if (bound.firstSeqNo < firstTimedSeqNo && bound.lastSeqNo + 1 >= firstTimedSeqNo) {
       evictedRequests.extendTimedRange(bound);
       latestTime = Math.max(latestTime, bound.latestTime);
     }

@@ -61,8 +61,8 @@ sealed interface WalRecord {
    * A store has lost data unless it has the operation {@code flushedSeqNo} of {@code flushedTerm},
    * which is 0 if unknown.
    *
-   * @param timeBound holds up to {@code lastSeqNo}; null in format version 3, in which no operation
-   *     has a request time
+   * @param timeBound of the operations that the WAL has released; null in format version 3, in
+   *     which no operation has a request time
    */
   record Summary(
       ShardId shardId,

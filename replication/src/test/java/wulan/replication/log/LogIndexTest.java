@@ -96,13 +96,32 @@ final class LogIndexTest {
     assertThat(replacements).noneMatch(change -> coversLaterRequestAfterReplay(change, 9));
   }
 
+  @Example
+  void timeBoundOmitsTheEntriesThatTheWalStillHas() {
+    LogIndex index = new LogIndex(100);
+    for (int seqNo = 0; seqNo < 10; seqNo++) {
+      Operation operation = createEntry(1, seqNo, 0).operation();
+      index.addEntries(
+          List.of(new LogEntry(operation, seqNo, 0, false, List.of(), 100 + seqNo)), 0, 0);
+    }
+
+    index.positions.removeBefore(4);
+
+    assertThat(index.computeTimeBound()).isEqualTo(new RequestTable.TimeBound(0, 3, 103));
+  }
+
   /** Replays a summary up to sequence number 9 and {@code change}, and attaches a commit. */
   private static boolean coversLaterRequestAfterReplay(
       Consumer<LogIndex> change, long commitSeqNo) {
     LogIndex index = new LogIndex(8);
     index.replayTimeBound(
         new WalRecord.Summary(
-            new ShardId(new IndexUuid(1), 0), 9, 9, false, 1, new RequestTable.TimeBound(0, 100)));
+            new ShardId(new IndexUuid(1), 0),
+            9,
+            9,
+            false,
+            1,
+            new RequestTable.TimeBound(0, 9, 100)));
     change.accept(index);
     index.attachCommit(commitSeqNo, TermHistory.EMPTY.extendHistory(1, 0));
     assertThat(index.requests.coversRequest(1, 100, -1)).isFalse();
