@@ -67,7 +67,9 @@ class CrashLoopFixtureTest {
         assertThat(sendOk("GET", "/costly/_doc/" + id, null).path("_source").toString())
             .hasSizeGreaterThan(70_000);
       }
-      sendOk("POST", "/costly/_update/1", "{\"doc\":{\"status\":\"sold\"}}");
+      // The update analyzes the 12 MB twice, which takes 14 s of CPU time. The default timeout of
+      // 60 s would make this a test of the machine's load.
+      sendOk("POST", "/costly/_update/1?timeout=5m", "{\"doc\":{\"status\":\"sold\"}}");
       assertThat(sendOk("GET", "/costly/_source/1?_source=status", null).path("status").asText())
           .isEqualTo("sold");
       assertThat(sendOk("POST", "/costly/_flush", null).at("/_shards/failed").asInt(-1)).isZero();
@@ -84,7 +86,7 @@ class CrashLoopFixtureTest {
                 method,
                 node.http() + path,
                 body == null ? null : Json.parseJson(body),
-                Duration.ofMinutes(2));
+                Duration.ofMinutes(6));
     assertThat(response.status())
         .as("%s %s answered %s", method, path, response.body())
         .isEqualTo(200);
