@@ -55,6 +55,47 @@ class FailoverScenarioTest {
   }
 
   @Test
+  void nodeThatReceivesNothingIsMarkedEarly() {
+    startLoad(dataNodes.subList(1, 12));
+    cluster
+        .listNodes()
+        .forEach(
+            node ->
+                simulation
+                    .getNetwork()
+                    .blockOneWay(node.getAddress(), dataNodes.getFirst().getAddress()));
+    simulation.runFor(Nanos.ofSeconds(5));
+
+    assertThat(load.getEvictionCount()).isOne();
+    assertThat(load.getMaxRedShardCount()).isZero();
+    assertThat(load.takeMaxWriteMillis()).isLessThan(1700);
+  }
+
+  @Test
+  void roundTripOf20MillisEvictsNoNodeAndEndsNoLease() {
+    Cancellable rule =
+        simulation
+            .getNetwork()
+            .addDelayRule(
+                (source, destination, _) ->
+                    cluster.getNode(source).getZone().equals(cluster.getNode(destination).getZone())
+                        ? 0
+                        : Nanos.ofMillis(10));
+    startLoad(dataNodes);
+
+    boolean leaseEnded =
+        simulation.tryRunUntil(
+            () ->
+                cluster.listProcesses().stream()
+                    .anyMatch(process -> !process.getClusterView().hasLease()),
+            Nanos.ofSeconds(10));
+
+    assertThat(leaseEnded).isFalse();
+    assertThat(load.getEvictionCount()).isZero();
+    rule.cancelTask();
+  }
+
+  @Test
   void pausesOf200MillisEvictNoNode() {
     startLoad(dataNodes);
     for (int pauseCount = 0; pauseCount < 100; pauseCount++) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
@@ -16,7 +17,7 @@ import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
 
 /**
- * Chooses the silent data nodes that are marked offline before the usual timeout, for one term. A
+ * Chooses the failed data nodes that are marked offline before the usual timeout, for one term. A
  * wrong mark costs a catch-up, so it is limited to a few nodes whose shards all fail over. Control
  * loop only.
  */
@@ -38,25 +39,23 @@ final class EarlyMarks {
   /**
    * Returns those of the online and unsuspected {@code nodes} that the caller marks at {@code
    * tick}.
+   *
+   * @param missesReplies whether a node's heartbeats show that it does not receive this master
    */
-  List<NodeInfo> selectNodes(ClusterState state, List<NodeInfo> nodes, long tick) {
-    List<NodeInfo> silentNodes =
-        nodes.stream()
-            .filter(
-                node ->
-                    node.dataNode() && contacts.getSilenceTicks(node.identity()) > SILENCE_TICKS)
-            .toList();
-    if (silentNodes.isEmpty() || state.grantors().isLegacy()) {
+  List<NodeInfo> selectNodes(
+      ClusterState state, List<NodeInfo> nodes, Predicate<NodeInfo> missesReplies, long tick) {
+    if (state.grantors().isLegacy()) {
       return List.of();
     }
     double clusterLateness =
         FailureDetector.computeClusterLateness(
             nodes.stream().mapToDouble(node -> contacts.getLatenessTicks(node.identity())));
-    Set<NodeId> failedIds =
-        silentNodes.stream()
-            .filter(node -> isOverdue(node.identity(), clusterLateness))
-            .map(NodeInfo::getId)
-            .collect(Collectors.toSet());
+    List<NodeInfo> failedNodes =
+        nodes.stream()
+            .filter(NodeInfo::dataNode)
+            .filter(node -> isOverdue(node.identity(), clusterLateness) || missesReplies.test(node))
+            .toList();
+    Set<NodeId> failedIds = failedNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
     markTicks.removeIf(markTick -> tick - markTick > WINDOW_TICKS);
     int maxMarkCount = Math.max(MIN_MARK_COUNT, nodes.size() * MAX_MARKED_PERCENT / 100);
     if (failedIds.isEmpty() || markTicks.size() + failedIds.size() > maxMarkCount) {
@@ -64,12 +63,12 @@ final class EarlyMarks {
     }
     Set<NodeId> timelyIds =
         nodes.stream()
-            .filter(node -> contacts.isTimely(node.identity()))
+            .filter(node -> contacts.isTimely(node.identity()) && !failedIds.contains(node.getId()))
             .map(NodeInfo::getId)
             .collect(Collectors.toSet());
     Map<NodeId, Boolean> replaceable = findReplaceableNodes(state, failedIds, timelyIds);
     List<NodeInfo> selected =
-        silentNodes.stream().filter(node -> replaceable.getOrDefault(node.getId(), false)).toList();
+        failedNodes.stream().filter(node -> replaceable.getOrDefault(node.getId(), false)).toList();
     selected.forEach(_ -> markTicks.add(tick));
     return selected;
   }

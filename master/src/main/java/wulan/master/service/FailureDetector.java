@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Heartbeat;
@@ -50,6 +51,9 @@ final class FailureDetector {
 
     /** Connection failures since the last heartbeat. */
     int disconnectCount;
+
+    /** The consecutive heartbeats that have named no newer reply. */
+    int missedReplyCount;
 
     long watchedStatusVersion;
     boolean suspected;
@@ -114,6 +118,8 @@ final class FailureDetector {
     pairs.recordHeartbeat(state, sender, heartbeat.report().unreachablePeers(), tick * TICK_NANOS);
     observation.stalledNanos = heartbeat.report().stalledNanos();
     observation.pendingSyncNanos = heartbeat.report().oldestPendingSyncNanos();
+    observation.missedReplyCount =
+        heartbeat.masterTick() > observation.roundTripTick ? 0 : observation.missedReplyCount + 1;
     if (heartbeat.masterTick() <= tick) {
       observation.roundTripTick = Math.max(observation.roundTripTick, heartbeat.masterTick());
     }
@@ -169,9 +175,14 @@ final class FailureDetector {
     }
     List<NodeInfo> unsuspectedNodes =
         nodes.stream().filter(node -> !watchNode(node).suspected).toList();
-    for (NodeInfo node : earlyMarks.selectNodes(state, unsuspectedNodes, tick)) {
+    Predicate<NodeInfo> missesReplies = node -> missesReplies(watchNode(node), clusterLateness);
+    for (NodeInfo node : earlyMarks.selectNodes(state, unsuspectedNodes, missesReplies, tick)) {
       suspectNode(
-          node, "its lease requests have stopped, and other nodes can take over its shards");
+          node,
+          (missesReplies.test(node)
+                  ? "it does not receive the master's replies"
+                  : "its lease requests have stopped")
+              + ", and other nodes can take over its shards");
     }
     NodeInfo faultyNode =
         pairs.quarantineFaultyNode(state, node -> watchNode(node).suspected, tick * TICK_NANOS);
@@ -209,6 +220,13 @@ final class FailureDetector {
     return null;
   }
 
+  /** Returns whether the latest heartbeat was sent without the replies to the two before it. */
+  private static boolean missesReplies(Observation observation, double clusterLateness) {
+    return observation.missedReplyCount >= 2
+        && observation.heartbeatTick - observation.roundTripTick
+            > OVERDUE_TICKS + 2 * Math.max(observation.latenessTicks, clusterLateness);
+  }
+
   /** Returns the lateness that a tenth of the nodes, and at least two, have reached. */
   static double computeClusterLateness(DoubleStream nodeLatenesses) {
     double[] latenesses = nodeLatenesses.sorted().toArray();
@@ -235,6 +253,7 @@ final class FailureDetector {
       observation.watchedStatusVersion = node.statusVersion();
       observation.suspected = false;
       observation.disconnectCount = 0;
+      observation.missedReplyCount = 0;
       observation.heartbeatTick = tick;
       observation.roundTripTick = tick;
       observation.progressTick = tick;
