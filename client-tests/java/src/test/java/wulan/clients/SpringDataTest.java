@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.opensearch.client.RestHighLevelClient;
 import org.opensearch.data.client.orhlc.OpenSearchRestTemplate;
@@ -15,6 +16,8 @@ import org.springframework.data.elasticsearch.annotations.DateFormat;
 import org.springframework.data.elasticsearch.annotations.Document;
 import org.springframework.data.elasticsearch.annotations.Field;
 import org.springframework.data.elasticsearch.annotations.FieldType;
+import org.springframework.data.elasticsearch.core.SearchHit;
+import org.springframework.data.elasticsearch.core.query.Query;
 import org.springframework.data.elasticsearch.repository.ElasticsearchRepository;
 import org.springframework.data.elasticsearch.repository.support.ElasticsearchRepositoryFactory;
 
@@ -58,6 +61,11 @@ class SpringDataTest {
               listings.searchSimilar(
                   saved.getFirst(), new String[] {"title"}, PageRequest.of(0, 1)))
           .isEmpty();
+      Query pagedQuery = Query.findAll().setPageable(PageRequest.of(0, 3, Sort.by("price")));
+      try (Stream<SearchHit<Listing>> hits =
+          template.searchForStream(pagedQuery, Listing.class).stream()) {
+        assertThat(hits.map(SearchHit::getContent)).containsExactlyElementsOf(saved);
+      }
       assertThat(listings.deleteByPriceGreaterThan(7)).isEqualTo(2);
       listings.deleteById("0");
       assertThat(listings.count()).isEqualTo(7);
