@@ -34,6 +34,10 @@ final class AliasSwapper {
   private static final long SHORT_PASS_NANOS = Nanos.ofMillis(200);
 
   private static final long PASS_MARGIN_NANOS = Nanos.ofMillis(10);
+
+  /** The margin is at least this part of the pass, so that a long plateau needs few passes. */
+  private static final int PASS_MARGIN_DIVISOR = 20;
+
   private static final long MAX_SHORT_PASS_NANOS = Nanos.ofSeconds(2);
   private static final long RETRY_DELAY_NANOS = Nanos.ofSeconds(1);
   private static final long COUNT_TIMEOUT_NANOS = Nanos.ofSeconds(1);
@@ -136,17 +140,24 @@ final class AliasSwapper {
                   StreamScheduler.Pass.TAIL,
                   callback.onResult(
                       _ -> {
+                        long passNanos = context.scheduler().getNanos() - startNanos;
                         if (streams.isEnded()) {
                           callback.onSuccess(Unit.INSTANCE);
-                        } else if (context.scheduler().getNanos() - startNanos <= shortPassNanos) {
+                        } else if (passNanos <= shortPassNanos) {
                           attemptSwap(callback);
                         } else {
-                          shortPassNanos =
-                              Math.min(MAX_SHORT_PASS_NANOS, shortPassNanos + PASS_MARGIN_NANOS);
+                          raiseShortPassLimit(passNanos);
                           followSource(callback);
                         }
                       }));
             }));
+  }
+
+  private void raiseShortPassLimit(long passNanos) {
+    long marginNanos =
+        Math.max(
+            PASS_MARGIN_NANOS, Math.min(passNanos, MAX_SHORT_PASS_NANOS) / PASS_MARGIN_DIVISOR);
+    shortPassNanos = Math.min(MAX_SHORT_PASS_NANOS, shortPassNanos + marginNanos);
   }
 
   private void prepareHold(Callback<Unit> callback) {

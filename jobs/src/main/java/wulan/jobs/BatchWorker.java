@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
 import wulan.api.query.Query;
@@ -18,6 +19,7 @@ import wulan.engineapi.store.Operation;
 import wulan.jobs.JobMessages.BatchResult;
 import wulan.jobs.JobMessages.RunBatch;
 import wulan.replication.protocol.ScanRequest;
+import wulan.replication.protocol.ScanResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -91,6 +93,7 @@ final class BatchWorker {
     private final Callback<BatchResult> callback;
     private final DocumentJob.JobStream stream;
     private boolean routed;
+    private long lastSeqNo = Long.MAX_VALUE;
 
     Batch(DocumentJob job, RunBatch request, Callback<BatchResult> callback) {
       this.job = job;
@@ -103,8 +106,18 @@ final class BatchWorker {
       IndexBlock.checkReadable(context.requireIndex(stream.shardId().index()));
       long afterSeqNo = request.after().seqNo();
       if (job.parameters().action() instanceof JobAction.Mirror mirror) {
+        boolean omitsValues =
+            job.copyRules() != null
+                && afterSeqNo >= stream.startSeqNo()
+                && mirror.sourceFilter().equals(SourceFilter.ALL);
         copyOperations(
-            new ScanRequest.Changes(afterSeqNo, mirror.sourceFilter(), stream.startSeqNo()), true);
+            new ScanRequest.Changes(
+                afterSeqNo,
+                mirror.sourceFilter(),
+                stream.startSeqNo(),
+                omitsValues,
+                request.writeLimit()),
+            true);
       } else if (request.tombstones() && job.copyRules() != null) {
         new SecondPassReader(
                 context,
@@ -132,7 +145,8 @@ final class BatchWorker {
                 0,
                 Map.of(stream.shardId().number(), cursor),
                 List.of(),
-                false));
+                false,
+                lastSeqNo));
       } else if (page.matches().isEmpty()) {
         writeItems(new ItemBatch(List.of(), 0, request.after(), page.complete()), null);
       } else if (job.parameters().action() instanceof JobAction.Copy copy) {
@@ -165,6 +179,8 @@ final class BatchWorker {
     }
 
     private void copyOperations(ScanRequest.Selection selection, boolean lastSelection) {
+      Callback<ScanResponse> copy =
+          JobContext.continueWith(callback, scan -> copyScan(selection, scan, lastSelection));
       ShardCalls.scanShard(
           context,
           stream.shardId(),
@@ -172,23 +188,27 @@ final class BatchWorker {
           request.maxCount(),
           JobContext.continueWith(
               callback,
-              scan -> {
-                if (selection instanceof ScanRequest.Changes
-                    && scan.droppedSeqNo()
-                        > Math.max(request.after().seqNo(), stream.startSeqNo())) {
-                  throw ShardCalls.createDroppedTombstoneFailure(stream.shardId());
-                }
-                List<JobWrite.Item> items = new ArrayList<>();
-                int recordCount = 0;
-                for (Operation operation : scan.operations()) {
-                  long seqNo = selection instanceof ScanRequest.Documents ? -1 : operation.seqNo();
-                  recordCount += items.addAll(createItems(operation, seqNo)) ? 1 : 0;
-                  routed |= operation.routing() != null;
-                }
-                writeItems(
-                    new ItemBatch(items, recordCount, scan.end(), scan.complete() && lastSelection),
-                    null);
-              }));
+              scan ->
+                  new PatchReader(context, stream.shardId(), requireDestination())
+                      .completeScan(scan, copy)));
+    }
+
+    private void copyScan(
+        ScanRequest.Selection selection, ScanResponse scan, boolean lastSelection) {
+      if (selection instanceof ScanRequest.Changes
+          && scan.droppedSeqNo() > Math.max(request.after().seqNo(), stream.startSeqNo())) {
+        throw ShardCalls.createDroppedTombstoneFailure(stream.shardId());
+      }
+      List<JobWrite.Item> items = new ArrayList<>();
+      int recordCount = 0;
+      for (Operation operation : scan.operations()) {
+        long seqNo = selection instanceof ScanRequest.Documents ? -1 : operation.seqNo();
+        recordCount += items.addAll(createItems(operation, seqNo)) ? 1 : 0;
+        routed |= operation.routing() != null;
+      }
+      lastSeqNo = scan.lastSeqNo();
+      writeItems(
+          new ItemBatch(items, recordCount, scan.end(), scan.complete() && lastSelection), null);
     }
 
     private List<JobWrite.Item> createItems(Operation operation, long seqNo) {
@@ -234,7 +254,8 @@ final class BatchWorker {
                               batch.recordCount(),
                               result.cursors(),
                               result.failures(),
-                              routed))));
+                              routed,
+                              lastSeqNo))));
     }
   }
 }

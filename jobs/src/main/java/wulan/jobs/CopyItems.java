@@ -17,6 +17,7 @@ import wulan.api.write.WriteItem;
 import wulan.api.write.WriteItem.RoutingDelete;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.JobWrite;
+import wulan.engineapi.source.OmittedValue;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.StoredDocument;
 import wulan.state.index.DocumentRouting;
@@ -131,7 +132,10 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
             item.deletes,
             item.marker,
             rules.comparison() == Comparison.MIRROR ? stored.findClientStamp() : null,
-            moved));
+            moved,
+            item.hasDocument
+                ? operation.omittedValues().stream().map(OmittedValue::toPlaceholder).toList()
+                : List.of()));
   }
 
   /**

@@ -42,11 +42,11 @@ final class JobDriver {
     this.context = context;
     this.record = record;
     this.job = job;
-    streams = new StreamScheduler(context, record, job);
-    swapper = record.header().swap() == null ? null : new AliasSwapper(context, record, streams);
     long ageMillis =
         Math.max(0, context.scheduler().getWallMillis() - record.header().startMillis());
     startNanos = context.scheduler().getNanos() - Nanos.ofMillis(ageMillis);
+    streams = new StreamScheduler(context, record, job, startNanos);
+    swapper = record.header().swap() == null ? null : new AliasSwapper(context, record, streams);
   }
 
   /** Starts or resumes the job, and passes on its outcome unless the driver is stopped first. */
@@ -98,13 +98,18 @@ final class JobDriver {
             ? -1
             : (long)
                 ((double) (totalCount - doneCount) * elapsedMillis / (doneCount - baselineCount));
+    CatchUpTracker catchUp = streams.catchUp;
+    if (catchUp != null && (!catchUp.copiesFirstVersions() || doneCount == totalCount)) {
+      remainingMillis = catchUp.estimateRemainingMillis();
+    }
     return new JobProgress(
         swapper == null ? phase : swapper.getPhase(),
         doneCount,
         totalCount,
         remainingMillis,
         streams.retrier.findProblem(),
-        summary);
+        summary,
+        catchUp == null ? null : catchUp.computeLag());
   }
 
   /**

@@ -7,6 +7,7 @@ import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
+import wulan.replication.protocol.ScanRequest;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
@@ -29,6 +30,7 @@ final class JobMessages {
    * @param evictsUnrouted whether a live reindex can have copied a document with a routing, which
    *     an operation without one can replace. Only a job of format version 3 reads it
    * @param copyLimit the most documents that a batch with {@code tombstones} can copy
+   * @param writeLimit for the source shard of a live reindex, or null
    */
   @TypeId(7362)
   record RunBatch(
@@ -41,7 +43,8 @@ final class JobMessages {
       boolean tombstones,
       @Since(value = 3, droppable = true) boolean evictsUnrouted,
       @Since(value = 3, droppable = true) @Nullable JobDelays delays,
-      @Since(value = 4, droppable = true) long copyLimit)
+      @Since(value = 4, droppable = true) long copyLimit,
+      @Since(value = 4, droppable = true) ScanRequest.@Nullable WriteLimit writeLimit)
       implements Request<BatchResult> {}
 
   /**
@@ -50,6 +53,7 @@ final class JobMessages {
    * @param complete whether the stream had no more to read
    * @param cursors of the shards that the batch wrote to, by shard number
    * @param routed whether the batch has copied an operation with a routing
+   * @param lastSeqNo the end of the source shard's log, or {@link Long#MAX_VALUE} if unknown
    */
   @TypeId(7363)
   record BatchResult(
@@ -58,6 +62,7 @@ final class JobMessages {
       int itemCount,
       Map<Integer, JobCursor> cursors,
       List<ItemFailure> failures,
-      @Since(value = 3, droppable = true) boolean routed)
+      @Since(value = 3, droppable = true) boolean routed,
+      @Since(value = 4, defaultValue = "9223372036854775807", droppable = true) long lastSeqNo)
       implements Message {}
 }

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.RequestAuthorization;
@@ -51,9 +53,12 @@ final class JobPlanner {
 
   private final JobContext context;
   private final RequestAuthorization authorization;
+  private final JobParameters requestedParameters;
+  private final Callback<DocumentJob> requestCallback;
   private final Callback<DocumentJob> callback;
   private final Map<ShardId, IndexMetadata> sources = new LinkedHashMap<>();
   private final Map<IndexUuid, Query> aliasFilters = new LinkedHashMap<>();
+  private final Set<IndexUuid> resolvedIndices = new HashSet<>();
   private final Map<ShardId, Long> quotas = new HashMap<>();
   private final Map<ShardId, Long> startSeqNos = new HashMap<>();
 
@@ -72,12 +77,29 @@ final class JobPlanner {
     this.context = context;
     this.parameters = parameters;
     this.authorization = authorization;
-    this.callback = callback;
+    requestedParameters = parameters;
+    requestCallback = callback;
+    this.callback = Callback.createCallback(callback::onSuccess, this::handleFailure);
     formatVersion = context.clusterView().getState().formatVersion();
   }
 
   void planJob() {
     context.searches().resolveShards(parameters.scope(), continueWith(this::addSources));
+  }
+
+  /** A swap or a restore can replace a resolved index, whose name then belongs to another. */
+  private void handleFailure(WulanException failure) {
+    ClusterState state = context.clusterView().getState();
+    if (failure.hasType(IndexResolver.INDEX_NOT_FOUND)
+        && resolvedIndices.stream().anyMatch(uuid -> state.getIndex(uuid) == null)) {
+      planAgain();
+    } else {
+      requestCallback.onFailure(failure);
+    }
+  }
+
+  private void planAgain() {
+    new JobPlanner(context, requestedParameters, authorization, requestCallback).planJob();
   }
 
   private void addSources(List<SearchedShard> shards) {
@@ -88,6 +110,7 @@ final class JobPlanner {
         parameters.scope().options());
     for (SearchedShard shard : shards) {
       sources.put(new ShardId(shard.index().uuid(), shard.number()), shard.index());
+      resolvedIndices.add(shard.index().uuid());
       if (shard.aliasFilter() != null) {
         aliasFilters.put(shard.index().uuid(), shard.aliasFilter());
       }
@@ -333,6 +356,9 @@ final class JobPlanner {
 
   /** The client's credential can have been deleted while the plan waited for shards. */
   private void completePlan(@Nullable IndexUuid destination, boolean hasWork) {
+    if (destination != null) {
+      resolvedIndices.add(destination);
+    }
     if (authorization.isCurrent()) {
       createPlan(destination, hasWork);
     } else {
@@ -345,8 +371,10 @@ final class JobPlanner {
 
   private void createPlan(@Nullable IndexUuid destination, boolean hasWork) {
     authorization.repeatChecks();
+    // The search that counted the matches has resolved the names again.
+    resolvedIndices.forEach(context::requireIndex);
     if (hasWork && !checkWritable(destination)) {
-      new JobPlanner(context, parameters, authorization, callback).planJob();
+      planAgain();
       return;
     }
     List<JobStream> streams = new ArrayList<>();

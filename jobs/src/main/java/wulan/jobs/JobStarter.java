@@ -21,6 +21,7 @@ import wulan.runtime.codec.RecordCodec;
 import wulan.state.ClusterState;
 import wulan.state.Credential;
 import wulan.state.MasterClient;
+import wulan.state.index.IndexResolver;
 import wulan.state.job.Job;
 import wulan.state.job.JobRequest;
 
@@ -73,8 +74,10 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
         Callback.createCallback(
             callback::onSuccess,
             failure -> {
-              // The master has refused the job, and this node now knows the alias's new index.
-              if (failure.hasType(JobRequest.INDEX_REPLACED)) {
+              // The master has refused the job, and this node now knows that its index is replaced
+              // or deleted.
+              if (failure.hasType(JobRequest.INDEX_REPLACED)
+                  || failure.hasType(IndexResolver.INDEX_NOT_FOUND)) {
                 startJob(parameters, rate, detached, authorization, callback);
               } else {
                 callback.onFailure(failure);

@@ -73,7 +73,7 @@ final class RecordLocator {
       return;
     }
     ScanRequest.Records selection =
-        new ScanRequest.Records(ids, filter, sourceFilter, MAX_ROUND_BYTES / streams.size());
+        new ScanRequest.Records(ids, filter, sourceFilter, MAX_ROUND_BYTES / streams.size(), false);
     ShardCalls.<ScanResponse>callShards(
         List.copyOf(streams.keySet()),
         (shardId, reply) -> ShardCalls.scanShard(context, shardId, selection, ids.size(), reply),

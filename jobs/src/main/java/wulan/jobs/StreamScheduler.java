@@ -24,6 +24,7 @@ import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexResolver;
 import wulan.state.index.IndexState;
+import wulan.state.job.IndexSwap;
 import wulan.state.job.Job;
 
 /**
@@ -55,6 +56,10 @@ final class StreamScheduler {
   final JobLedger ledger;
   final Throttle throttle;
   final Retrier retrier;
+
+  /** Null unless the job is a live reindex. */
+  final @Nullable CatchUpTracker catchUp;
+
   private final JobContext context;
   private final long jobId;
   private final DocumentJob job;
@@ -87,7 +92,8 @@ final class StreamScheduler {
 
   private boolean hasSentBatch;
 
-  StreamScheduler(JobContext context, Job record, DocumentJob job) {
+  /** {@code startNanos} is the start of the job by the scheduler's clock. */
+  StreamScheduler(JobContext context, Job record, DocumentJob job, long startNanos) {
     this.context = context;
     this.jobId = record.getId();
     this.job = job;
@@ -95,6 +101,11 @@ final class StreamScheduler {
     ledger = new JobLedger(job);
     throttle = new Throttle(context.scheduler(), record.rate());
     retrier = new Retrier(context.scheduler(), job.parameters().timeoutNanos());
+    catchUp =
+        record.header().swap() == null
+            ? null
+            : new CatchUpTracker(
+                job.streams(), job.totalCount(), startNanos, context.scheduler()::getNanos);
     cancelled = record.cancelled();
     if (record.startCount() > 1) {
       markBatchLost();
@@ -218,6 +229,9 @@ final class StreamScheduler {
                   .filter(this::belongsToPass)
                   .forEach(readyStreams::addStream);
               passCallback = callback;
+              if (catchUp != null) {
+                catchUp.startPass();
+              }
               advancePass();
             }));
   }
@@ -245,6 +259,9 @@ final class StreamScheduler {
       WulanException failure = passFailure;
       ledgerStale |= hasLostBatch && (pass == Pass.DOCUMENTS || pass == Pass.TOMBSTONES);
       if (failure == null) {
+        if (catchUp != null && !isEnded()) {
+          catchUp.finishPass(throttle.isLimited(), ledger.getTotalCounts().createdCount());
+        }
         syncLedger(
             JobContext.continueWith(
                 callback,
@@ -305,7 +322,11 @@ final class StreamScheduler {
             result -> {
               ledger.recordBatch(streamIndex, result);
               hasCopiedRouting |= result.routed();
-              if (!result.complete()) {
+              boolean reachedEnd =
+                  catchUp != null
+                      && catchUp.recordBatch(streamIndex, result.end().seqNo(), result.lastSeqNo())
+                      && pass != Pass.DRAIN;
+              if (!result.complete() && !reachedEnd) {
                 readyStreams.addStream(streamIndex);
               }
               finishBatch.accept(result.itemCount());
@@ -320,6 +341,9 @@ final class StreamScheduler {
     DocumentJob.JobStream stream = job.streams().get(streamIndex);
     IndexMetadata index = context.requireIndex(stream.shardId().index());
     checkIndices();
+    if (pass == Pass.DRAIN && !IndexSwap.hasPhase(index, IndexSwap.Phase.HELD)) {
+      throw WulanException.createRejection("the source no longer holds its writes");
+    }
     if (readyStreams.findPrimaryNode(streamIndex).isEmpty()) {
       throw new WulanException(
           503,
@@ -335,7 +359,8 @@ final class StreamScheduler {
             countRemainingWrites(),
             tombstones ? Long.MAX_VALUE : stream.quota() - counts.countProcessed());
     if (remainingCount <= 0) {
-      callback.onSuccess(new BatchResult(after, true, 0, Map.of(), List.of(), false));
+      callback.onSuccess(
+          new BatchResult(after, true, 0, Map.of(), List.of(), false, Long.MAX_VALUE));
       return;
     }
     int maxCount = (int) Math.min(job.parameters().batchSize(), remainingCount);
@@ -362,7 +387,8 @@ final class StreamScheduler {
                   tombstones,
                   hasCopiedRouting || hasLostBatch,
                   getDelays(),
-                  copyLimit);
+                  copyLimit,
+                  catchUp == null || throttle.isLimited() ? null : catchUp.findWriteLimit());
             },
             Callback.createCallback(
                 callback::onSuccess,

@@ -38,6 +38,10 @@ final class Throttle {
     delayedNanos += nanos - before;
   }
 
+  boolean isLimited() {
+    return Double.isFinite(rate);
+  }
+
   long getDelayNanos() {
     return Math.max(0, nextStartNanos - scheduler.getNanos());
   }

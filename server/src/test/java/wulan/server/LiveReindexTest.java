@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.IndexUuid;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
@@ -309,6 +311,42 @@ class LiveReindexTest {
     // A request that has resolved the alias before the swap names the old index.
     cluster.sendExpecting(409, "PUT", "/defined-1/_mapping", change);
     cluster.sendExpecting(200, "PUT", "/defined/_settings", analysis);
+  }
+
+  /** The edits keep, move, replace and add large values, which only one destination indexes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsTheEditsOfLargeListings(boolean indexed) throws Exception {
+    String alias = "large-" + indexed;
+    String property = indexed ? "'moved':{'type':'text'}" : "";
+    createIndices(alias, 1, "{'mappings':{'dynamic':false,'properties':{" + property + "}}}");
+    cluster.sendExpecting(200, "PUT", "/" + alias + "/_mapping", "{'dynamic':false}");
+    String value = "sepeda ".repeat(40_000);
+    String listing = "{'price':1,'%s':'%s'}";
+    for (int id = 0; id < 4; id++) {
+      cluster.sendExpecting(
+          201, "PUT", "/" + alias + "/_doc/" + id, listing.formatted("details", value));
+    }
+    String task = startPausedSwap(cluster, alias);
+    cluster.sendExpecting(200, "PUT", "/" + alias + "/_doc/0", listing.formatted("moved", value));
+    cluster.sendExpecting(200, "POST", "/" + alias + "/_update/1", "{'doc':{'price':2}}");
+    cluster.sendExpecting(
+        200, "POST", "/" + alias + "/_update/2", "{'doc':{'details':'" + value + "motor'}}");
+    for (int id = 4; id < 40; id++) {
+      cluster.sendExpecting(
+          201, "PUT", "/" + alias + "/_doc/" + id, listing.formatted("details", id + value));
+    }
+    JsonNode progress = cluster.sendOk("GET", "/_tasks/" + task, null).at("/task/progress");
+
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    assertThat(progress.path("lag_millis").asLong()).isPositive();
+    assertThat(waitForTask(task).path("alias_swapped").asBoolean()).isTrue();
+    for (int id = 0; id < 40; id++) {
+      assertThat(cluster.sendRequest("GET", "/" + alias + "-2/_source/" + id, null))
+          .isEqualTo(cluster.sendRequest("GET", "/" + alias + "-1/_source/" + id, null));
+    }
+    assertThat(countMatches(alias, "{'match':{'moved':'sepeda'}}")).isEqualTo(indexed ? 1 : 0);
   }
 
   @Test

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
@@ -215,9 +214,6 @@ class JobScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A job is not planned again if its alias leaves an index that is then deleted.",
-      withExceptions = AssertionError.class)
   void writeByQueryFollowsItsAliasIfItsIndexIsDeletedDuringItsPlanning() {
     waitForOutcome(startJob(createCopy("new"), Double.POSITIVE_INFINITY));
     // The plan waits for this node to acknowledge the first change.

@@ -3,8 +3,10 @@ package wulan.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -13,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
@@ -26,6 +29,7 @@ import wulan.coordinator.document.ReadOutcome;
 import wulan.coordinator.search.SearchScope;
 import wulan.jobs.JobAction;
 import wulan.jobs.JobParameters;
+import wulan.jobs.JobProgress;
 import wulan.jobs.JobService;
 import wulan.jobs.JobSummary;
 import wulan.runtime.Callback;
@@ -40,12 +44,15 @@ import wulan.state.ClusterState;
 import wulan.state.Credential;
 import wulan.state.MasterClient;
 import wulan.state.MasterRequest;
+import wulan.state.admin.AliasAction;
+import wulan.state.admin.MetadataRequest;
 import wulan.state.admin.PutCredentialRequest;
+import wulan.state.index.Alias;
 import wulan.state.index.DocumentRouting;
 import wulan.state.job.Job;
 import wulan.state.settings.Settings;
 
-/** A reindex that is not live, while its documents move or its credential is deleted. */
+/** A reindex whose documents move, whose clients outpace it, or whose credential is deleted. */
 class ReindexScenarioTest {
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(600);
   private static final List<String> IDS = IntStream.range(0, 12).mapToObj(i -> "id" + i).toList();
@@ -127,6 +134,86 @@ class ReindexScenarioTest {
     assertThatThrownBy(() -> startReindex(1, SELLER)).hasMessageContaining("[seller] was deleted");
   }
 
+  /** The job copies one document for each round trip, and a client writes 100. */
+  @ParameterizedTest
+  @ValueSource(doubles = {Double.POSITIVE_INFINITY, 1e6})
+  void liveReindexSlowsFasterClientsUnlessItIsThrottled(double rate) {
+    startCluster(1);
+    Alias alias = new Alias("listings", null, null, null, null, null);
+    submitRequest(
+        new MetadataRequest.UpdateAliases(
+            1, List.of(new AliasAction.Add(List.of("source"), alias))));
+    sendBulks();
+    simulation.runFor(Nanos.ofSeconds(1));
+    Job job =
+        startJob(
+            new JobAction.Mirror("copy", SourceFilter.ALL, "listings"),
+            1,
+            rate,
+            RequestAuthorization.IRREVOCABLE);
+    List<JobProgress> reports = new ArrayList<>();
+
+    while (getState().jobs().findJob(job.getId()).outcome() == null && reports.size() < 15) {
+      List<JobService.JobStatus> statuses =
+          awaitResult(
+              done ->
+                  getJobService()
+                      .fetchStatuses(
+                          List.of(job.withOwner(checked.cluster.findLeader().getIdentity())),
+                          done::onSuccess));
+      Optional.ofNullable(statuses.getFirst().progress()).ifPresent(reports::add);
+      simulation.runFor(Nanos.ofSeconds(1));
+    }
+
+    assertThat(reports).anyMatch(report -> report.lag().operationCount() > 100);
+    assertThat(reports).noneMatch(report -> report.remainingMillis() == 0);
+    if (Double.isFinite(rate)) {
+      assertThat(reports).allMatch(report -> report.lag().writeLimit() == 0);
+    } else {
+      assertThat(reports).anyMatch(report -> report.lag().writeLimit() > 0);
+      assertThat(waitForOutcome(job).swapped()).isTrue();
+    }
+  }
+
+  /** Sends the next bulk request 100 ms after the response to the last, which must succeed. */
+  private void sendBulks() {
+    List<DocumentWrite> writes =
+        random
+            .ints(100, 0, 1500)
+            .mapToObj(
+                id ->
+                    new DocumentWrite(
+                        "listings",
+                        "id" + id,
+                        null,
+                        new WriteItem.Index(Json.toBytes(Json.createObject())),
+                        WriteItem.Condition.NONE,
+                        true))
+            .toList();
+    NodeProcess client = checked.cluster.findLeader();
+    client.executeTask(
+        () ->
+            client
+                .services()
+                .getDocumentCoordinator()
+                .writeDocuments(
+                    writes,
+                    WriteOptions.DEFAULT,
+                    Callback.createCallback(
+                        outcomes -> {
+                          assertThat(outcomes)
+                              .allMatch(outcome -> outcome.result() instanceof WriteResult.Success);
+                          simulation.scheduleEvent(Nanos.ofMillis(100), this::sendBulks);
+                        },
+                        failure -> {
+                          throw new AssertionError(failure);
+                        })));
+  }
+
+  private JobService getJobService() {
+    return checked.cluster.findLeader().services().getJobService();
+  }
+
   private void startCluster(long seed) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
@@ -206,20 +293,23 @@ class ReindexScenarioTest {
   }
 
   private Job startReindex(double rate, RequestAuthorization authorization, String destination) {
+    return startJob(
+        new JobAction.Copy(
+            destination, SourceFilter.ALL, false, JobAction.VersionType.UNSET, "keep", false, null),
+        random.nextInt(1, 4),
+        rate,
+        authorization);
+  }
+
+  private Job startJob(
+      JobAction action, int batchSize, double rate, RequestAuthorization authorization) {
     JobParameters parameters =
         new JobParameters(
-            new JobAction.Copy(
-                destination,
-                SourceFilter.ALL,
-                false,
-                JobAction.VersionType.UNSET,
-                "keep",
-                false,
-                null),
+            action,
             SearchScope.createScope(List.of("source")),
             Query.MATCH_ALL,
             List.of(),
-            random.nextInt(1, 4),
+            batchSize,
             Long.MAX_VALUE,
             1,
             false,
@@ -228,13 +318,7 @@ class ReindexScenarioTest {
             Long.MAX_VALUE,
             Nanos.ofSeconds(10));
     return awaitResult(
-        done ->
-            checked
-                .cluster
-                .findLeader()
-                .services()
-                .getJobService()
-                .startJob(parameters, rate, true, authorization, done));
+        done -> getJobService().startJob(parameters, rate, true, authorization, done));
   }
 
   private JobSummary waitForOutcome(Job job) {

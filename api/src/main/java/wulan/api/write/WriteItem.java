@@ -153,6 +153,8 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    * @param sourceSeqNo the write of the document, or -1 if that preceded the job
    * @param clientStamp null unless a live reindex carries {@link VersionHistory.Copy#clientStamp}
    * @param moved whether the job copies a live document with this ID, possibly to another shard
+   * @param omittedValues the large values for which the source has placeholders, and which the
+   *     shard takes from its live document
    */
   @TypeId(6)
   @Since(4)
@@ -165,8 +167,12 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       List<RoutingDelete> deletes,
       @Nullable VersionMarker marker,
       @Nullable VersionStamp clientStamp,
-      boolean moved)
+      boolean moved,
+      List<Placeholder> omittedValues)
       implements Condition {}
+
+  /** The position of an omitted value in a source, and the length and digest of that value. */
+  public record Placeholder(int offset, int length, long highBits, long lowBits) {}
 
   /**
    * A source's delete of an ID under {@code routing}.

@@ -1,5 +1,7 @@
 package wulan.engineapi.source;
 
+import wulan.api.write.WriteItem;
+
 /**
  * A value that a {@link PartialSource} lacks.
  *
@@ -8,4 +10,13 @@ package wulan.engineapi.source;
 public record OmittedValue(int offset, ValueDigest digest) {
   /** A placeholder is the first and the last byte of its value. */
   static final int PLACEHOLDER_LENGTH = 2;
+
+  public static OmittedValue fromPlaceholder(WriteItem.Placeholder value) {
+    return new OmittedValue(
+        value.offset(), new ValueDigest(value.length(), value.highBits(), value.lowBits()));
+  }
+
+  public WriteItem.Placeholder toPlaceholder() {
+    return new WriteItem.Placeholder(offset, digest.length(), digest.highBits(), digest.lowBits());
+  }
 }

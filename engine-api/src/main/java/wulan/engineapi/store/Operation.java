@@ -108,6 +108,19 @@ public record Operation(
     return !omittedValues.isEmpty();
   }
 
+  /** Returns whether {@code previous} omits every value that this operation omits. */
+  public boolean canPatch(@Nullable Operation previous) {
+    return !isPatch() || (previous != null && previous.omitsValues(omittedValues));
+  }
+
+  /** Returns whether this operation omits each of {@code values}, at any position. */
+  public boolean omitsValues(List<OmittedValue> values) {
+    return !isDelete()
+        && getPartialSource()
+            .collectDigests()
+            .containsAll(values.stream().map(OmittedValue::digest).toList());
+  }
+
   /** Requires a write. */
   public PartialSource getPartialSource() {
     return new PartialSource(requireNonNull(source), omittedValues);

@@ -192,6 +192,11 @@ public interface ShardStore extends Closeable {
    */
   OperationReader openScan(long afterSeqNo, boolean tombstonesOnly) throws IOException;
 
+  /** Like {@link #openScan} of all operations, but a write can omit its large values. */
+  default OperationReader openHeadScan(long afterSeqNo) throws IOException {
+    return openScan(afterSeqNo, false);
+  }
+
   /** Like {@link #openScan} of all operations, but the source of a write can be incomplete. */
   default OperationReader openVersionScan(long afterSeqNo) throws IOException {
     return openScan(afterSeqNo, false);

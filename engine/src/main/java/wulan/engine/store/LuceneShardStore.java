@@ -256,6 +256,12 @@ public final class LuceneShardStore implements ShardStore {
   }
 
   @Override
+  public OperationReader openHeadScan(long afterSeqNo) throws IOException {
+    return new StoreOperationReader(
+        state.createCheckpoint(), afterSeqNo, StoreOperationReader.HEAD_SCAN, false);
+  }
+
+  @Override
   public OperationReader openVersionScan(long afterSeqNo) throws IOException {
     return new StoreOperationReader(
         state.createCheckpoint(), afterSeqNo, StoreOperationReader.VERSION_SCAN, false);

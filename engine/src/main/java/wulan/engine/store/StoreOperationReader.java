@@ -32,6 +32,9 @@ final class StoreOperationReader implements ShardStore.OperationReader {
   /** The {@code maxCatchUpValueBytes} of a scan that reads only the headers of records. */
   static final long VERSION_SCAN = -2;
 
+  /** The {@code maxCatchUpValueBytes} of a scan whose writes omit all of their large values. */
+  static final long HEAD_SCAN = -3;
+
   private final Checkpoint checkpoint;
   private final long afterSeqNo;
   private final long maxCatchUpValueBytes;
@@ -90,7 +93,7 @@ final class StoreOperationReader implements ShardStore.OperationReader {
       }
       return operations;
     } catch (CorruptRecordException exception) {
-      if (maxCatchUpValueBytes == SCAN || maxCatchUpValueBytes == VERSION_SCAN) {
+      if (maxCatchUpValueBytes < 0) {
         throw exception;
       }
       // The refusal starts a file copy, which can transfer a lost document.
@@ -145,9 +148,11 @@ final class StoreOperationReader implements ShardStore.OperationReader {
     if (maxCatchUpValueBytes == VERSION_SCAN) {
       return header;
     }
-    if (maxCatchUpValueBytes == SCAN) {
+    if (maxCatchUpValueBytes < 0) {
+      ValueSelector selector =
+          maxCatchUpValueBytes == SCAN ? ValueSelector.ALL : ValueSelector.NONE;
       return header.withSource(
-          stored.readRequestedSource(checkpoint.segments().getValues(), ValueSelector.ALL));
+          stored.readRequestedSource(checkpoint.segments().getValues(), selector));
     }
     long valueBytes = stored.sumValueLengthsAfter(afterSeqNo);
     if (valueBytes > maxCatchUpValueBytes) {

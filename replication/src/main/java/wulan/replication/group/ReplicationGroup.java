@@ -37,6 +37,7 @@ public final class ReplicationGroup {
   private final TermState term;
   private final StoreDriver store;
   private final Runnable onEstablished;
+  public final WriteRateLimiter writeLimiter = new WriteRateLimiter();
   private final RemovedCopies removedCopies;
   private final Waiters waiters = new Waiters();
 

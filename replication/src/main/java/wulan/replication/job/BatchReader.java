@@ -31,6 +31,9 @@ import wulan.state.index.IndexMetadata;
 final class BatchReader {
   private static final int MAX_BATCH_BYTES = 2 << 20;
 
+  /** Omitted values count in part, because the destination can lack them or have to index them. */
+  private static final int OMITTED_DIVISOR = 16;
+
   private final ShardStore store;
   private final IndexMetadata index;
   private final ScanRequest request;
@@ -64,13 +67,15 @@ final class BatchReader {
               new ScanRequest.Versions(afterSeqNo, Long.MAX_VALUE, includesMarkers),
               BatchReader::createMarker);
       case ScanRequest.Versions versions -> readVersions(versions, ScanResponse::createHeader);
-      case ScanRequest.Changes(long afterSeqNo, SourceFilter sourceFilter, long startSeqNo) ->
+      case ScanRequest.Changes changes ->
           readChanges(
-              store.openScan(afterSeqNo, false),
-              startSeqNo,
+              changes.omitsValues()
+                  ? store.openHeadScan(changes.afterSeqNo())
+                  : store.openScan(changes.afterSeqNo(), false),
+              changes.startSeqNo(),
               Long.MAX_VALUE,
               _ -> true,
-              document -> filterSource(document, sourceFilter));
+              document -> filterSource(document, changes.sourceFilter()));
       case ScanRequest.Documents documents -> readDocuments(documents);
       case ScanRequest.Records records -> readRecords(records);
     };
@@ -116,7 +121,7 @@ final class BatchReader {
         List<Operation> next = reader.readOperations(1);
         seqNo = next.isEmpty() ? endSeqNo : Math.min(endSeqNo, next.getLast().seqNo());
         for (Operation operation : next) {
-          byteCount += operation.estimateBytes();
+          byteCount += operation.estimateBytes() + countOmittedBytes(operation) / OMITTED_DIVISOR;
           long minMillis = operation.seqNo() > startSeqNo ? Long.MIN_VALUE : expiryMillis;
           if (operation.seqNo() > endSeqNo || JobRecordIds.isRecordId(operation.id())) {
             continue;
@@ -135,7 +140,8 @@ final class BatchReader {
           operations,
           JobPosition.ofSeqNo(seqNo),
           seqNo >= reader.getLastSeqNo(),
-          reader.getDroppedSeqNo());
+          reader.getDroppedSeqNo(),
+          lastSeqNo);
     }
   }
 
@@ -159,7 +165,8 @@ final class BatchReader {
         operations,
         JobPosition.ofId(selection.matches().get(readCount - 1).id()),
         readCount == selection.matches().size(),
-        -1);
+        -1,
+        lastSeqNo);
   }
 
   private ScanResponse readRecords(ScanRequest.Records selection) throws IOException {
@@ -167,7 +174,10 @@ final class BatchReader {
     int readCount = 0;
     for (long byteCount = 0;
         readCount < selection.ids().size() && byteCount <= selection.maxBytes(); ) {
-      Operation stored = store.readOperation(selection.ids().get(readCount++), ValueSelector.ALL);
+      Operation stored =
+          store.readOperation(
+              selection.ids().get(readCount++),
+              selection.omitsValues() ? ValueSelector.NONE : ValueSelector.ALL);
       if (stored != null) {
         Operation operation = filterHistory(stored, expiryMillis);
         byteCount += operation.estimateBytes();
@@ -181,7 +191,8 @@ final class BatchReader {
         operations,
         JobPosition.ofId(selection.ids().get(readCount - 1)),
         readCount == selection.ids().size(),
-        -1);
+        -1,
+        lastSeqNo);
   }
 
   /**
@@ -251,9 +262,13 @@ final class BatchReader {
             null);
   }
 
+  private static long countOmittedBytes(Operation operation) {
+    return operation.omittedValues().stream().mapToLong(value -> value.digest().length()).sum();
+  }
+
   private static Operation filterSource(Operation operation, SourceFilter filter) {
     byte[] source = operation.source();
-    return source == null
+    return source == null || operation.isPatch()
         ? operation
         : operation.withSource(PartialSource.wrapWhole(filter.filterSource(source)));
   }

@@ -17,6 +17,10 @@ import wulan.state.index.IndexMetadata;
 /** Serves the reads of jobs on one primary. Data loop only. */
 public record ShardScanner(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
   public void scanShard(ScanRequest request, long deadlineNanos, Callback<ScanResponse> callback) {
+    if (request.selection() instanceof ScanRequest.Changes changes) {
+      group.writeLimiter.setLimit(
+          changes.writeLimit(), group.log.getLastSeqNo(), context.scheduler.getNanos());
+    }
     awaitAppliedLog(
         deadlineNanos,
         callback.onResult(

@@ -39,13 +39,23 @@ public record ScanRequest(
    *
    * @param startSeqNo the expired tombstones up to here are omitted. A later one can still have to
    *     delete a version that an earlier request has read
+   * @param omitsValues whether a document can omit its large values; needs no {@code sourceFilter}
+   * @param writeLimit replaces that of the previous request
    */
   @TypeId(2)
   public record Changes(
       long afterSeqNo,
       SourceFilter sourceFilter,
-      @Since(value = 3, defaultValue = "-1", droppable = true) long startSeqNo)
+      @Since(value = 3, defaultValue = "-1", droppable = true) long startSeqNo,
+      @Since(value = 4, droppable = true) boolean omitsValues,
+      @Since(value = 4, droppable = true) @Nullable WriteLimit writeLimit)
       implements Selection {}
+
+  /**
+   * Slows the writes of the shard until its index is no longer followed by a live reindex, and for
+   * at most {@code durationNanos}.
+   */
+  public record WriteLimit(double operationsPerSecond, long durationNanos) {}
 
   /**
    * The current versions of {@code matches}, in their order, without those that have been deleted
@@ -74,11 +84,16 @@ public record ScanRequest(
    * {@code filter} is returned as a header.
    *
    * @param maxBytes the response ends with the ID at which it reaches this size
+   * @param omitsValues as in {@link Changes}; needs no {@code filter} either
    */
   @TypeId(5)
   @Since(4)
   public record Records(
-      List<String> ids, @Nullable WriteFilter filter, SourceFilter sourceFilter, int maxBytes)
+      List<String> ids,
+      @Nullable WriteFilter filter,
+      SourceFilter sourceFilter,
+      int maxBytes,
+      boolean omitsValues)
       implements Selection {}
 
   /** A version of a document that a search has found. */

@@ -27,6 +27,11 @@ record WriteGuard(ClusterView clusterView, ReplicationGroup group, StoreDriver s
     return IndexSwap.holdsWrites(getLatestIndex());
   }
 
+  /** Returns whether a live reindex copies the writes of this index, and does not hold them yet. */
+  boolean isFollowedBySwap() {
+    return IndexSwap.hasPhase(getLatestIndex(), IndexSwap.Phase.FOLLOWED);
+  }
+
   /** Returns the failure of the remaining items of {@code write}, or null if they may run. */
   @Nullable Failure findRefusal(PendingWrite write) {
     ResolvedAliases aliases = write.request.aliases();

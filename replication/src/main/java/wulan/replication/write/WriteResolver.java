@@ -22,6 +22,7 @@ import wulan.api.write.WriteResult;
 import wulan.api.write.WriteResult.Kind;
 import wulan.engineapi.document.DocumentProcessor;
 import wulan.engineapi.document.FilterCompiler;
+import wulan.engineapi.source.OmittedValue;
 import wulan.engineapi.source.PartialSource;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.CorruptRecordException;
@@ -394,16 +395,40 @@ public final class WriteResolver {
       return switch (policy.decideItem(replaced, () -> findReadableSource(item.id()))) {
         case CopyDecision.Skip _ -> JobBatchResolver.SKIPPED;
         case CopyDecision.Conflict(String reason) -> throw createConflict(item, reason);
-        case CopyDecision.Write copy ->
-            resolveAction(
-                new Target(
-                    new WriteItem(
-                        item.id(), copy.routing(), copy.action(), WriteItem.Condition.NONE),
-                    itemIndex,
-                    replaced,
-                    copy.versions()),
-                readUpdatedHead(item.id(), copy.action()));
+        case CopyDecision.Write copy -> {
+          Target target =
+              new Target(
+                  new WriteItem(item.id(), copy.routing(), copy.action(), WriteItem.Condition.NONE),
+                  itemIndex,
+                  replaced,
+                  copy.versions());
+          yield item.condition() instanceof WriteItem.Merged merged
+                  && !merged.omittedValues().isEmpty()
+                  && copy.action() instanceof WriteItem.Index(byte[] json)
+              ? resolvePatch(
+                  target,
+                  new PartialSource(
+                      json,
+                      merged.omittedValues().stream().map(OmittedValue::fromPlaceholder).toList()))
+              : resolveAction(target, readUpdatedHead(item.id(), copy.action()));
+        }
       };
+    }
+
+    /** A job repeats its batch if the document has lost a value since the job compared them. */
+    private WriteResult resolvePatch(Target target, PartialSource patch) throws IOException {
+      Operation head = readLatest(target.item.id(), ValueSelector.NONE);
+      if (head == null || !head.omitsValues(patch.omittedValues())) {
+        throw WulanException.createRejection(
+            "document [" + target.item.id() + "] lacks a large value that its copy omits");
+      }
+      ValueSelector indexed = documents.selectIndexedValues(patchedIndex);
+      PartialSource source =
+          patch.selectValues(indexed).isEmpty()
+              ? patch
+              : patch.restoreValuesFrom(
+                  indexed, restoreValues(head, ValueSelector.ALL).getPartialSource());
+      return resolveWrite(target, source, head);
     }
 
     private @Nullable WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {

@@ -237,7 +237,9 @@ final class WriteScheduler {
         && (backlogBytes == 0
             || (backlogBytes < context.options.maxBacklogBytes() / 4 && !context.isBacklogFull()))
         && !unapplied.isIndexingCostAtLimit()
-        && !group.hasCongestedReplica();
+        && !group.hasCongestedReplica()
+        && !(group.writeLimiter.delaysWrites(group.log.getLastSeqNo(), context.scheduler.getNanos())
+            && guard.isFollowedBySwap());
   }
 
   private void awaitCapacity() {

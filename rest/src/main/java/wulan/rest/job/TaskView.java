@@ -117,6 +117,13 @@ sealed interface TaskView {
       if (progress.remainingMillis() >= 0) {
         json.put("remaining_millis", progress.remainingMillis());
       }
+      JobProgress.Lag lag = progress.lag();
+      if (lag != null) {
+        json.put("lag_operations", lag.operationCount()).put("lag_millis", lag.millis());
+        if (lag.writeLimit() > 0) {
+          json.put("shard_write_limit", lag.writeLimit());
+        }
+      }
       return progress.waitingFor() == null ? json : json.put("waiting_for", progress.waitingFor());
     }
   }

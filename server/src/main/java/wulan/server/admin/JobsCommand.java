@@ -54,6 +54,18 @@ final class JobsCommand implements Callable<Integer> {
                       ? Quantity.formatMillis(remainingMillis.asLong())
                       : "an unknown time"));
     }
+    if (progress.has("lag_millis")) {
+      line.append(
+          "; %d writes and %s behind"
+              .formatted(
+                  progress.path("lag_operations").asLong(),
+                  Quantity.formatMillis(progress.path("lag_millis").asLong())));
+    }
+    if (progress.has("shard_write_limit")) {
+      line.append(
+          "; each shard is slowed to %d writes a second"
+              .formatted(progress.path("shard_write_limit").asLong()));
+    }
     if (progress.has("waiting_for")) {
       line.append("; waiting: ").append(progress.path("waiting_for").asText());
     }
