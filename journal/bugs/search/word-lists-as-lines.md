@@ -12,4 +12,4 @@ Stripping every element alike was wrong in three places:
 - A `mapping` rule can map a literal byte order mark or no-break space, so rules keep both before `=>`.
 - Spaces are significant in a regular expression, so `patterns` lose only a byte order mark and a line end.
 
-`#& => dan` is a comment, because that is how a rule is disabled, and `# => no` is a rule. Word lists have no comments, because `#tag` can be a word.
+`#& => dan` is a comment, because that is how a rule is disabled, and `# => no` is a rule. In a word list, a comment needs a space after the `#`, because `#tag` can be a word.

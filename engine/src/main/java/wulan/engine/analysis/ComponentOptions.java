@@ -134,7 +134,13 @@ final class ComponentOptions {
   }
 
   List<String> getWords(String key) {
-    return readsListsAsLines() ? ListLines.readWords(getList(key)) : getList(key);
+    if (!readsListsAsLines()) {
+      return getList(key);
+    }
+    List<String> lines = ListLines.readWords(getElements(key));
+    return definition.path(key).isTextual()
+        ? ListLines.readWords(Settings.splitList(String.join(",", lines)))
+        : lines;
   }
 
   /** As {@link #getWords}; before analysis version 3, a single value is one element. */

@@ -17,11 +17,14 @@ public final class ListLines {
 
   private ListLines() {}
 
-  /** Returns the words of {@code elements}, without blank lines. */
+  /**
+   * Returns the words of {@code elements}, without blank lines and comments; {@code #tag} is a
+   * word.
+   */
   public static List<String> readWords(List<String> elements) {
     return readLines(elements).stream()
         .map(ListLines::stripSpaces)
-        .filter(word -> !word.isEmpty())
+        .filter(word -> !word.isEmpty() && !word.startsWith("# "))
         .toList();
   }
 

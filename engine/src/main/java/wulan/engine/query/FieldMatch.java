@@ -246,6 +246,11 @@ class FieldMatch {
         || (clauses.size() == 1 && graph.getTermsByPosition().firstEntry().getValue().size() > 1)) {
       clauses.forEach(compilation.minimumShouldMatch::addSynonymClause);
     }
+    if (clauses.size() == 1
+        && graph.hasUnequalAlternatives()
+        && graph.listSections().getFirst().stream().anyMatch(TokenGraph.Path::isGap)) {
+      compilation.minimumShouldMatch.addStopWordClause(clauses.getFirst());
+    }
     return clauses;
   }
 

@@ -1,14 +1,15 @@
 package wulan.engine.query;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.WulanException;
@@ -40,34 +41,56 @@ final class MinimumShouldMatch {
     stopWordClauses.add(clause);
   }
 
+  /** Returns whether {@code query} consists only of the synonyms of stop words. */
+  private boolean hasOnlyStopWords(Query query) {
+    return stopWordClauses.contains(query)
+        || switch (query) {
+          case BoostQuery boosted -> hasOnlyStopWords(boosted.getQuery());
+          case DisjunctionMaxQuery fields ->
+              fields.getDisjuncts().stream().allMatch(this::hasOnlyStopWords);
+          case BooleanQuery bool ->
+              !bool.clauses().isEmpty()
+                  && bool.clauses().stream()
+                      .allMatch(clause -> clause.isScoring() && hasOnlyStopWords(clause.query()));
+          default -> false;
+        };
+  }
+
   /**
    * As {@link #applyMinimum} for the query of an analyzed text. If the text has synonyms, the
    * requirement is at most what a document with exactly that text matches.
    */
   Query applyToText(Query query, @Nullable String specification) {
-    if (specification == null
-        || !(query instanceof BooleanQuery bool)
-        || !dependsOnSynonyms(bool.clauses())) {
+    if ((synonymClauses.isEmpty() && stopWordClauses.isEmpty())
+        || !(query instanceof BooleanQuery bool)) {
       return applyMinimum(query, specification);
     }
-    Map<Boolean, List<BooleanClause>> clausesByIsCounted =
-        bool.clauses().stream()
-            .collect(
-                Collectors.partitioningBy(
-                    clause ->
-                        clause.occur() != Occur.SHOULD
-                            || !stopWordClauses.contains(clause.query())));
-    List<BooleanClause> counted = clausesByIsCounted.getOrDefault(true, List.of());
-    List<BooleanClause> uncounted = clausesByIsCounted.getOrDefault(false, List.of());
-    int optionalCount = countOptional(counted);
-    int requiredCount = Math.min(optionalCount, parseRequiredCount(specification, optionalCount));
-    if (requiredCount <= 0) {
-      return query;
+    List<BooleanClause> counted = new ArrayList<>();
+    List<BooleanClause> uncounted = new ArrayList<>();
+    for (BooleanClause clause : bool) {
+      if (clause.isScoring() && hasOnlyStopWords(clause.query())) {
+        uncounted.add(new BooleanClause(clause.query(), Occur.SHOULD));
+      } else {
+        counted.add(clause);
+      }
     }
-    Query required = requireClauses(counted, requiredCount);
-    return uncounted.isEmpty()
-        ? required
-        : new BooleanQuery.Builder().add(required, Occur.MUST).add(uncounted).build();
+    if (uncounted.isEmpty() && !dependsOnSynonyms(counted)) {
+      return applyMinimum(query, specification);
+    }
+    int optionalCount = countOptional(counted);
+    int requiredCount =
+        specification == null
+            ? 0
+            : Math.min(optionalCount, parseRequiredCount(specification, optionalCount));
+    if (uncounted.isEmpty()) {
+      return requireClauses(counted, requiredCount);
+    } else if (requiredCount <= 0) {
+      return new BooleanQuery.Builder().add(counted).add(uncounted).build();
+    }
+    return new BooleanQuery.Builder()
+        .add(requireClauses(counted, requiredCount), Occur.MUST)
+        .add(uncounted)
+        .build();
   }
 
   /** A single required clause can be one word, to which no minimum applies without its synonyms. */

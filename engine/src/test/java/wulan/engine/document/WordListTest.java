@@ -19,6 +19,7 @@ class WordListTest {
           """
           filter | 'type':'stop','stopwords':['\\ufeffyang','dan\\r',' untuk\\u00a0',''] | yang dan untuk meja | meja | yang dan untuk meja
           filter | 'type':'stop','stopwords':'\\ufeffyang\\r\\ndan\\r\\n' | yang dan meja | meja | yang dan meja
+          filter | 'type':'stop','stopwords':'# words, meja\\nyang, dan' | yang dan meja | meja | yang meja
           filter | 'type':'stop','stopwords':['_english_\\r'] | the meja | meja | the meja
           filter | 'type':'keep','keep_words':['\\ufeffmeja','kursi\\n'] | meja dan kursi | meja kursi | ``
           filter | 'type':'keep_types','types':['word\\r'] | meja | meja | ``
