@@ -39,7 +39,8 @@ the same seeds failed, because the simulator's WAL of 64 KB had really released 
 The tighter bound stays, because the first checkpoint of a young WAL can be recent.
 
 A request with more operations than the table holds can never be verified, in 0.3.0 either. A hand-over now waits for such a request, and meanwhile runs one request at a time,
-because interleaved imports would postpone it for ever (`RetryScenarioTest.handOverDuringLargeImportsLeavesNoUnknownOutcome`).
+because interleaved imports would postpone it for ever (`RetryScenarioTest.handOverDuringLargeImportsLeavesNoUnknownOutcome`). The first version tried the hand-over only at each tick of 100 ms. Its pause then
+often began inside a request, and cost 3 s until the next try; the test passed by luck until another change moved its timing. The hand-over is now also tried after each batch.
 
 ## Gain
 

@@ -131,8 +131,10 @@ class RetryScenarioTest {
   }
 
   /** Eight imports run at all times, each with 5 to 15 times as many items as the request table. */
-  @Test
-  void handOverDuringLargeImportsLeavesNoUnknownOutcome() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 13, 57, 101})
+  void handOverDuringLargeImportsLeavesNoUnknownOutcome(int startDelayMillis) {
+    simulation.runFor(Nanos.ofMillis(startDelayMillis));
     List<DocumentWrite> writes =
         IntStream.range(0, 15 * REQUEST_TABLE_SIZE)
             .mapToObj(i -> createIndexWrite("item-" + i, 0, 500))

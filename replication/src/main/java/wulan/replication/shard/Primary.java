@@ -63,7 +63,7 @@ public final class Primary {
     this.context = context;
     this.group = group;
     this.store = store;
-    this.writes = new WritePipeline(context, group, store);
+    this.writes = new WritePipeline(context, group, store, () -> handOverTo(successorAllocationId));
     this.recoveries = new RecoverySource(context, group, store);
     this.scanner = new ShardScanner(context, group, store);
   }
@@ -220,7 +220,8 @@ public final class Primary {
    * #HAND_OVER_TIMEOUT_NANOS}.
    *
    * <p>The successor cannot verify the retry of a request whose operations have left its request
-   * table. So such a request is answered first.
+   * table. So such a request is answered first. Meanwhile requests run one at a time, and the
+   * hand-over is tried again after each batch, so it starts between two requests.
    */
   void handOverTo(long allocationId) {
     long nowNanos = context.scheduler.getNanos();
@@ -256,6 +257,7 @@ public final class Primary {
                 promote.onSuccess(Unit.INSTANCE);
               } else if (writes.hasUnverifiableWrite(
                   matchedSeqNo, PendingWrite::isPartlyExecuted)) {
+                nextHandOverNanos = nowNanos;
                 writes.setPaused(false);
               } else {
                 answerExecutedWrites(matchedSeqNo, deadlineNanos, promote);

@@ -51,10 +51,17 @@ public final class WritePipeline {
   private final WriteAcknowledger acknowledger;
   private final UnappliedOperations unapplied = new UnappliedOperations();
   private final WriteGuard guard;
+  private final Runnable onBatchAppended;
   private final WriteScheduler scheduler;
   private final Set<PendingWrite> unansweredWrites = new LinkedHashSet<>();
 
-  public WritePipeline(ReplicationContext context, ReplicationGroup group, StoreDriver store) {
+  /** {@code onBatchAppended} runs after each batch, and can pause the pipeline before the next. */
+  public WritePipeline(
+      ReplicationContext context,
+      ReplicationGroup group,
+      StoreDriver store,
+      Runnable onBatchAppended) {
+    this.onBatchAppended = onBatchAppended;
     this.context = context;
     this.group = group;
     this.log = group.log;
@@ -213,6 +220,7 @@ public final class WritePipeline {
               }
               group.addIndexingCost(result.indexingBytes());
               holdUntilApplied(rewrittenBytes);
+              onBatchAppended.run();
               scheduler.completeBatch();
             },
             failure -> {
