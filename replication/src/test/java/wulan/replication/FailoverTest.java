@@ -278,7 +278,10 @@ final class FailoverTest {
                     builder.getState().getNode(first.getId()).withShuttingDown())));
     fixture.waitUntil(() -> fixture.findPrimary() == second);
 
-    assertThat(fixture.putDocument("a", "2").successfulCopyCount()).isEqualTo(2);
+    // The next write removes the former primary, before or after that has stored it.
+    assertThat(fixture.getCopy(first).isInSync()).isTrue();
+    fixture.putDocument("a", "2");
+    assertThat(fixture.getDocument("a")).isEqualTo("2");
   }
 
   /** Scenario 23. */

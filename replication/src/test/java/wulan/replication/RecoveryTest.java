@@ -110,6 +110,7 @@ final class RecoveryTest {
   /** Scenario 31. */
   @Test
   void failedFsyncStopsTheNodeWithoutAcknowledging() {
+    fixture.runForMillis(1000); // The allocation of a spare segment would take the failure.
     second.machine.getDisk().failNextSync();
     first.link.setConnected(false);
 

@@ -67,7 +67,8 @@ class SnapshotScenarioTest {
       checked.simulation.runFor(MINUTE_NANOS);
       checked.cluster.findLeader().node().getMachine().killProcess();
     }
-    checked.simulation.runFor(MINUTE_NANOS / 3);
+    // A snapshot starts 20 s after each election, and its retention follows.
+    checked.simulation.runFor(MINUTE_NANOS / 2);
 
     assertThat(listSnapshots()).hasSize(3 + GRACE_COUNT);
     assertThat(isContested()).isFalse();
@@ -182,7 +183,8 @@ class SnapshotScenarioTest {
       }
     }
     checked.cluster.getRepository().setFailureProbability(0);
-    checked.simulation.runFor(5 * MINUTE_NANOS);
+    // After five minutes, a snapshot would just have started, and its retention would be pending.
+    checked.simulation.runFor(5 * MINUTE_NANOS + Nanos.ofSeconds(10));
 
     assertThat(isContested()).isFalse();
     assertThat(listRetained()).hasSize(1);
