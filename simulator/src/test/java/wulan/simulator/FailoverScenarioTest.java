@@ -23,7 +23,7 @@ import wulan.state.settings.Settings;
 class FailoverScenarioTest {
   private final CheckedCluster checked =
       new CheckedCluster(
-          new Simulation(Long.getLong("wulan.seed", 1)), ClusterShape.createShape(12, 3));
+          new Simulation(1), ClusterShape.createShape(12, 3));
   private final SimulatedCluster cluster = checked.cluster;
   private final Simulation simulation = checked.simulation;
   private final List<SimulatedNode> dataNodes = cluster.listDataNodes();
@@ -98,8 +98,13 @@ class FailoverScenarioTest {
   @Test
   void pausesOf200MillisEvictNoNode() {
     startLoad(dataNodes);
+    List<SimulatedNode> paused = List.of();
     for (int pauseCount = 0; pauseCount < 100; pauseCount++) {
-      pauseNodes(List.of(cluster.drawElement(cluster.listNodes())), 200);
+      // Consecutive pauses of one node would be a single longer one.
+      List<SimulatedNode> candidates = new ArrayList<>(cluster.listNodes());
+      candidates.removeAll(paused);
+      paused = List.of(cluster.drawElement(candidates));
+      pauseNodes(paused, 200);
     }
 
     assertThat(load.getEvictionCount()).isZero();

@@ -104,7 +104,7 @@ class SlowNodeScenarioTest {
     SimulatedNode slowNode = dataNodes.getLast();
     startLoad(dataNodes, 50);
     slowNode.getMachine().setSyncNanos(Nanos.ofSeconds(1));
-    assertThatWritesRecoverWithout(slowNode, NO_DAMAGE);
+    assertThatWritesRecoverWithout(slowNode, 400, NO_DAMAGE);
 
     load.stopLoad();
     runSeconds(90);
@@ -122,7 +122,7 @@ class SlowNodeScenarioTest {
     startLoad(dataNodes.subList(0, 11), 50);
     stopPeriodically(slowNode.getMachine());
     // The first stop equals a freeze. Its lateness then keeps the node from a further early mark.
-    assertThatWritesRecoverWithout(slowNode, "1 evictions, 0 red shards");
+    assertThatWritesRecoverWithout(slowNode, 400, "1 evictions, 0 red shards");
   }
 
   @Test
@@ -157,7 +157,8 @@ class SlowNodeScenarioTest {
     startLoad(dataNodes.subList(0, 11), 50);
     Cancellable delays = addRetransmissions(slowNode, cluster.listNodes());
 
-    assertThatWritesRecoverWithout(slowNode, NO_DAMAGE);
+    // A write need not meet more than one retransmission.
+    assertThatWritesRecoverWithout(slowNode, 200, NO_DAMAGE);
 
     delays.cancelTask();
     runSeconds(45);
@@ -318,9 +319,9 @@ class SlowNodeScenarioTest {
     assertThat(getState().term()).isEqualTo(term);
   }
 
-  private void assertThatWritesRecoverWithout(SimulatedNode slowNode, String expectedDamage) {
+  private void assertThatWritesRecoverWithout(SimulatedNode slowNode, long faultMillis, String expectedDamage) {
     runSeconds(25);
-    assertThat(load.takeMaxWriteMillis()).isGreaterThan(400);
+    assertThat(load.takeMaxWriteMillis()).isGreaterThan(faultMillis);
     runSeconds(5);
     load.takeMaxWriteMillis();
     runSeconds(10);

@@ -1,5 +1,6 @@
 package wulan.coordinator.cluster;
 
+import java.util.stream.Stream;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -48,6 +49,12 @@ final class LinkProbe {
   private final Window heartbeatWindow = new Window();
   private final Map<NodeIdentity, Window> peerWindows = new LinkedHashMap<>();
 
+  /**
+   * Whether the delay has reached the threshold. Losses are random, so one path can then be on time
+   * for a whole window, and the second best counts.
+   */
+  private boolean late;
+
   LinkProbe(NodeRuntime runtime) {
     lane = runtime.getLane(Lane.Kind.CONTROL);
     identity = runtime.getIdentity();
@@ -55,16 +62,23 @@ final class LinkProbe {
 
   /** Returns 0 if no peer is being pinged. */
   long getDelayNanos() {
-    return Math.min(
-        heartbeatWindow.getMaxNanos(),
-        peerWindows.values().stream().mapToLong(Window::getMaxNanos).min().orElse(0));
+    if (peerWindows.isEmpty()) {
+      return 0;
+    }
+    long[] delays =
+        Stream.concat(Stream.of(heartbeatWindow), peerWindows.values().stream())
+            .mapToLong(Window::getMaxNanos)
+            .sorted()
+            .toArray();
+    return delays[late && peerWindows.size() == PEER_COUNT ? 1 : 0];
   }
 
   void recordHeartbeat(long roundTripNanos, ClusterState state) {
     heartbeatWindow.addSample(roundTripNanos);
     long thresholdNanos = ClusterSettings.SLOW_NODE_THRESHOLD.getValue(state);
+    late = thresholdNanos >= 0 && getDelayNanos() >= thresholdNanos;
     List<NodeIdentity> peers =
-        thresholdNanos >= 0 && heartbeatWindow.getMaxNanos() >= thresholdNanos
+        late || (thresholdNanos >= 0 && heartbeatWindow.getMaxNanos() >= thresholdNanos)
             ? selectPeers(state)
             : List.of();
     peerWindows.keySet().retainAll(peers);

@@ -2,6 +2,7 @@ package wulan.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import wulan.runtime.network.NodeAddress;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;
 import wulan.state.node.NodeInfo;
@@ -22,5 +23,27 @@ class LinkProbeTest {
     cluster.runSeconds(30);
 
     assertThat(master.getState().nodes().values()).noneMatch(NodeInfo::slow);
+  }
+
+  @Test
+  void lateLinkStaysLateWhileOneOfItsThreePathsIsOnTime() {
+    ControlPlaneCluster cluster = ControlPlaneCluster.startCluster(1, 1, 4);
+    NodeAddress masterAddress = cluster.masters.getFirst().getAddress();
+    ControlPlaneCluster.Node lossy = cluster.dataNodes.getLast();
+    long masterPathEndNanos = cluster.simulation.getNanos() + Nanos.ofSeconds(2);
+
+    cluster.network.addDelayRule(
+        (source, destination, _) ->
+            source.equals(lossy.getAddress())
+                    && (!destination.equals(masterAddress)
+                        || cluster.simulation.getNanos() < masterPathEndNanos)
+                ? Nanos.ofMillis(210)
+                : 0);
+    cluster.runSeconds(20);
+
+    assertThat(lossy.getState().nodes().values())
+        .filteredOn(NodeInfo::slow)
+        .extracting(NodeInfo::name)
+        .containsExactly(lossy.name);
   }
 }
