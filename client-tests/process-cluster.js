@@ -1,12 +1,14 @@
-// A cluster of real processes that a test may damage. Its ports follow those of bin/with-cluster.
+// A cluster of real processes that a test may damage. Its ports are among the 20 that
+// bin/with-cluster has reserved.
 
 import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { Client } from "@opensearch-project/opensearch";
+import { CLUSTER_URL } from "./cluster.js";
 
-const FIRST_HTTP_PORT = Number(process.env.WULAN_TEST_PORT ?? 19_200) + 20;
+const FIRST_HTTP_PORT = Number(new URL(CLUSTER_URL).port) + 10;
 
 /** Three masters and three data nodes, named master-0 to master-2 and data-0 to data-2. */
 export class ProcessCluster {

@@ -22,8 +22,7 @@ import wulan.state.settings.Settings;
  */
 class FailoverScenarioTest {
   private final CheckedCluster checked =
-      new CheckedCluster(
-          new Simulation(1), ClusterShape.createShape(12, 3));
+      new CheckedCluster(new Simulation(1), ClusterShape.createShape(12, 3));
   private final SimulatedCluster cluster = checked.cluster;
   private final Simulation simulation = checked.simulation;
   private final List<SimulatedNode> dataNodes = cluster.listDataNodes();

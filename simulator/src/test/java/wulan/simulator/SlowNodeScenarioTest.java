@@ -319,7 +319,8 @@ class SlowNodeScenarioTest {
     assertThat(getState().term()).isEqualTo(term);
   }
 
-  private void assertThatWritesRecoverWithout(SimulatedNode slowNode, long faultMillis, String expectedDamage) {
+  private void assertThatWritesRecoverWithout(
+      SimulatedNode slowNode, long faultMillis, String expectedDamage) {
     runSeconds(25);
     assertThat(load.takeMaxWriteMillis()).isGreaterThan(faultMillis);
     runSeconds(5);

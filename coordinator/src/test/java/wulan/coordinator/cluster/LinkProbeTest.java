@@ -2,9 +2,9 @@ package wulan.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import wulan.runtime.network.NodeAddress;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Nanos;
+import wulan.runtime.network.NodeAddress;
 import wulan.state.node.NodeInfo;
 
 class LinkProbeTest {
