@@ -5,7 +5,8 @@ import ch.qos.logback.classic.Logger;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -145,7 +146,7 @@ final class WarmUp {
       security = authority.getNodeDirectory();
     }
     List<URI> urls = new ArrayList<>();
-    List<NodeAddress> addresses = findFreeAddresses(2 * NODE_COUNT);
+    List<NodeAddress> addresses = reserveAddresses(2 * NODE_COUNT, resources);
     for (int i = 0; i < NODE_COUNT; i++) {
       NodeOptions temporary = new NodeOptions();
       temporary.name = DIRECTORY_NAME + "-" + i;
@@ -165,15 +166,21 @@ final class WarmUp {
     return new WarmUpLoad(urls, security == null ? null : security.getCaCertificate(), credential);
   }
 
-  private static List<NodeAddress> findFreeAddresses(int count) throws IOException {
-    List<ServerSocket> sockets = new ArrayList<>();
-    try (Closeable _ = () -> IOUtils.close(sockets)) {
-      while (sockets.size() < count) {
-        sockets.add(new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1")));
-      }
-      return sockets.stream()
-          .map(socket -> new NodeAddress("127.0.0.1", socket.getLocalPort()))
-          .toList();
+  /**
+   * Returns loopback addresses that stay bound until {@code resources} are closed, so that Linux
+   * gives their ports to no other socket. A server with {@code SO_REUSEADDR} can still listen on
+   * them, because these sockets do not.
+   */
+  static List<NodeAddress> reserveAddresses(int count, Deque<Closeable> resources)
+      throws IOException {
+    List<NodeAddress> addresses = new ArrayList<>();
+    while (addresses.size() < count) {
+      Socket socket = new Socket();
+      resources.push(socket);
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+      addresses.add(new NodeAddress("127.0.0.1", socket.getLocalPort()));
     }
+    return addresses;
   }
 }
