@@ -48,6 +48,9 @@ The figures leave out the first 2 or 3 s of the overload, and 10 s on 400 nodes;
 The onset is the weak point: no limit applies before the first delayed responses, and every coordinator has to see some. On 400 nodes at 10x, 2 searches
 were still refused more than 1 s after the overload had ended. `docs/overload.md` has the figures of real nodes.
 
+A coordinator limits no flow with up to two running requests, and with hundreds of nodes and indices most flows are that small. Only the data nodes see such an overload. Their search
+queue took 40 searches of each index however long those waited; it now takes 4 once the oldest has waited 1 s. This was not measured on a large cluster.
+
 ## Memory
 
 `FairShares` gives a holder a multiple of what is free, as the buffers of a network switch do. A fixed half would have halved the budget of a cluster with one index,

@@ -25,4 +25,13 @@ used memory of an earlier one. That run has no cached frames, and reading the co
 
 ## Measured
 
-One node, 200 MB of segments, 8 clients with keyword searches, on a machine with a load of 250 to 320; see `docs/storage.md` for the figures.
+One node, 200 MB of segments, 8 clients with keyword searches, 6 s each, on a machine with a load of 260 to 330. The JIT compiler was still a third of the CPU time.
+
+| cache | searches/s | CPU time for each, ms |
+|---|---|---|
+| 512 MB | 310, 834, 602 | 6.1, 2.4, 3.3 |
+| 32 MB | 219, 232, 294, 224 | 9.4, 9.3, 9.0, 9.9 |
+| 32 MB, with `MADV_POPULATE_WRITE` before each read | 300, 236 | 7.5, 10.0 |
+
+Page faults are an eighth of the profile, but allocating a block's pages in one call gave no gain that these runs resolve, so it was not kept. A search loads 2.1 MB, because an
+eviction still drops the hot blocks of a section with the others. Moving those to the next image is the next thing to try.

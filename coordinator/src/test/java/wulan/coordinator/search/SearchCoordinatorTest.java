@@ -303,6 +303,26 @@ class SearchCoordinatorTest {
   }
 
   @Test
+  void opensAScrollWithinTheTimeoutOfItsSearch() {
+    SearchRequest base = createRequest(0, 25, null);
+    SearchRequest request =
+        new SearchRequest(base.scope(), base.body(), Nanos.ofSeconds(60), true, false);
+    cluster.listHolders(0).forEach(node -> node.machine.setPaused(true));
+    cluster.simulation.scheduleEvent(
+        Nanos.ofSeconds(40),
+        () -> cluster.listHolders(0).forEach(node -> node.machine.setPaused(false)));
+
+    SearchResponse page =
+        cluster
+            .getClientNode()
+            .callCoordinator(
+                (coordinator, callback) ->
+                    coordinator.openScroll(request, KEEP_ALIVE_NANOS, callback));
+
+    assertThat(page.hits().totalCount()).isEqualTo(SHARD_COUNT * DOCUMENTS_PER_SHARD);
+  }
+
+  @Test
   void reportsATimeoutWhenBothCopiesAreFrozen() {
     cluster.listHolders(0).forEach(node -> node.machine.setPaused(true));
     SearchResponse response = searchAndCheck();

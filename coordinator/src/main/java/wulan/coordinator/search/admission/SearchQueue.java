@@ -20,10 +20,16 @@ public final class SearchQueue {
   /** The most queued and running tasks of all indices; a further search is rejected. */
   static final int CAPACITY = 2_000;
 
-  /** Up to this many tasks of an index are accepted however slow they are. */
-  private static final int GUARANTEED_CAPACITY = 40;
+  /** Up to this many tasks of an index are accepted however long they wait. */
+  private static final int GUARANTEED_CAPACITY = 4;
 
-  /** Beyond {@link #GUARANTEED_CAPACITY}, the wait that a burst or a pause may cause. */
+  /** Up to this many are accepted unless the oldest has waited {@link #MAX_WAIT_NANOS}. */
+  private static final int BURST_CAPACITY = 40;
+
+  /** Bounds the wait on a slow node even if many indices each have only a short queue. */
+  private static final long MAX_WAIT_NANOS = Nanos.ofSeconds(1);
+
+  /** Beyond {@link #BURST_CAPACITY}, the wait that a burst or a pause may cause. */
   private static final long MAX_BURST_WAIT_NANOS = Nanos.ofMillis(500);
 
   /** The wait that is accepted once it has been exceeded for longer than a burst. */
@@ -97,7 +103,8 @@ public final class SearchQueue {
     int waitingCount = queue.waitingEntries.size();
     if (length >= CAPACITY
         || waitingCount >= CAPACITY / 2
-        || (waitingCount >= GUARANTEED_CAPACITY && waitNanos > maxWaitNanos)) {
+        || (waitingCount >= BURST_CAPACITY && waitNanos > maxWaitNanos)
+        || (waitingCount >= GUARANTEED_CAPACITY && waitNanos > MAX_WAIT_NANOS)) {
       throw WulanException.createRejection(
           "the search queue is full: it holds "
               + length

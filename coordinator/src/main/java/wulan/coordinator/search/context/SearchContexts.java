@@ -62,6 +62,12 @@ import wulan.state.settings.ClusterSettings;
 public final class SearchContexts {
 
   private static final long OPEN_TIMEOUT_NANOS = Nanos.ofSeconds(30);
+
+  /**
+   * A scroll opens within its search's timeout up to this, which bounds the life of unused readers.
+   */
+  private static final long MAX_OPEN_TIMEOUT_NANOS = Nanos.ofSeconds(120);
+
   private static final long PIN_RENEWAL_INTERVAL_NANOS = Nanos.ofSeconds(10);
   private static final long DELIVERY_CHECK_TIMEOUT_NANOS = Nanos.ofSeconds(5);
 
@@ -150,6 +156,7 @@ public final class SearchContexts {
         scope,
         targets,
         keepAliveNanos,
+        OPEN_TIMEOUT_NANOS,
         callback.onResult(context -> callback.onSuccess(context.toInfo())));
   }
 
@@ -160,6 +167,7 @@ public final class SearchContexts {
         scope,
         targets,
         0,
+        OPEN_TIMEOUT_NANOS,
         callback.onResult(
             context -> {
               contexts.remove(context.id); // No client can list or close it.
@@ -207,14 +215,20 @@ public final class SearchContexts {
     try {
       // The parsed search, which the scroll keeps, is no larger than its JSON tree.
       memory.reserveBytes(request.source() == null ? 0 : Json.estimateBytes(request.source()));
-      openContext(request.scope(), targets, keepAliveNanos, opened);
+      long timeoutNanos =
+          Math.clamp(request.timeoutNanos(), OPEN_TIMEOUT_NANOS, MAX_OPEN_TIMEOUT_NANOS);
+      openContext(request.scope(), targets, keepAliveNanos, timeoutNanos, opened);
     } catch (WulanException failure) {
       opened.onFailure(failure);
     }
   }
 
   private void openContext(
-      SearchScope scope, SearchTargets targets, long keepAliveNanos, Callback<Context> callback) {
+      SearchScope scope,
+      SearchTargets targets,
+      long keepAliveNanos,
+      long timeoutNanos,
+      Callback<Context> callback) {
     checkKeepAlive(keepAliveNanos);
     if (contexts.size() + openingCount >= Limit.CONTEXT_COUNT.getCount()) {
       throw ReaderContexts.createLimitFailure();
@@ -227,17 +241,13 @@ public final class SearchContexts {
             Ids.generateId(scheduler.getRandom()),
             ContextId.describeScope(scope, targets));
     // A hedged request can leave readers on a node that is not used; they expire unless renewed.
-    OpenContext operation = new OpenContext(id.number(), OPEN_TIMEOUT_NANOS * 2);
+    OpenContext operation = new OpenContext(id.number(), timeoutNanos * 2);
     openingCount++;
     ScatterRound.startRound(
         services,
         new SearchTask(),
         new ScatterRound.Plan(
-            targets,
-            targets.shards(),
-            null,
-            _ -> operation,
-            scheduler.getNanos() + OPEN_TIMEOUT_NANOS),
+            targets, targets.shards(), null, _ -> operation, scheduler.getNanos() + timeoutNanos),
         new ResponseBudget(),
         outcome -> {
           openingCount--;

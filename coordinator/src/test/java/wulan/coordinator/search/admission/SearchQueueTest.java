@@ -65,6 +65,20 @@ class SearchQueueTest {
   }
 
   @Test
+  void refusesAShortQueueWhoseOldestSearchHasWaitedForASecond() {
+    for (int i = 0; i < 4; i++) {
+      submitSearch(BUSY_INDEX);
+    }
+    simulation.runFor(Nanos.ofMillis(900));
+    submitSearch(BUSY_INDEX);
+    simulation.runFor(Nanos.ofMillis(200));
+
+    assertThatThrownBy(() -> submitSearch(BUSY_INDEX))
+        .hasMessageContaining("5 wait for this index");
+    submitSearch(OTHER_INDEX);
+  }
+
+  @Test
   void splitsOnlySearchesOfAnExpensiveShape() {
     for (int i = 0; i < 20; i++) {
       queue.recordRunTime(BUSY_INDEX, 1, Nanos.ofMillis(5));
