@@ -57,3 +57,11 @@ classification itself, and the log is kept until the primary's history permits i
 `NewShardScenarioTest`, `RestoreResultTest.aRestoredShardWithoutItsStoreIsNotServedAsEmpty`, `FileRetentionTest.retainedLogSurvivesAFailedInspectionOfItsMissingStore`,
 `RepositoryFaultScenarioTest.reportsNoRestoredShardBeforeItsWalRecordIsDurable`, `LuceneStoreProviderTest.describesNoUnreadableStoreAsMissing` and
 `DataDirectoryTest.takesNoNewIdentityIfTheNodeFileIsUnreadable`.
+
+## A checkpoint counted as a write
+
+Seed 4010 left a new shard red. Its store could not be created on a full disk, and the release of a WAL segment then summarized every
+log, also this empty one. The next process took the summary for a record, and refused the missing store. The first guess, that
+`wal/boots` had not been written, was wrong: it listed the process. A checkpoint now omits a log that never had a store
+(`LostWalRecordsTest.releaseKeepsAShardWithoutAStoreUnwritten`). Ignoring empty summaries in the replay would not do, because the
+summary of a restored store that was never opened is empty too.

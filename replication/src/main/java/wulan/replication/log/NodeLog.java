@@ -117,7 +117,11 @@ public final class NodeLog {
     logs.values().forEach(log -> log.forgetBefore(position));
     appendRecord(
         new WalRecord.Checkpoint(
-            logs.values().stream().map(ShardLog::summarizeLog).toList(), position));
+            logs.values().stream()
+                .filter(ShardLog::needsSummary)
+                .map(ShardLog::summarizeLog)
+                .toList(),
+            position));
     wal.awaitDurable(
         () -> {
           releasing = false;

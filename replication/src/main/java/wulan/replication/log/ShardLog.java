@@ -27,6 +27,10 @@ public final class ShardLog {
   private final ShardId shardId;
   private final NodeLog nodeLog;
   private final LogIndex index;
+
+  /** Whether this process has opened, replaced or deleted a store of the shard. */
+  private boolean hasHadStore;
+
   private final List<LogEntry> cachedEntries = new ArrayList<>();
   private long cachedBytes;
   private long appendedBytes;
@@ -63,6 +67,7 @@ public final class ShardLog {
    * history discards the entries, and leaves the log damaged.
    */
   public void attachCommit(long commitSeqNo, TermHistory commitTerms) {
+    hasHadStore = true;
     boolean diverged = index.divergesFrom(commitSeqNo, commitTerms);
     if (diverged) {
       nodeLog.appendRecord(new WalRecord.Reset(shardId));
@@ -240,6 +245,7 @@ public final class ShardLog {
 
   /** Discards the whole log. The store can be deleted or replaced once {@code onDurable} runs. */
   public void resetLog(Runnable onDurable) {
+    hasHadStore = true;
     nodeLog.appendRecord(new WalRecord.Reset(shardId));
     index.restartAt(0);
     index.flushedSeqNo = -1;
@@ -400,6 +406,14 @@ public final class ShardLog {
     evictThrough(seqNo - 1);
     // The entries before seqNo survive only if the store has them.
     index.flushedSeqNo = Math.max(index.flushedSeqNo, seqNo - 1);
+  }
+
+  /**
+   * Returns false for a shard of which no process has stored anything. A summary would count as a
+   * record, and the next process would then refuse to create the store.
+   */
+  boolean needsSummary() {
+    return hasHadStore || index.damaged || nodeLog.hasReplayedRecords(shardId);
   }
 
   WalRecord.Summary summarizeLog() {

@@ -112,6 +112,24 @@ final class LostWalRecordsTest {
   }
 
   @Test
+  void releaseKeepsAShardWithoutAStoreUnwritten() throws IOException {
+    openLog();
+    ShardId restoredShard = new ShardId(new IndexUuid(4), 0);
+    appendUnrelatedRecord();
+    syncGroup();
+    machine.killProcess();
+    openLog();
+    nodeLog.getLog(restoredShard).resetLog(() -> {});
+    releaseSegment();
+    machine.killProcess();
+
+    openLog();
+
+    assertThat(nodeLog.hasReplayedRecords(SHARD_ID)).isFalse();
+    assertThat(nodeLog.hasReplayedRecords(restoredShard)).isTrue();
+  }
+
+  @Test
   void segmentThatWasReleasedBeforeTheUpgradeIsNotMissing() throws IOException {
     openLog();
     appendUnrelatedRecord();
