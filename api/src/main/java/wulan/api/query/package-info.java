@@ -1,0 +1,2 @@
+/** Queries and score functions, as immutable values. */
+package wulan.api.query;

@@ -1,0 +1,2 @@
+/** The scenario of the demo. */
+package wulan.bench.demo;

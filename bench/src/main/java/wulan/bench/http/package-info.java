@@ -1,0 +1,2 @@
+/** The load generator's HTTP client. */
+package wulan.bench.http;

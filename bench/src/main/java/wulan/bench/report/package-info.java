@@ -1,0 +1,2 @@
+/** Records, merges and prints a benchmark's measurements. */
+package wulan.bench.report;

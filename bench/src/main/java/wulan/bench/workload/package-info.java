@@ -1,0 +1,2 @@
+/** Generates listings, edits and searches. */
+package wulan.bench.workload;

@@ -1,0 +1,2 @@
+/** A node's membership: it joins, applies the cluster state, and calls the master. */
+package wulan.coordinator.cluster;

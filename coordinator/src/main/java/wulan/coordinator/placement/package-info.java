@@ -1,0 +1,2 @@
+/** Reports each shard's search load to the master. */
+package wulan.coordinator.placement;

@@ -1,0 +1,2 @@
+/** The entry point and the lifetime of the searches that a node coordinates. */
+package wulan.coordinator.search;

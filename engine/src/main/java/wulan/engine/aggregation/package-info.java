@@ -1,0 +1,2 @@
+/** Runs the collectors of a search's aggregations over its matches. */
+package wulan.engine.aggregation;

@@ -1,0 +1,2 @@
+/** Builds analyzers from OpenSearch's definitions of their components. */
+package wulan.engine.analysis;

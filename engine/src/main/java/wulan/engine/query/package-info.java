@@ -1,0 +1,2 @@
+/** Compiles queries into Lucene's for one index. */
+package wulan.engine.query;

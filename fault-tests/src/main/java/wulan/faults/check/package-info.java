@@ -1,0 +1,2 @@
+/** Checks a recorded history against the guarantees. */
+package wulan.faults.check;

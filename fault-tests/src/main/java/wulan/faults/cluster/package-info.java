@@ -1,0 +1,2 @@
+/** Runs nodes as processes, and partitions them through proxies. */
+package wulan.faults.cluster;

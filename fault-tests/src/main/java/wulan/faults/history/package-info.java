@@ -1,0 +1,2 @@
+/** The record of what clients sent and received. */
+package wulan.faults.history;

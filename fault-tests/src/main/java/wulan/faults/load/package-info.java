@@ -1,0 +1,2 @@
+/** The clients that record a history. */
+package wulan.faults.load;

@@ -1,0 +1,2 @@
+/** The master's side of repositories, snapshots and restores. */
+package wulan.master.backup;

@@ -1,0 +1,2 @@
+/** The messages between nodes and the master. */
+package wulan.master.protocol;

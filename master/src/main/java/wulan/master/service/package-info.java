@@ -1,0 +1,2 @@
+/** The elected master's loop: batches requests, publishes versions and detects failures. */
+package wulan.master.service;

@@ -1,0 +1,2 @@
+/** The blob stores of snapshot repositories, on a file system and on S3. */
+package wulan.repository;

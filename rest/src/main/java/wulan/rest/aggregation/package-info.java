@@ -1,0 +1,2 @@
+/** Writes the results of aggregations in OpenSearch's format. */
+package wulan.rest.aggregation;

@@ -1,0 +1,2 @@
+/** The tables of {@code _cat}. */
+package wulan.rest.cat;

@@ -1,0 +1,2 @@
+/** The handlers of the cluster and node API. */
+package wulan.rest.cluster;

@@ -1,0 +1,2 @@
+/** The handlers of indices, aliases, mappings and templates. */
+package wulan.rest.indices;

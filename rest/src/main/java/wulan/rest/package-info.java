@@ -1,0 +1,2 @@
+/** The routes of the index and cluster API. */
+package wulan.rest;

@@ -1,0 +1,2 @@
+/** The handlers of searches, counts, scrolls and points in time. */
+package wulan.rest.search;

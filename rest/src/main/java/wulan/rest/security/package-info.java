@@ -1,0 +1,2 @@
+/** Authenticates credentials, and checks their grants. */
+package wulan.rest.security;

@@ -1,0 +1,2 @@
+/** The handlers of repositories, snapshots, restores and policies. */
+package wulan.rest.snapshot;

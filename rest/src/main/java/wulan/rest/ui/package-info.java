@@ -1,0 +1,2 @@
+/** Serves the status page and its data. */
+package wulan.rest.ui;

@@ -1,0 +1,2 @@
+/** Regular expressions with a bound on their steps. */
+package wulan.runtime.regex;

@@ -1,0 +1,2 @@
+/** The commands of {@code wulan admin}. */
+package wulan.server.admin;

@@ -1,0 +1,2 @@
+/** Exports a node's metrics to Prometheus. */
+package wulan.server.metrics;

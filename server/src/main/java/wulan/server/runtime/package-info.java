@@ -1,0 +1,2 @@
+/** The threads, the disks and the data directory of a real process. */
+package wulan.server.runtime;

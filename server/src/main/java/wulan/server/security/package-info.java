@@ -1,0 +1,2 @@
+/** Certificates and TLS handshakes. */
+package wulan.server.security;

@@ -1,0 +1,2 @@
+/** Time, machines, networks and disks that one seed determines. */
+package wulan.simulation;

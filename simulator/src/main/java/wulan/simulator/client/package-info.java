@@ -1,0 +1,2 @@
+/** The simulated clients and operators. */
+package wulan.simulator.client;

@@ -1,0 +1,2 @@
+/** Assembles simulated nodes from the production modules. */
+package wulan.simulator.cluster;

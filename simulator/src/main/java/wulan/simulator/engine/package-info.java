@@ -1,0 +1,2 @@
+/** The in-memory engine of simulated nodes. */
+package wulan.simulator.engine;

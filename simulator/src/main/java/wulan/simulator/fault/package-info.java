@@ -1,0 +1,2 @@
+/** Injects faults into a simulated cluster. */
+package wulan.simulator.fault;

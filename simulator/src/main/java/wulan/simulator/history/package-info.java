@@ -1,0 +1,2 @@
+/** The record of the simulated clients' calls. */
+package wulan.simulator.history;

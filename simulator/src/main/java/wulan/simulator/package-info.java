@@ -1,0 +1,2 @@
+/** The commands and the runs of the cluster simulator. */
+package wulan.simulator;

@@ -1,0 +1,2 @@
+/** Mappings, their field types and parameters, and the merging of their changes. */
+package wulan.state.mapping;

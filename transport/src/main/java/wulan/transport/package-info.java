@@ -1,0 +1,2 @@
+/** The network between nodes, on Netty. */
+package wulan.transport;
