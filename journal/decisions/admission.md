@@ -17,7 +17,7 @@ Writes that waited for one unavailable shard took the whole memory budget, and 7
 | A limit from the latency above its minimum | It takes a slow disk or `refresh=wait_for` for a queue, and the minimum rises under lasting overload. Not built. |
 | **A limit from the reported delay, only while requests are delayed; refusal only while the backlog grows** | Chosen. Below capacity it does nothing. |
 
-Primaries now report their service time, as searches already did, so the delay is the round trip minus that. The limit is Little's law
+Data nodes report the time that a request has waited in their queues. The limit is Little's law
 with the target delay, plus a headroom. I first thought of multiplicative decrease, but at the start of a tenfold overload the running requests
 are a second of work, and halving once a round trip takes seconds; the measured throughput gives the right value in one round. The headroom is what makes flows
 converge to equal throughput, and it is divided by the node count. A limit below 1 becomes a pause after each request.
@@ -26,6 +26,10 @@ Waiting and refusing are separate decisions. A backlog that shrinks (after a pau
 
 ## What failed
 
+- The delay was first the round trip minus the service time, as it had been for searches, and all of the round trip for a get. I took a network of under 40 ms as an assumption. An
+  independent test showed 404 of 1,200 gets refused on an idle cluster with round trips of 22 ms, and 314 of 800 bulks with one node 120 ms away. A delay that concurrency does not
+  cause drives the limit down to the headroom, and the backlog behind it then looks like overload. Subtracting the minimum delay fails when the latency rises while traffic runs. So only
+  measured queue time counts. That hides a saturated event loop, whose queue is the socket, so the coordinator adds the lateness of its own timers.
 - The backlog first counted only the requests that count toward the limit. After a pause of 3 s the old ones had stopped counting, so their
   draining was invisible, the backlog seemed to grow, and writes were refused at 80% of capacity. It now counts all.
 - A target of 100 ms for imports gave another index a p99 of 832 ms in the queue model; 40 ms gave 274 ms, with the same goodput.

@@ -46,11 +46,12 @@ public final class AdmissionController {
 
   private static final long TICK_NANOS = Nanos.ofMillis(20);
 
-  /** The time that the backlog of writes gets to stop growing after a failover. */
+  /** The time that a backlog gets to stop growing after a failover. */
   private static final long FAILOVER_GRACE_NANOS = Nanos.ofSeconds(5);
 
   private final Scheduler scheduler;
   private final Supplier<ClusterState> stateSupplier;
+  private final LoopLagMeter loopLag;
   private final long capacity;
   private final FairShares<RequestFlow> shares;
 
@@ -72,6 +73,7 @@ public final class AdmissionController {
       Scheduler scheduler, Supplier<ClusterState> stateSupplier, long capacity, int shareFactor) {
     this.scheduler = scheduler;
     this.stateSupplier = stateSupplier;
+    this.loopLag = new LoopLagMeter(scheduler);
     this.capacity = capacity;
     shares = new FairShares<>(() -> capacity, shareFactor);
   }
@@ -118,7 +120,7 @@ public final class AdmissionController {
     }
   }
 
-  /** Keeps the writes that a failover has delayed from counting as overload. */
+  /** Keeps the requests that a failover has delayed from counting as overload. */
   public void recordFailover() {
     graceEndNanos = scheduler.getNanos() + FAILOVER_GRACE_NANOS;
   }
@@ -147,12 +149,11 @@ public final class AdmissionController {
 
   private void finishRequest(RequestFlow flow, Permit permit, FairShares<RequestFlow>.Claim claim) {
     claim.close();
+    if (permit.delayNanos >= 0) {
+      permit.delayNanos += loopLag.sampleLagNanos();
+    }
     long nowNanos = scheduler.getNanos();
-    flow.releasePermit(
-        permit,
-        nowNanos,
-        stateSupplier.get(),
-        flow.key.kind().isWrite() && nowNanos < graceEndNanos);
+    flow.releasePermit(permit, nowNanos, stateSupplier.get(), nowNanos < graceEndNanos);
     registerFlow(flow);
     if (!serviceScheduled && !congestedFlows.isEmpty()) {
       serviceScheduled = true;

@@ -25,7 +25,10 @@ public final class Permit {
     return overloaded;
   }
 
-  /** Reports the time that one call to a data node has spent in queues and on the network. */
+  /**
+   * Reports the time that one call has waited in a queue of its data node. Time on the network is
+   * no delay, because fewer requests would not shorten it.
+   */
   public void recordDelay(long nanos) {
     delayNanos = Math.max(delayNanos, Math.max(0, nanos));
   }

@@ -33,7 +33,7 @@ public enum RequestKind {
     return pluralName;
   }
 
-  boolean isWrite() {
+  private boolean isWrite() {
     return this == WRITE || this == IMPORT;
   }
 

@@ -91,9 +91,6 @@ abstract class PrimaryDispatch<I, R extends Message> {
   /** Handles the outcome at {@code outcomeIndex}. A batch that it leaves unfinished is retried. */
   protected abstract void handleOutcome(ShardBatch<I> batch, R response, int outcomeIndex);
 
-  /** Observes the time from a call to its {@code response}, before that is handled. */
-  protected void recordRoundTrip(R response, long roundTripNanos) {}
-
   /** Gives every item of {@code batch} the outcome {@code failure}. */
   protected abstract void recordFailure(ShardBatch<I> batch, Failure failure);
 
@@ -345,7 +342,6 @@ abstract class PrimaryDispatch<I, R extends Message> {
   private void sendCall(
       ClusterState state, NodeId nodeId, List<ShardBatch<I>> nodeBatches, long timeoutNanos) {
     Call call = new Call(nodeId);
-    long sentNanos = context.scheduler().getNanos();
     call.batchCount = nodeBatches.size();
     nodeBatches.forEach(batch -> batch.call = call);
     call.handle =
@@ -356,10 +352,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
                 createRequest(state.version(), timeoutNanos, nodeBatches),
                 timeoutNanos + RESPONSE_MARGIN_NANOS + getExtraWaitNanos(),
                 Callback.createCallback(
-                    response -> {
-                      recordRoundTrip(response, context.scheduler().getNanos() - sentNanos);
-                      handleResponse(call, nodeBatches, response);
-                    },
+                    response -> handleResponse(call, nodeBatches, response),
                     failure -> handleCallFailure(call, nodeBatches, failure)));
   }
 

@@ -71,12 +71,6 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
     startDelivery();
   }
 
-  /** A get that is not queued takes far less than the target delay, so all its time counts. */
-  @Override
-  protected void recordRoundTrip(GetResponse response, long roundTripNanos) {
-    permit.recordDelay(roundTripNanos);
-  }
-
   @Override
   protected GetRequest createRequest(
       long stateVersion, long timeoutNanos, List<ShardBatch<DocumentRead>> nodeBatches) {
@@ -104,6 +98,7 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
   @Override
   protected void handleOutcome(
       ShardBatch<DocumentRead> batch, GetResponse response, int outcomeIndex) {
+    permit.recordDelay(response.queueNanos());
     switch (response.shards().get(outcomeIndex)) {
       case GetResponse.Completed completed -> {
         IndexMetadata index = findCoveringMetadata(batch, completed);

@@ -314,17 +314,10 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     return batch.commitPointTerm < shard.historyId() ? -1 : batch.commitPoint;
   }
 
-  /** Format version 3 has no service time, so a wait for a refresh would count as a delay. */
-  @Override
-  protected void recordRoundTrip(WriteResponse response, long roundTripNanos) {
-    if (response.serviceNanos() > 0 || request.options().refresh() == RefreshPolicy.NONE) {
-      request.permit().recordDelay(roundTripNanos - response.serviceNanos());
-    }
-  }
-
   @Override
   protected void handleOutcome(
       ShardBatch<WriteItem> batch, WriteResponse response, int outcomeIndex) {
+    request.permit().recordDelay(response.queueNanos());
     context.requestClock().advanceTo(response.latestRequestTime());
     switch (response.shards().get(outcomeIndex)) {
       case WriteResponse.Completed(List<WriteResult> results) -> {

@@ -226,7 +226,7 @@ class DocumentCoordinatorTest {
           .rpc()
           .registerHandler(
               GetRequest.class,
-              (_, _, reply) -> reply.onSuccess(new GetResponse(List.of(getOutcome))));
+              (_, _, reply) -> reply.onSuccess(new GetResponse(List.of(getOutcome), 0)));
       runtime
           .getLane(Lane.Kind.DATA)
           .rpc()
@@ -1175,7 +1175,7 @@ class DocumentCoordinatorTest {
 
   @Test
   void refusesWholeBulksUnderOverloadButNoRequestOfAnotherKind() {
-    sendBulksFasterThanTheyComplete(50, 1);
+    sendBulksFasterThanTheyComplete(50, true);
 
     assertThat(refusals).isNotEmpty().allMatch(failure -> failure.status() == 429);
     assertThat(outcomes).allMatch(outcome -> outcome.result().equals(CREATED));
@@ -1193,7 +1193,7 @@ class DocumentCoordinatorTest {
 
   @Test
   void refusesWholeImportsUnderOverloadButNoSmallWrite() {
-    sendBulksFasterThanTheyComplete(100, 1);
+    sendBulksFasterThanTheyComplete(100, true);
 
     assertThat(refusals).isNotEmpty().allMatch(failure -> failure.status() == 429);
     int attemptCount = attempts.size();
@@ -1205,14 +1205,34 @@ class DocumentCoordinatorTest {
 
   @Test
   void refusesNoWriteThatThePrimaryHasNotQueued() {
-    sendBulksFasterThanTheyComplete(50, Nanos.ofSeconds(10));
+    sendBulksFasterThanTheyComplete(50, false);
 
     assertThat(refusals).isEmpty();
     assertThat(attempts).hasSize(600);
   }
 
-  /** The primary answers one bulk in three, and reports {@code serviceNanos} for each. */
-  private void sendBulksFasterThanTheyComplete(int itemCount, long serviceNanos) {
+  @Test
+  void refusesNoMultiGetBecauseOfASlowNetwork() {
+    coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master);
+    promoteCopy(0, 1);
+    getOutcome = new GetResponse.Completed(Collections.nCopies(100, null));
+    simulation.getNetwork().addDelayRule((_, _, _) -> Nanos.ofMillis(60));
+    List<ReadOutcome> reads = new ArrayList<>();
+    for (int count = 0; count < 500; count++) {
+      coordinator.readDocuments(
+          Collections.nCopies(
+              100, new DocumentRead("listings", "1", null, SourceFilter.ALL, false)),
+          Callback.createCallback(reads::addAll, failure -> refusals.add(failure.getFailure())));
+      simulation.runFor(Nanos.ofMillis(10));
+    }
+    simulation.runFor(Nanos.ofMillis(200));
+
+    assertThat(refusals.size()).isZero();
+    assertThat(reads.size()).isEqualTo(500 * 100);
+  }
+
+  /** The primary answers one bulk in three, and reports a queue time if {@code isQueued}. */
+  private void sendBulksFasterThanTheyComplete(int itemCount, boolean isQueued) {
     coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master);
     promoteCopy(0, 1);
     WriteResponse.Outcome outcome =
@@ -1221,7 +1241,7 @@ class DocumentCoordinatorTest {
       IntStream.range(0, 3).forEach(_ -> submitWrites(itemCount));
       awaitAttempt(attemptIndex)
           .reply()
-          .onSuccess(new WriteResponse(List.of(outcome), 0, serviceNanos));
+          .onSuccess(new WriteResponse(List.of(outcome), 0, isQueued ? Nanos.ofSeconds(10) : 0));
     }
     simulation.runFor(Nanos.ofMillis(5));
   }

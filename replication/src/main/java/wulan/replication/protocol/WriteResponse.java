@@ -11,14 +11,13 @@ import wulan.runtime.network.Message;
  * One outcome for each shard of a {@link WriteRequest}, in the same order.
  *
  * @param latestRequestTime the highest request time that those shards have seen, or 0
- * @param serviceNanos the time since the last of those shards left its queue; the rest of the round
- *     trip was a delay
+ * @param queueNanos the longest time that one of those shards has waited in its queue
  */
 @TypeId(619)
 public record WriteResponse(
     List<Outcome> shards,
     @Since(value = 4, droppable = true) long latestRequestTime,
-    @Since(value = 4, droppable = true) long serviceNanos)
+    @Since(value = 4, droppable = true) long queueNanos)
     implements Message {
   /** What happened to the items of one shard. */
   public sealed interface Outcome {}

@@ -3,6 +3,7 @@ package wulan.replication.shard;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.write.RefreshPolicy;
@@ -109,11 +110,13 @@ public final class Primary {
       GetRequest.Shard request,
       ResponseBudget budget,
       long deadlineNanos,
+      LongConsumer queueNanosListener,
       Callback<List<@Nullable StoredDocument>> callback) {
     group.awaitCondition(
         group::isActive,
         deadlineNanos,
-        callback.onResult(_ -> readDocuments(request, budget, deadlineNanos, callback)));
+        callback.onResult(
+            _ -> readDocuments(request, budget, deadlineNanos, queueNanosListener, callback)));
   }
 
   /** Refreshes every required copy, and calls back with the number of in-sync copies. */
@@ -135,6 +138,7 @@ public final class Primary {
       GetRequest.Shard request,
       ResponseBudget budget,
       long deadlineNanos,
+      LongConsumer queueNanosListener,
       Callback<List<@Nullable StoredDocument>> callback) {
     long barrier = group.startBarrier();
     List<@Nullable Operation> unapplied = new ArrayList<>(request.ids().size());
@@ -145,11 +149,15 @@ public final class Primary {
       latestSeqNo = operation == null ? latestSeqNo : Math.max(latestSeqNo, operation.seqNo());
     }
     long seqNo = latestSeqNo;
+    long submitNanos = context.scheduler.getNanos();
     store.runTask(
         request.ids().size() <= MAX_SHARED_TASK_IDS
             ? context.batchingExecutor
             : context.writeExecutor,
-        shardStore -> lookUpDocuments(shardStore, request, budget, unapplied),
+        shardStore -> {
+          queueNanosListener.accept(context.scheduler.getNanos() - submitNanos);
+          return lookUpDocuments(shardStore, request, budget, unapplied);
+        },
         Callback.createCallback(
             documents ->
                 group.awaitCondition(

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +121,6 @@ public final class ShardRequestHandlers {
             new AttemptTable.Origin(sender.bootId(), callId, request.stateVersion()),
             computeDeadline(request.timeoutNanos()));
     long startNanos = context.scheduler.getNanos();
-    call.queueEndNanos = startNanos;
     boolean hasItems = request.shards().stream().anyMatch(shard -> !shard.items().isEmpty());
     gatherOutcomes(
         request.shards(),
@@ -154,11 +154,7 @@ public final class ShardRequestHandlers {
           }
           call.responseBudget
               .closeAfterReply(context.dataLane, sender.address(), reply)
-              .onSuccess(
-                  new WriteResponse(
-                      outcomes,
-                      call.latestRequestTime,
-                      context.scheduler.getNanos() - call.queueEndNanos));
+              .onSuccess(new WriteResponse(outcomes, call.latestRequestTime, call.queueNanos));
         });
   }
 
@@ -201,6 +197,7 @@ public final class ShardRequestHandlers {
   private void handleGet(NodeIdentity sender, GetRequest request, Callback<GetResponse> reply) {
     ResponseBudget budget = new ResponseBudget();
     long deadlineNanos = computeDeadline(request.timeoutNanos());
+    LongAccumulator queueNanos = new LongAccumulator(Math::max, 0);
     gatherOutcomes(
         request.shards(),
         (GetRequest.Shard shard, Consumer<GetResponse.Outcome> done) -> {
@@ -213,12 +210,14 @@ public final class ShardRequestHandlers {
               request.stateVersion(),
               deadlineNanos,
               callback.onResult(
-                  primary -> primary.getDocuments(shard, budget, deadlineNanos, callback)));
+                  primary ->
+                      primary.getDocuments(
+                          shard, budget, deadlineNanos, queueNanos::accumulate, callback)));
         },
         outcomes ->
             budget
                 .closeAfterReply(context.dataLane, sender.address(), reply)
-                .onSuccess(new GetResponse(outcomes)));
+                .onSuccess(new GetResponse(outcomes, queueNanos.get())));
   }
 
   private void handleScan(NodeIdentity sender, ScanRequest request, Callback<ScanResponse> reply) {

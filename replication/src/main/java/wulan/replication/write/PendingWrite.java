@@ -27,6 +27,9 @@ public final class PendingWrite {
   long bytes;
   long arrivalNanos;
 
+  /** Whether a batch has taken this write from its queue. */
+  boolean started;
+
   /**
    * The results so far: of the items before {@link #nextItemIndex}, of those that another attempt
    * has executed, and of refused mapping changes.

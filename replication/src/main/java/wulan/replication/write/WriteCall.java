@@ -37,8 +37,8 @@ public final class WriteCall {
   /** The highest request time in the logs of the call's shards. Data loop only. */
   public long latestRequestTime;
 
-  /** When a shard last started its first part, or else when the call arrived. Data loop only. */
-  public long queueEndNanos;
+  /** The longest wait of one of the call's shards for its first batch. Data loop only. */
+  public long queueNanos;
 
   /** The shards of a paced call that are admitted and unanswered. Data loop only. */
   int queuedShardCount;

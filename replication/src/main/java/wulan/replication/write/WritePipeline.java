@@ -289,8 +289,9 @@ public final class WritePipeline {
       } else if (!acknowledger.hasRequiredCopies(write)) {
         refuseAsNotPrimary(write, acknowledger.describeShortage(write));
       } else {
-        if (write.nextItemIndex == 0) {
-          write.call.queueEndNanos = nowNanos;
+        if (!write.started) {
+          write.started = true;
+          write.call.queueNanos = Math.max(write.call.queueNanos, nowNanos - write.arrivalNanos);
         }
         batch.add(write);
         bytes += write.bytes;

@@ -44,6 +44,7 @@ final class WriteHandler implements RestHandler {
   public Action prepareAction(RestRequest request) {
     WriteSpec spec = new WriteSpec(operation);
     spec.index = request.getString("index");
+    coordinator.precheckWrites(request.getRequiredString("index"), 1, 0);
     spec.id = request.getString("id");
     spec.readParameters(request, parameterNames);
     if (operation.equals("update")) {

@@ -87,6 +87,7 @@ public final class SearchMessages {
    *     queue
    * @param copiesFiles whether the node is the source or the target of a recovery
    * @param stateVersion the version of the node's cluster state when the search began, or 0
+   * @param queueNanos the longest time that one of its tasks has waited for a thread
    */
   @TypeId(712)
   public record ShardsResponse(
@@ -95,7 +96,8 @@ public final class SearchMessages {
       int queueLength,
       long serviceNanos,
       boolean copiesFiles,
-      @Since(value = 3, droppable = true) long stateVersion)
+      @Since(value = 3, droppable = true) long stateVersion,
+      @Since(value = 4, droppable = true) long queueNanos)
       implements Message {}
 
   public sealed interface ShardsResult {}

@@ -73,7 +73,7 @@ public final class ScatterRound {
   private Cancellable hedgeTimer = () -> {};
 
   /** The longest time that a request of this round has spent in queues and on the network. */
-  private long maxDelayNanos;
+  private long maxQueueNanos;
 
   private int refusalRetryCount;
   private long nextRefusalRetryNanos;
@@ -188,7 +188,7 @@ public final class ScatterRound {
     if (outcome.hasFailure(FailureKind.REJECTED)) {
       task.getPermit().recordRejection();
     } else {
-      task.getPermit().recordDelay(maxDelayNanos);
+      task.getPermit().recordDelay(maxQueueNanos);
     }
     listener.accept(outcome);
   }
@@ -299,7 +299,7 @@ public final class ScatterRound {
     services.latencyListener().accept(latencyNanos);
     if (!completed) {
       services.hedgePolicy().recordLatency(latencyNanos);
-      maxDelayNanos = Math.max(maxDelayNanos, delayNanos);
+      maxQueueNanos = Math.max(maxQueueNanos, response.queueNanos());
       completeAttempt(attempt, response.result(), response.failures(), response.stateVersion());
     }
   }

@@ -456,7 +456,8 @@ public final class ShardSearchService {
               queue.getLength(),
               readWaitNanos + work.getRunNanos(),
               isCopyingFiles(),
-              stateVersion));
+              stateVersion,
+              work.getQueueNanos()));
     }
 
     private void failExecution(WulanException failure) {

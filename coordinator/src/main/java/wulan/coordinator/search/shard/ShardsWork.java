@@ -48,6 +48,7 @@ public final class ShardsWork {
   private final Map<Integer, Failure> failures = Collections.synchronizedMap(new TreeMap<>());
   private final ResponseBudget budget = new ResponseBudget();
   private final AtomicLong runNanos = new AtomicLong();
+  private final AtomicLong queueNanos = new AtomicLong();
   private final long pinningEndNanos;
   private volatile boolean rejected;
   private volatile List<Shard> latestShards = List.of();
@@ -93,12 +94,19 @@ public final class ShardsWork {
     return runNanos.get();
   }
 
+  /** Returns the longest time that a task has waited for a thread. */
+  long getQueueNanos() {
+    return queueNanos.get();
+  }
+
   /** Runs {@code task} in the pool, and then {@code callback} on the search loop. */
   <T> void submitTask(BlockingExecutor.Task<T> task, Callback<T> callback) {
+    long submitNanos = scheduler.getNanos();
     queue.submitTask(
         index,
         () -> {
           long startNanos = scheduler.getNanos();
+          queueNanos.accumulateAndGet(startNanos - submitNanos, Math::max);
           try {
             return task.runTask();
           } finally {
