@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
@@ -122,7 +123,7 @@ final class BatchWorker {
         new SecondPassReader(
                 context,
                 job,
-                new CopyItems(job.parameters().action(), job.copyRules(), requireDestination()),
+                requireDestination(),
                 request,
                 JobContext.continueWith(callback, batch -> writeItems(batch, null)))
             .readBatch();
@@ -180,7 +181,14 @@ final class BatchWorker {
 
     private void copyOperations(ScanRequest.Selection selection, boolean lastSelection) {
       Callback<ScanResponse> copy =
-          JobContext.continueWith(callback, scan -> copyScan(selection, scan, lastSelection));
+          JobContext.continueWith(
+              callback,
+              scan ->
+                  findDuplicates(
+                      selection,
+                      scan,
+                      JobContext.continueWith(
+                          callback, ids -> copyScan(selection, scan, ids, lastSelection))));
       ShardCalls.scanShard(
           context,
           stream.shardId(),
@@ -193,8 +201,23 @@ final class BatchWorker {
                       .completeScan(scan, copy)));
     }
 
+    /** A live reindex finds its duplicates when it compares the counts of both indices. */
+    private void findDuplicates(
+        ScanRequest.Selection selection, ScanResponse scan, Callback<Set<String>> next) {
+      CopyRules rules = job.copyRules();
+      if (selection instanceof ScanRequest.Documents && rules != null && rules.readsOneIndex()) {
+        new DuplicateFinder(context, job, stream, requireDestination())
+            .findDuplicates(scan.operations(), next);
+      } else {
+        next.onSuccess(Set.of());
+      }
+    }
+
     private void copyScan(
-        ScanRequest.Selection selection, ScanResponse scan, boolean lastSelection) {
+        ScanRequest.Selection selection,
+        ScanResponse scan,
+        Set<String> duplicateIds,
+        boolean lastSelection) {
       if (selection instanceof ScanRequest.Changes
           && scan.droppedSeqNo() > Math.max(request.after().seqNo(), stream.startSeqNo())) {
         throw ShardCalls.createDroppedTombstoneFailure(stream.shardId());
@@ -203,7 +226,10 @@ final class BatchWorker {
       int recordCount = 0;
       for (Operation operation : scan.operations()) {
         long seqNo = selection instanceof ScanRequest.Documents ? -1 : operation.seqNo();
-        recordCount += items.addAll(createItems(operation, seqNo)) ? 1 : 0;
+        // The destination reports a duplicate only among the documents that precede the job.
+        DocumentJob.JobStream origin =
+            duplicateIds.contains(operation.id()) ? stream.withStart(operation.seqNo()) : stream;
+        recordCount += items.addAll(createItems(new SourceRecord(origin, operation), seqNo)) ? 1 : 0;
         routed |= operation.routing() != null;
       }
       lastSeqNo = scan.lastSeqNo();
@@ -211,7 +237,7 @@ final class BatchWorker {
           new ItemBatch(items, recordCount, scan.end(), scan.complete() && lastSelection), null);
     }
 
-    private List<JobWrite.Item> createItems(Operation operation, long seqNo) {
+    private List<JobWrite.Item> createItems(SourceRecord record, long seqNo) {
       CopyRules rules = job.copyRules();
       return rules == null
           ? new Format3CopyItems(
@@ -219,9 +245,9 @@ final class BatchWorker {
                   request,
                   context.requireIndex(stream.shardId().index()),
                   requireDestination())
-              .createItems(operation, seqNo)
+              .createItems(record.operation(), seqNo)
           : new CopyItems(job.parameters().action(), rules, requireDestination())
-              .createItems(List.of(new SourceRecord(stream, operation)), seqNo);
+              .createItems(List.of(record), seqNo);
     }
 
     private IndexMetadata requireDestination() {

@@ -52,7 +52,23 @@ public record DocumentJob(
    * @param quota how many of the first matches in the order of the sort this shard has
    * @param startSeqNo the last operation that preceded a reindex, or -1
    */
-  public record JobStream(ShardId shardId, Query.Slice part, long quota, long startSeqNo) {}
+  public record JobStream(ShardId shardId, Query.Slice part, long quota, long startSeqNo) {
+    JobStream withStart(long newStartSeqNo) {
+      return new JobStream(shardId, part, quota, newStartSeqNo);
+    }
+  }
+
+  /**
+   * Returns the rules for the records of {@code id}. A job deletes nothing outside its {@code
+   * slice}: the delete can be part of a routing change, whose document the job would not copy.
+   */
+  CopyRules selectRules(String id) {
+    CopyRules rules = Objects.requireNonNull(copyRules);
+    return parameters.isInSlice(id)
+        ? rules
+        : new CopyRules(
+            rules.comparison(), CopyRules.Deletes.IGNORE, rules.reroutes(), rules.readsOneIndex());
+  }
 
   /** Returns what the documents of {@code index} must match. */
   Query getQuery(IndexUuid index) {

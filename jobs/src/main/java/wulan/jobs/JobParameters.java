@@ -8,6 +8,7 @@ import wulan.api.search.SortKey;
 import wulan.coordinator.search.SearchScope;
 import wulan.replication.protocol.ScanRequest;
 import wulan.runtime.IndexUuid;
+import wulan.state.index.DocumentRouting;
 
 /**
  * A reindex or a write by query as a client requests it.
@@ -46,6 +47,14 @@ public record JobParameters(
         requiredCopyCount,
         timeoutNanos,
         keepAliveNanos);
+  }
+
+  /** Returns whether {@code id} belongs to the request's {@code slice}; true without one. */
+  boolean isInSlice(String id) {
+    return !(query instanceof Query.Bool bool
+            && bool.filter().size() == 1
+            && bool.filter().getFirst() instanceof Query.Slice slice)
+        || DocumentRouting.computeSliceIndex(id, slice.sliceCount()) == slice.sliceIndex();
   }
 
   boolean isLimited() {

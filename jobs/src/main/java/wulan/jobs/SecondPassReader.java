@@ -21,6 +21,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.state.index.IndexMetadata;
 
 /**
  * Reads one batch of the second pass of a reindex that is not live: a shard's tombstones, its
@@ -36,7 +37,7 @@ final class SecondPassReader {
   private final JobContext context;
   private final DocumentJob job;
   private final JobAction.Copy action;
-  private final CopyItems copyItems;
+  private final IndexMetadata destination;
   private final JobMessages.RunBatch request;
   private final JobStream stream;
   private final Callback<ItemBatch> callback;
@@ -46,12 +47,12 @@ final class SecondPassReader {
   SecondPassReader(
       JobContext context,
       DocumentJob job,
-      CopyItems copyItems,
+      IndexMetadata destination,
       JobMessages.RunBatch request,
       Callback<ItemBatch> callback) {
     this.context = context;
     this.job = job;
-    this.copyItems = copyItems;
+    this.destination = destination;
     this.request = request;
     this.callback = callback;
     action = (JobAction.Copy) job.parameters().action();
@@ -147,6 +148,7 @@ final class SecondPassReader {
         records = selectRecords(records.getFirst(), found, request.copyLimit() - documentCount);
         documentCount += records.stream().filter(SourceRecord::isDocument).count();
       }
+      CopyItems copyItems = new CopyItems(action, job.selectRules(operation.id()), destination);
       recordCount += items.addAll(copyItems.createItems(records, operation.seqNo())) ? 1 : 0;
     }
     return new ItemBatch(items, recordCount, scan.end(), scan.complete());

@@ -112,6 +112,34 @@ class ReindexDeletesTest {
     assertThat(listCopiedIds()).containsExactly("moved");
   }
 
+  /** Each listing moves after slice 0 has ended. Slice 1 cannot copy the listings of slice 0. */
+  @ParameterizedTest
+  @CsvSource({"1,false", "1,true", "2,false", "2,true"})
+  void appliesOnlyTheDeletesOfItsSlice(int sourceShardCount, boolean versioned) {
+    String settings = "{'settings':{'number_of_shards':%d}}";
+    cluster.sendExpecting(200, "PUT", "/" + source, settings.formatted(sourceShardCount));
+    cluster.sendExpecting(200, "PUT", "/" + source + "-copy", settings.formatted(2));
+    List<String> ids = List.of("0", "1", "2", "3", "a", "bc", "sepeda", "caf%C3%A9", "1234567");
+    String formerRouting = "&routing=" + LiveReindexTest.findRouting(0);
+    String routing = "&routing=" + LiveReindexTest.findRouting(1);
+    String apply = ",'deletes':'apply'";
+    String slice = ",'slice':{'id':%d,'max':2}";
+    ids.forEach(id -> cluster.sendOk("PUT", createPath(id, versioned, 1) + formerRouting, "{}"));
+    int copiedCount = sendReindex(200, "", slice.formatted(0), apply).path("created").asInt();
+    assertThat(copiedCount).isBetween(1, ids.size() - 1);
+    for (String id : ids) {
+      cluster.sendOk("DELETE", createPath(id, versioned, 2) + formerRouting, null);
+      cluster.sendOk("PUT", createPath(id, versioned, 3) + routing, "{}");
+    }
+
+    assertThat(sendReindex(200, "", slice.formatted(1), apply).path("deleted").asInt()).isZero();
+    assertThat(listCopiedIds()).hasSameSizeAs(ids).doesNotHaveDuplicates();
+
+    JsonNode repeated = sendReindex(200, "", slice.formatted(0), apply);
+    assertThat(repeated.path("deleted").asInt()).isEqualTo(copiedCount);
+    assertThat(listCopiedIds()).hasSameSizeAs(ids).doesNotHaveDuplicates();
+  }
+
   @Test
   void refusesContradictoryParameters() {
     copyAndDelete(true, "");

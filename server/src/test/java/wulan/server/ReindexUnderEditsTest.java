@@ -168,6 +168,24 @@ class ReindexUnderEditsTest {
     assertThat(response.at("/failures/0/cause/reason").asText()).contains("two documents");
   }
 
+  /** The job has copied only listing 0 or 1 when the edit arrives. */
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "0,true", "1,true"})
+  void reportsTwoListingsWithOneIdAfterAnEditOfOne(int editedShardNumber, boolean versioned)
+      throws Exception {
+    for (int shardNumber = 0; shardNumber < 2; shardNumber++) {
+      writeListing(Integer.toString(shardNumber), shardNumber, versioned);
+      writeListing("9", shardNumber, versioned);
+    }
+    String task = startPausedJob("&conflicts=proceed", "", "");
+    writeListing("9", editedShardNumber, versioned);
+
+    JsonNode response = finishJob(task);
+
+    assertThat(response.path("version_conflicts").asInt()).isOne();
+    assertThat(listCopiedIds()).containsExactlyInAnyOrder("0", "1", "9");
+  }
+
   /** Moves each listing to the other shard after the job has copied its first. */
   private JsonNode copyDuringMoves(
       boolean versioned, String parameters, String selection, String options) throws Exception {

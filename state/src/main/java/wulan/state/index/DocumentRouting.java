@@ -1,5 +1,7 @@
 package wulan.state.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.apache.commons.codec.digest.MurmurHash3;
 
 /** Assigns documents to shards exactly as OpenSearch does, so that per-shard scores are equal. */
@@ -18,6 +20,11 @@ public final class DocumentRouting {
     int routingShardCount = getRoutingShardCount(index);
     return Math.floorMod(MurmurHash3.hash32x86(utf16), routingShardCount)
         / (routingShardCount / index.shardCount());
+  }
+
+  /** Returns the index of the {@code slice} whose query matches the document {@code id}. */
+  public static int computeSliceIndex(String id, int sliceCount) {
+    return Math.floorMod(MurmurHash3.hash32x86(id.getBytes(UTF_8)), sliceCount);
   }
 
   /** Returns the modulus of the routing hash: by default, the shard count doubled up to 1,024. */
