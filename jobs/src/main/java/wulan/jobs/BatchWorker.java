@@ -229,7 +229,8 @@ final class BatchWorker {
         // The destination reports a duplicate only among the documents that precede the job.
         DocumentJob.JobStream origin =
             duplicateIds.contains(operation.id()) ? stream.withStart(operation.seqNo()) : stream;
-        recordCount += items.addAll(createItems(new SourceRecord(origin, operation), seqNo)) ? 1 : 0;
+        recordCount +=
+            items.addAll(createItems(new SourceRecord(origin, operation), seqNo)) ? 1 : 0;
         routed |= operation.routing() != null;
       }
       lastSeqNo = scan.lastSeqNo();

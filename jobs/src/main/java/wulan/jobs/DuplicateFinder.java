@@ -102,7 +102,8 @@ record DuplicateFinder(
   private void readDocuments(
       List<ShardId> shards, Set<String> ids, Callback<List<Located>> callback) {
     ScanRequest.Records selection =
-        new ScanRequest.Records(List.copyOf(ids), null, SourceFilter.NONE, Integer.MAX_VALUE, false);
+        new ScanRequest.Records(
+            List.copyOf(ids), null, SourceFilter.NONE, Integer.MAX_VALUE, false);
     ShardCalls.<ScanResponse>callShards(
         ids.isEmpty() ? List.of() : shards,
         (shardId, reply) -> ShardCalls.scanShard(context, shardId, selection, ids.size(), reply),
