@@ -14,7 +14,6 @@ public final class SearchGroup {
   private final List<SearchShard> shards;
   private final Prefetcher prefetcher = new Prefetcher();
   private final SearchSegment[] segments;
-  private final long[] fileIds;
   private final int[] shardIndexBySegment;
   private final int[] firstSegmentByShard;
 
@@ -37,8 +36,6 @@ public final class SearchGroup {
     for (SearchSegment segment : segments) {
       segment.getIndex().prefetchObjects(prefetcher);
     }
-    fileIds = new long[segments.length];
-    Arrays.setAll(fileIds, index -> segments[index].getIndex().getFileId());
   }
 
   public Prefetcher getPrefetcher() {
@@ -72,11 +69,6 @@ public final class SearchGroup {
   /** Returns the segments, shard by shard. Do not modify. */
   public SearchSegment[] getSegments() {
     return segments;
-  }
-
-  /** Returns the {@link SegmentIndex#getFileId} of each segment. Do not modify. */
-  public long[] getFileIds() {
-    return fileIds;
   }
 
   public int getShardIndex(int segmentIndex) {

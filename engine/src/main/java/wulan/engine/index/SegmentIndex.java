@@ -17,16 +17,6 @@ import org.jspecify.annotations.Nullable;
  * the segment's file is corrupt or unreadable.
  */
 public interface SegmentIndex {
-  long NO_FILE_ID = 0;
-
-  /**
-   * Returns a number that no other index of this process has, if its postings may be kept across
-   * searches; otherwise {@link #NO_FILE_ID}.
-   */
-  default long getFileId() {
-    return NO_FILE_ID;
-  }
-
   int getMaxDoc();
 
   FieldInfos getFieldInfos();

@@ -59,7 +59,7 @@ final class MatcherFactory {
 
   /** Looks up the terms of the created matchers, which is required before those run. */
   void bindGroup(SearchGroup group, Cancellation cancellation) throws IOException {
-    GroupTerm.lookUpInGroup(terms, group, cancellation);
+    GroupTerm.lookUpTerms(terms, group.getSegments(), group.getPrefetcher(), cancellation);
     for (String field : filteredFields) {
       group.prefetchColumns(field, false);
     }

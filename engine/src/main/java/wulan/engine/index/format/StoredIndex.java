@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.Terms;
@@ -22,9 +21,6 @@ import wulan.engine.store.file.Section;
  * IndexLayout} on the heap.
  */
 public final class StoredIndex implements SegmentIndex {
-  private static final AtomicLong LAST_FILE_ID = new AtomicLong(NO_FILE_ID);
-
-  private final long fileId = LAST_FILE_ID.incrementAndGet();
   private final IndexLayout layout;
   private final Section section;
   private final int maxDoc;
@@ -66,11 +62,6 @@ public final class StoredIndex implements SegmentIndex {
   /** Returns the {@link FilterStatistics#getShares} that the order was selected for. */
   public Map<String, Float> getFilterShares() {
     return layout.filterShares();
-  }
-
-  @Override
-  public long getFileId() {
-    return fileId;
   }
 
   @Override
