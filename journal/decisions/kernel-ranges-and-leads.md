@@ -21,7 +21,22 @@ was run twice took about 70% of its time in the second run, so prefetching more 
 
 A wrong guess: the profiler gave `HashMap.getNode` 10%. Those were the cache misses of the code around it, and the flat table only moved them.
 
-The benchmark itself had a fault. It acquired readers once for 20 searches, and a store counts acquisitions as searches, so the shards had the large tails of a shard that is mostly written. The figures on this page predate that fix.
+The benchmark itself had a fault. It acquired readers once for 20 searches, and a store counts acquisitions as searches, so the shards had the large tails of a shard that is mostly written. The other figures on this page predate that fix.
+
+## A cache of dictionary entries
+
+With the corrected benchmark, two copies each of the kernel with and without a cache of each frequent term's entries in a group's files ran beside the kernel of 0.3.0.
+
+| build | keywords, µs | by date, µs | mix, µs |
+|---|---|---|---|
+| the kernel of 0.3.0 | 674, 711, 711 | 161, 164, 163 | 513, 539, 539 |
+| with the [statistics](live-statistics.md), first copy | 561, 598, 589 | 153, 154, 152 | 463, 488, 482 |
+| second copy | 571, 608, 601 | 153, 159, 155 | 462, 488, 483 |
+| and the cache, first copy | 555, 592, 584 | 138, 140, 136 | 450, 477, 472 |
+| second copy | 552, 583, 579 | 136, 139, 135 | 446, 470, 466 |
+
+The cache gives 1.03x, against 1.09x in its prototype. The tails still need their lookups, and a cached entry is three heap objects that are rarely in the processor's cache. It takes up to a 64th of the heap,
+in objects that outlive their segments, and its cost to the garbage collector was not measured, so it was not kept. It is the commit "Keep the dictionary entries of frequent terms for each group".
 
 ## Searches outside the mix
 
