@@ -8,7 +8,7 @@ took an extra round trip. Four nodes never show that.
 
 ## Options
 
-These were decided by reasoning, apart from the message counts below.
+These were decided by reasoning, apart from the figures under Gain.
 
 | option | verdict |
 |---|---|
@@ -44,12 +44,30 @@ often began inside a request, and cost 3 s until the next try; the test passed b
 
 ## Gain
 
-`WriteMessageCountTest` counts every message of a write from a node without the shard.
+`WriteMessageCountTest` counts every message of a write with one replica, from a node without the shard: 6 with the request for a commit point, and 4 without it.
 
-| copies | 0.3.0, without a recent commit point | now |
+On real processes, a temporary switch alternated the two protocols every second. Four data nodes ran `wulan bench --profile wide --listings-per-shard 200 --mix 1:0:0 --rate 400`, on a
+32-core machine at a load of over 200. Each cell has three runs of 60 s. CPU time omits the compiler and the collector, and its standard error is about 20 µs, apart from 160 for the marked value.
+
+| for each write | always asks for a commit point | request time |
 |---|---|---|
-| 2 | 6 messages, 3 round trips | 4 messages, 2 round trips |
-| 3 | 12 messages, 4 round trips | 10 messages, 3 round trips |
+| TCP segments between nodes | 6.70, 6.58, 6.77 | 4.71, 4.76, 4.73 |
+| CPU µs | 2,189, 2,151, 2,123 | 1,913 (noisy), 2,043, 1,989 |
+| wake-ups | 14.5, 14.6, 15.0 | 13.9, 14.2, 14.4 |
+
+That is 5 to 6% of a write's CPU time, where a quarter of the requests were local. Release 0.3.0 asks that often only in a large cluster. An earlier run with 8 nodes at 1,200 writes/s, at a load of 340,
+saved 0.55 to 0.8 segments and resolved no gain in CPU time: the saturated loops already sent several messages in one packet.
+
+One shard of 11,000 or more documents was moved in a loop for 25 s under three writers, in one run each:
+
+| requests | with an unknown outcome in 0.3.0 | now |
+|---|---|---|
+| one document | not run | 0 of 3,423, in 57 moves |
+| one document with `refresh=wait_for` | not run | 0 of 333, in 110 moves |
+| 3,000 documents | not run | 0 of 134, in 18 moves |
+| 30,000 documents | 3 of 12, in 13 moves | 0 of 17, in 9 moves |
+
+A cluster of 0.3.0 with three masters and three data nodes was upgraded node by node under the history checker, with a kill before the finalization and two after it. It had no violation in 57,942 requests.
 
 ## Cost
 
