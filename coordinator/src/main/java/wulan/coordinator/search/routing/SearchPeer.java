@@ -124,13 +124,11 @@ public final class SearchPeer {
               recordCompletion(scheduler.getNanos(), Rpc.isTransportFailure(failure));
               callback.onFailure(failure);
             });
+    Callback<R> tracked = recorder.runBefore(() -> task.removeCall(call.get()));
     Rpc.CallHandle handle =
-        lane.rpc()
-            .callNode(
-                node.getAddress(),
-                request,
-                timeoutNanos,
-                recorder.runBefore(() -> task.removeCall(call.get())));
+        local
+            ? lane.rpc().callLocalNode(node.identity(), request, timeoutNanos, tracked)
+            : lane.rpc().callNode(node.getAddress(), request, timeoutNanos, tracked);
     call.set(handle);
     task.addCall(handle);
   }
