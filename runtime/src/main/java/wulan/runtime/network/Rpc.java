@@ -133,7 +133,7 @@ public final class Rpc {
   }
 
   /** A call that this node is handling. */
-  private class HandledCall implements Callback<Message>, BooleanSupplier {
+  private final class HandledCall implements Callback<Message>, BooleanSupplier {
     final NodeIdentity caller;
     final @Nullable NodeAddress relay;
     final long callId;
@@ -158,56 +158,6 @@ public final class Rpc {
     @Override
     public boolean getAsBoolean() {
       return aborted;
-    }
-  }
-
-  /** Both ends of a call within this process. */
-  private final class LocalCall extends HandledCall implements CallHandle {
-    private final Callback<Message> callback;
-    private final Cancellable timer;
-    private boolean ended;
-
-    LocalCall(NodeIdentity self, long timeoutNanos, Callback<Message> callback) {
-      super(self, null, nextCallId++);
-      this.callback = callback;
-      this.timer =
-          scheduler.scheduleTask(
-              timeoutNanos,
-              () ->
-                  onFailure(
-                      new WulanException(
-                          503,
-                          TIMEOUT,
-                          "no response from this node within "
-                              + Nanos.toMillis(timeoutNanos)
-                              + " ms")));
-    }
-
-    @Override
-    public void onSuccess(Message result) {
-      if (!ended) {
-        cancelTask();
-        callback.onSuccess(result);
-      }
-    }
-
-    @Override
-    public void onFailure(WulanException failure) {
-      if (!ended) {
-        cancelTask();
-        callback.onFailure(failure);
-      }
-    }
-
-    @Override
-    public void abortCall() {
-      aborted = true;
-    }
-
-    @Override
-    public void cancelTask() {
-      ended = true;
-      timer.cancelTask();
     }
   }
 
@@ -305,18 +255,6 @@ public final class Rpc {
     return call;
   }
 
-  /**
-   * As {@link #callNode} for a handler of this process, {@code self}. The call passes neither the
-   * network nor the tables of calls, because it cannot be lost or repeated.
-   */
-  @SuppressWarnings("unchecked")
-  public <R extends Message> CallHandle callLocalNode(
-      NodeIdentity self, Request<R> request, long timeoutNanos, Callback<R> callback) {
-    LocalCall call = new LocalCall(self, timeoutNanos, (Callback<Message>) callback);
-    scheduler.executeTask(() -> runHandler(request, call));
-    return call;
-  }
-
   private void handleMessage(NodeIdentity sender, @Nullable NodeAddress relay, Message message) {
     switch (message) {
       case Call call -> handleCall(sender, relay, call);
@@ -355,19 +293,15 @@ public final class Rpc {
     if (handledCalls.size() > MAX_HANDLED_CALL_COUNT) {
       handledCalls.pollFirstEntry();
     }
-    runHandler(call.request(), reply);
-  }
-
-  private void runHandler(Message request, HandledCall reply) {
-    BiConsumer<Message, HandledCall> handler = handlers.get(request.getClass());
+    BiConsumer<Message, HandledCall> handler = handlers.get(call.request().getClass());
     try {
       if (handler == null) {
         throw new WulanException(
             503,
             "action_not_found_transport_exception",
-            "this node does not serve " + request.getClass().getSimpleName());
+            "this node does not serve " + call.request().getClass().getSimpleName());
       }
-      handler.accept(request, reply);
+      handler.accept(call.request(), reply);
     } catch (WulanException failure) {
       reply.onFailure(failure);
     }

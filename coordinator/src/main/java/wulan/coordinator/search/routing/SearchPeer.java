@@ -124,11 +124,13 @@ public final class SearchPeer {
               recordCompletion(scheduler.getNanos(), Rpc.isTransportFailure(failure));
               callback.onFailure(failure);
             });
-    Callback<R> tracked = recorder.runBefore(() -> task.removeCall(call.get()));
     Rpc.CallHandle handle =
-        local
-            ? lane.rpc().callLocalNode(node.identity(), request, timeoutNanos, tracked)
-            : lane.rpc().callNode(node.getAddress(), request, timeoutNanos, tracked);
+        lane.rpc()
+            .callNode(
+                node.getAddress(),
+                request,
+                timeoutNanos,
+                recorder.runBefore(() -> task.removeCall(call.get())));
     call.set(handle);
     task.addCall(handle);
   }
