@@ -31,18 +31,15 @@ public final class Aggregator implements AutoCloseable {
    * @param hitLoaders fetches the hits of {@code top_hits}
    * @param globalQuery supplies the query for the documents of a {@code global} aggregation
    * @param rescorer rescores the hits of {@code top_hits}, or null
-   * @param hashesDoubles whether {@code cardinality} hashes a float as the double of its value
    */
   public Aggregator(
       AggregationPasses passes,
       QueryCompiler compiler,
       HitLoader.Factory hitLoaders,
       Supplier<Query> globalQuery,
-      HitLoader.@Nullable Rescorer rescorer,
-      boolean hashesDoubles) {
+      HitLoader.@Nullable Rescorer rescorer) {
     context = new AggregationContext(passes, compiler, hitLoaders, globalQuery);
     context.rescorer = rescorer;
-    context.hashesDoubles = hashesDoubles;
     try {
       collectors = new CollectorGroup(context, passes.aggregations, null);
     } catch (RuntimeException exception) {

@@ -248,8 +248,7 @@ final class IndexSearch {
               };
             },
             () -> restrictToSearchable(MatchAllDocsQuery.INSTANCE),
-            rescorer,
-            job.hashesDoubles());
+            rescorer);
   }
 
   private @Nullable Collapser createCollapser() {

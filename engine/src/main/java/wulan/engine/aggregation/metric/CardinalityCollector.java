@@ -61,8 +61,7 @@ public final class CardinalityCollector extends MetricCollector<DistinctCounter>
   @Override
   void addValues(DistinctCounter counter, long[] values, int start, int end) {
     long oldSize = counter.getSizeInBytes();
-    boolean convertsToDouble =
-        context.hashesDoubles && reader.format.kind() == ValueFormat.Kind.DOUBLE;
+    boolean convertsToDouble = reader.format.kind() == ValueFormat.Kind.DOUBLE;
     for (int i = start; i < end; i++) {
       long value =
           convertsToDouble
