@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.server.formats.FixtureCluster;
@@ -47,6 +48,35 @@ class ReindexUpgradeTest {
       assertThat(hits.findValuesAsText("price")).containsExactly("1");
       cluster.sendExpecting(
           409, "PUT", "/earlier-copy/_doc/deleted?version_type=external&version=3", "{}");
+    }
+  }
+
+  /** Format version 3 keeps no former routing, so the tombstones lack that of the copies. */
+  @Test
+  void deletesACopyWhoseRoutingHasChangedInsideItsShardBeforeTheFinalization(
+      @TempDir Path directory) throws IOException {
+    try (TestCluster cluster = startUnfinalizedCluster(directory)) {
+      String path = "/cars/_doc/%s?refresh&version_type=external&version=%d&routing=%s";
+      String body = "{'source':{'index':'cars'},'dest':{'index':'cars-copy'%s}}";
+      List<String> ids = List.of("sold-before", "sold-after");
+      ids.forEach(id -> cluster.sendOk("PUT", path.formatted(id, 1, "a"), "{}"));
+      cluster.sendExpecting(200, "POST", "/_reindex", body.formatted(""));
+      for (String id : ids) {
+        cluster.sendOk("DELETE", path.formatted(id, 2, "a"), null);
+        cluster.sendOk("PUT", path.formatted(id, 3, "b"), "{}");
+      }
+      cluster.sendOk("DELETE", path.formatted("sold-before", 4, "b"), null);
+      cluster.sendOk("POST", "/_cluster/upgrade/_finalize", null);
+      cluster.sendOk("DELETE", path.formatted("sold-after", 4, "b"), null);
+
+      JsonNode reported =
+          cluster.sendExpecting(200, "POST", "/_reindex?conflicts=proceed", body.formatted(""));
+      JsonNode applied =
+          cluster.sendExpecting(200, "POST", "/_reindex", body.formatted(",'deletes':'apply'"));
+
+      assertThat(reported.path("version_conflicts").asInt()).isEqualTo(2);
+      assertThat(applied.path("deleted").asInt()).isEqualTo(2);
+      assertThat(cluster.sendOk("GET", "/cars-copy/_count", null).path("count").asInt()).isZero();
     }
   }
 

@@ -42,6 +42,9 @@ public final class ReindexConflictPolicy {
   /** Null unless format version 3 has copied {@link #latest} from this job's source index. */
   private final VersionMarker.@Nullable Origin origin;
 
+  /** Whether {@link #origin} is the shard that the item comes from. */
+  private final boolean readsOriginShard;
+
   private ReindexConflictPolicy(
       WriteItem.AdvanceCursor batch, WriteItem item, ReplacedRecord replaced) {
     this.jobId = batch.jobId();
@@ -60,6 +63,7 @@ public final class ReindexConflictPolicy {
         lastOrigin != null && source != null && lastOrigin.shardId().index().equals(source.index())
             ? lastOrigin
             : null;
+    readsOriginShard = origin != null && origin.shardId().equals(source);
   }
 
   /**
@@ -213,7 +217,8 @@ public final class ReindexConflictPolicy {
   }
 
   private CopyDecision mergeDeletesInto(StoredDocument live) {
-    RoutingDelete delete = findCoveringDelete(live);
+    RoutingDelete covering = findCoveringDelete(live);
+    RoutingDelete delete = covering == null ? findDeleteOfOrigin(live) : covering;
     if (delete != null) {
       if (!mirrors && copy.moved() && ownCopy != null && ownCopy.created()) {
         return writeDelete(delete, Counting.RETRACTION);
@@ -246,6 +251,20 @@ public final class ReindexConflictPolicy {
                 || (isCopied(live) && delete.stamp().equals(live.getStamp()))
             : isCopied(live);
     return covers ? delete : null;
+  }
+
+  /**
+   * Format version 3 has kept no former routings. But a shard has one record of an ID, so a newer
+   * delete in the shard that {@code live} was copied from follows it under any routing.
+   */
+  private @Nullable RoutingDelete findDeleteOfOrigin(StoredDocument live) {
+    RoutingDelete delete =
+        readsOriginShard && !rules.reroutes() && !copy.moved()
+            ? findDelete(copy.sourceRouting())
+            : null;
+    return delete != null && delete.stamp().externalVersion() > live.externalVersion()
+        ? delete
+        : null;
   }
 
   private CopyDecision mergeIntoTombstone() {
