@@ -11,7 +11,7 @@ import wulan.runtime.network.Message;
  * One outcome for each shard of a {@link WriteRequest}, in the same order.
  *
  * @param latestRequestTime the highest request time that those shards have seen, or 0
- * @param queueNanos the longest time that one of those shards has waited in its queue
+ * @param queueNanos the longest time that one of those shards has waited for its first batch
  */
 @TypeId(619)
 public record WriteResponse(

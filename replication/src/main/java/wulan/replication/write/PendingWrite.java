@@ -27,8 +27,7 @@ public final class PendingWrite {
   long bytes;
   long arrivalNanos;
 
-  /** Whether a batch has taken this write from its queue. */
-  boolean started;
+  private boolean started;
 
   /**
    * The results so far: of the items before {@link #nextItemIndex}, of those that another attempt
@@ -132,5 +131,15 @@ public final class PendingWrite {
       bytes += estimateBytes(item);
     }
     return bytes;
+  }
+
+  /**
+   * Counts the wait for the first batch, in the shard's queue and for a thread, toward the call.
+   */
+  void recordBatchStart(long startNanos) {
+    if (!started) {
+      started = true;
+      call.queueNanos = Math.max(call.queueNanos, startNanos - arrivalNanos);
+    }
   }
 }

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.Operation;
@@ -178,33 +179,37 @@ public final class WritePipeline {
     if (part != null) {
       part.setBytes(Math.min(bytes, maxBytes));
     }
+    AtomicLong taskStartNanos = new AtomicLong();
     store.runTask(
         part != null
             ? context.importExecutor
             : bytes <= WriteScheduler.MAX_SMALL_BATCH_BYTES && !filtered
                 ? context.batchingExecutor
                 : context.writeExecutor,
-        shardStore ->
-            new WriteResolver(
-                    context.documents,
-                    context.filters,
-                    new WriteResolver.ShardView(
-                        group.shardId,
-                        index,
-                        group.primaryTerm,
-                        clock.readMillis(shardStore, nowNanos),
-                        wallMillis,
-                        shardStore,
-                        latestOperations,
-                        state,
-                        terms,
-                        lastCopy),
-                    nextSeqNo,
-                    maxBytes,
-                    rewrittenBytes)
-                .resolveBatch(batch),
+        shardStore -> {
+          taskStartNanos.set(context.scheduler.getNanos());
+          return new WriteResolver(
+                  context.documents,
+                  context.filters,
+                  new WriteResolver.ShardView(
+                      group.shardId,
+                      index,
+                      group.primaryTerm,
+                      clock.readMillis(shardStore, nowNanos),
+                      wallMillis,
+                      shardStore,
+                      latestOperations,
+                      state,
+                      terms,
+                      lastCopy),
+                  nextSeqNo,
+                  maxBytes,
+                  rewrittenBytes)
+              .resolveBatch(batch);
+        },
         Callback.createCallback(
             result -> {
+              batch.forEach(write -> write.recordBatchStart(taskStartNanos.get()));
               long appendedBytes = log.getAppendedBytes();
               finishBatch(
                   batch,
@@ -289,10 +294,6 @@ public final class WritePipeline {
       } else if (!acknowledger.hasRequiredCopies(write)) {
         refuseAsNotPrimary(write, acknowledger.describeShortage(write));
       } else {
-        if (!write.started) {
-          write.started = true;
-          write.call.queueNanos = Math.max(write.call.queueNanos, nowNanos - write.arrivalNanos);
-        }
         batch.add(write);
         bytes += write.bytes;
       }
