@@ -67,7 +67,7 @@ public final class ShardSearchService {
   /** Longer than the interval at which the count of copied bytes is updated. */
   private static final long COPY_ACTIVITY_NANOS = Nanos.ofSeconds(2);
 
-  /** A result of this size is encoded and decoded on the event loops in under 0.2 ms. */
+  /** A result of up to this size is encoded and decoded on the event loops, with its response. */
   private static final long MAX_SMALL_RESULT_BYTES = 32 << 10;
 
   @FunctionalInterface
