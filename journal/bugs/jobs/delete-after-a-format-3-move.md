@@ -3,10 +3,12 @@
 ## Problem
 
 A random test copied an index on 0.3.0, edited the source, upgraded, and repeated the reindex with `dest.deletes: apply`. In 11 of 12 feeds the copy kept a deleted document, with no conflict.
-Over 50 feeds that began after the finalization had none.
+Over 100 feeds that began after the finalization had none.
 
 A copied delete applies only to its own routing and to the former routings that its record lists. Format version 3 lists none. So after a routing change inside one source shard,
-no tombstone named the routing of the copy. Release 0.3.0 compared only the external versions, and deleted it.
+no tombstone named the routing of the copy.
+
+**A wrong guess.** We took this for a regression. A run on 0.3.0 showed that it keeps the document too, so it is what that release's records have lost.
 
 ## Fix
 
@@ -16,7 +18,8 @@ The test is `ReindexUpgradeTest.deletesACopyWhoseRoutingHasChangedInsideItsShard
 
 ## What remains
 
-Release 0.3.0 deleted the copy in neither of these cases, and the changelog names them:
+The records of 0.3.0 lack what these cases need, so the changelog has an upgrade step for them:
 
 - The document has no external version. Its copy then cannot be told from a client's write.
 - The former routing belongs to another shard of the destination. Each tombstone would have to go to every shard.
+- A live reindex or a restore has replaced the source since the copy, so the recorded shard is gone. With the fix, these were the only 4 failures among 30 versioned feeds with one destination shard.
