@@ -50,10 +50,22 @@ The figures leave out the first 2 or 3 s of the overload, and 10 s on 400 nodes;
 | 400 | searches | 3x | 100% | 172 ms | 90 ms | 3.5 s |
 
 The onset is the weak point: no limit applies before the first delayed responses, and every coordinator has to see some. On 400 nodes at 10x, 2 searches
-were still refused more than 1 s after the overload had ended. `docs/overload.md` has the figures of real nodes.
+were still refused more than 1 s after the overload had ended.
+
+On real nodes, two data nodes got three times their capacity in bulks of 50 for 15 s. The machine had a load of 100 to 280, so capacity moved by a factor of two between the runs, and pairs ran at the same time.
+
+| variant | goodput | p50; p99 of served bulks, ms | median get of another index, ms |
+|---|---|---|---|
+| release 0.3.0, from its stress test | 18% | 17,000; 23,000 | 4,700 |
+| round trip minus service time | 102% | 145; 840 | 25 |
+| time in the shard's queue only | 83%, 74% | 237; 1,435 and 283; 1,132 | 37, 46 |
+| **with the wait for a thread** | 60%, 118%, 102% | 219; 868, 149; 875 and 299; 2,639 | 36, 31, 50 |
+| the same, but overloaded writes do not run as imports | 162%, 133% | 316; 759 and 2,226; 4,194 | 189, 1,111 |
+
+Running an overloaded index's writes as imports costs about a quarter of the throughput on such a machine, and is what protects the other index.
 
 A coordinator limits no flow with up to two running requests, and with hundreds of nodes and indices most flows are that small. Only the data nodes see such an overload. Their search
-queue took 40 searches of each index however long those waited; it now takes 4 once the oldest has waited 1 s. This was not measured on a large cluster.
+queue took 40 searches of each index however long those waited; it now takes 4 once the wait has stayed above 1 s for 500 ms. Without the 500 ms, a pause of 1.2 s got a fixed pool of 32 clients refused. This was not measured on a large cluster.
 
 ## Memory
 

@@ -23,7 +23,7 @@ public final class SearchQueue {
   /** Up to this many tasks of an index are accepted however long they wait. */
   private static final int GUARANTEED_CAPACITY = 4;
 
-  /** Up to this many are accepted unless the oldest has waited {@link #MAX_WAIT_NANOS}. */
+  /** Up to this many are accepted unless the wait stays above {@link #MAX_WAIT_NANOS}. */
   private static final int BURST_CAPACITY = 40;
 
   /** Bounds the wait on a slow node even if many indices each have only a short queue. */
@@ -63,6 +63,9 @@ public final class SearchQueue {
     /** When the wait was last seen below half of {@link #MAX_LASTING_WAIT_NANOS}. */
     long shortWaitSeenNanos;
 
+    /** Since when each search has found a wait above {@link #MAX_WAIT_NANOS}, or -1. */
+    long longWaitSeenNanos = -1;
+
     void dropStartedEntries() {
       while (!waitingEntries.isEmpty() && waitingEntries.peek().started) {
         waitingEntries.remove();
@@ -100,11 +103,19 @@ public final class SearchQueue {
         nowNanos - queue.shortWaitSeenNanos > MAX_BURST_WAIT_NANOS
             ? MAX_LASTING_WAIT_NANOS
             : MAX_BURST_WAIT_NANOS;
+    if (waitNanos <= MAX_WAIT_NANOS) {
+      queue.longWaitSeenNanos = -1;
+    } else if (queue.longWaitSeenNanos < 0) {
+      queue.longWaitSeenNanos = nowNanos;
+    }
+    // The wait that a pause of the process has caused ends as soon as the pool runs again.
+    boolean isLongWaitLasting =
+        queue.longWaitSeenNanos >= 0 && nowNanos - queue.longWaitSeenNanos > MAX_BURST_WAIT_NANOS;
     int waitingCount = queue.waitingEntries.size();
     if (length >= CAPACITY
         || waitingCount >= CAPACITY / 2
         || (waitingCount >= BURST_CAPACITY && waitNanos > maxWaitNanos)
-        || (waitingCount >= GUARANTEED_CAPACITY && waitNanos > MAX_WAIT_NANOS)) {
+        || (waitingCount >= GUARANTEED_CAPACITY && isLongWaitLasting)) {
       throw WulanException.createRejection(
           "the search queue is full: it holds "
               + length

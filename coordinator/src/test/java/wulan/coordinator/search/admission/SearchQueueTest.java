@@ -65,13 +65,13 @@ class SearchQueueTest {
   }
 
   @Test
-  void refusesAShortQueueWhoseOldestSearchHasWaitedForASecond() {
+  void refusesAShortQueueWhoseWaitStaysAboveASecondButNotDirectlyAfterAPause() {
     for (int i = 0; i < 4; i++) {
       submitSearch(BUSY_INDEX);
     }
-    simulation.runFor(Nanos.ofMillis(900));
+    simulation.runFor(Nanos.ofMillis(1200));
     submitSearch(BUSY_INDEX);
-    simulation.runFor(Nanos.ofMillis(200));
+    simulation.runFor(Nanos.ofMillis(600));
 
     assertThatThrownBy(() -> submitSearch(BUSY_INDEX))
         .hasMessageContaining("5 wait for this index");
