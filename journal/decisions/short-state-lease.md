@@ -56,6 +56,21 @@ With 150 ms, `hasLease` is false after every short pause, and with a round trip 
 | a write or a job plan with a credential | waited until a lease was current, which could be never | They continue once a lease covers the start of the wait. |
 | a refused credential | 503 instead of 401 or 403 | The response waits up to 1 s for the renewal. |
 
+## What each part gains
+
+[Guarantees](../../docs/guarantees.md#failover-times) has the measured times. These are the longest writes of `FailoverScenarioTest`, in virtual time with 12 data nodes:
+
+| fault | with the short lease alone | with the next step |
+|---|---|---|
+| frozen data node | 1.6 s | below 1 s with early offline marks |
+| frozen zone with the master | 3.2 s | below 2.3 s when the new master starts from the silence that it saw as a follower |
+
+An early mark costs an eviction if the node was only paused. A node that is stopped for 600 of every 700 ms now gets one, after which its recorded lateness prevents another. On real processes at a load of 300 on 32 cores,
+12 faults marked no node other than their targets. A node with a blocked port took 3 to 4.4 s in that run, so two heartbeats without a reply now also earn an early mark.
+
+**Not done: a separated pair.** A primary reports a silent replica after 1.6 s and removes it 1.2 s later. That delay lets the master first evict a node that is in several unreachable pairs, which takes up to 2.4 s of pings, heartbeats and
+report collection. Shortening only the primary's part could leave the last copy on the node that nobody reaches, so the whole chain has to shrink together.
+
 ## How it was checked
 
 A search finds a stale lease only if it arrives within those 150 ms, so random runs would rarely see one. `LeaseChecker` instead compares, after every simulated event, each process that holds a lease with the acknowledged version.
@@ -63,3 +78,6 @@ It finds the changes by comparing states, and shares no code with the grantor.
 
 Each rule was then disabled in turn, and its scenario was run: all 42 mutations fail their test. One survived at first, the membership of a moved sole master, because the replacement was acknowledged before the
 master had joined at its new address. The scenario for rule 7 found [a real fault](../bugs/control-plane/copied-witness-counted-twice.md) that the model lacks.
+
+Of 6,300 random simulator seeds, one failed, on a store fault that involves no lease. 170 more seeds finalize an upgrade under random faults. A cluster of real 0.3.0 processes was upgraded node by node under partitions and a loss of all masters,
+and finalized while a replica was cut off; the history of its 68,608 requests had no violation.
