@@ -5,16 +5,19 @@ as it was when the file was written. `bin/index-journal` generates this index.
 
 ## decisions
 
+- [One admission mechanism](decisions/admission.md)
 - [Which differences from OpenSearch to close](decisions/api-compatibility.md)
 - [Searching on bit sets and cached arrays](decisions/array-search.md)
 - [The baseline, and how to compare with it](decisions/baseline.md)
 - [Checking every answer of the load generator](decisions/benchmark-model.md)
+- [The block cache frees memory by references](decisions/block-cache-references.md)
 - [Block checksums in private memory](decisions/block-checksums.md)
 - [Catching a copy up from the store](decisions/catch-up.md)
 - [Code reviews against Lucene, Netty and the JDK](decisions/code-review.md)
 - [Cold processes and the collector](decisions/cold-processes.md)
 - [Indexing a listing again, instead of an overlay on its columns](decisions/column-overlay.md)
 - [What the fixes after 0.2.0 cost under a steady load](decisions/cost-of-the-correctness-fixes.md)
+- [What the short lease and the fixes cost together](decisions/cost-of-the-lease-and-the-fixes.md)
 - [Bounding what one document costs to index](decisions/document-cost.md)
 - [Validating a document before it is acknowledged](decisions/document-validation.md)
 - [Jobs that resume and write each document once](decisions/durable-jobs.md)
@@ -24,20 +27,27 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Facet execution without global ordinals](decisions/facet-execution.md)
 - [Failure detection: 1.5 s without false evictions](decisions/failure-detection.md)
 - [Timing every feature](decisions/feature-breadth.md)
+- [One handler for each family of field types](decisions/field-handlers.md)
 - [The transfer of files](decisions/file-transfer.md)
 - [Formats that can change](decisions/format-evolution.md)
 - [Full disks](decisions/full-disks.md)
 - [Imports and overload](decisions/imports.md)
 - [Independent check of the promises](decisions/independent-check.md)
+- [Analysis components, similarities and hints of real index definitions](decisions/index-definitions.md)
 - [An index format that is searched in place](decisions/index-format.md)
+- [What the prototype's ranges and sparse sets gave the kernel](decisions/kernel-ranges-and-leads.md)
 - [Facets on fields with many terms](decisions/large-facets.md)
 - [Sources apart from the index](decisions/large-values.md)
+- [A live reindex that catches up](decisions/live-reindex-catch-up.md)
 - [Moving an alias under edits](decisions/live-reindex.md)
+- [Statistics of live documents, corrected for each deletion](decisions/live-statistics.md)
+- [One tree of memory budgets](decisions/memory-budget-tree.md)
 - [A merge policy that follows the searches](decisions/merge-policy.md)
 - [Metadata changes and the size of the state](decisions/metadata-changes.md)
 - [Modules and packages by job](decisions/modules-and-packages.md)
 - [Following the manual on 2 cores](decisions/new-user-check.md)
 - [Paging by score after the last write](decisions/paging-and-merges.md)
+- [A short loop: bin/test and parallel CI](decisions/parallel-ci.md)
 - [One-way and partial partitions](decisions/partial-partitions.md)
 - [Placement](decisions/placement.md)
 - [A benchmark of one index of the real size](decisions/production-profile.md)
@@ -49,16 +59,21 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [The replication protocol: where it differs from the starting design](decisions/replication-protocol.md)
 - [What a node request costs, and how far to split groups](decisions/request-cost.md)
 - [Bounding the heap of request bodies](decisions/request-memory.md)
+- [Allocation and stages of a search outside the shards](decisions/request-path-allocation.md)
 - [The cost of a search outside the shards](decisions/request-path.md)
+- [Request times replace the request for a commit point](decisions/request-times.md)
 - [Restarted copies, restored masters and retained files](decisions/restarted-copies.md)
 - [Restarted voters: old disks, empty disks and witness marks](decisions/restarted-voters.md)
+- [Retention marks snapshots, and proves its ownership by a token](decisions/retention-ownership.md)
 - [JVM options, codecs and the event loop](decisions/runtime-tuning.md)
 - [The full node count on real processes](decisions/scale.md)
 - [Scatter and gather](decisions/scatter-and-gather.md)
 - [Retried scroll pages](decisions/scroll-retries.md)
 - [The threads of a search, and its isolation](decisions/search-isolation.md)
 - [A search kernel that ranks best first](decisions/search-kernel.md)
+- [Explicit search phases, and one retry policy](decisions/search-phases.md)
 - [A search sees every acknowledged write](decisions/search-visibility.md)
+- [A state lease of 150 ms from a quorum](decisions/short-state-lease.md)
 - [The control plane at 400 and 1,000 simulated nodes](decisions/simulated-scale.md)
 - [The simulator: how it checks, what it found, and what it can miss](decisions/simulator.md)
 - [Late, slow and failed nodes](decisions/slow-nodes.md)
@@ -66,10 +81,12 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Status page](decisions/status-page.md)
 - [Corruption of an open store](decisions/store-corruption.md)
 - [A mutable tail segment instead of an IndexWriter](decisions/tail-segment.md)
+- [Merging the records of a reindex by stamps](decisions/version-stamps.md)
 - [Telling a torn tail from corruption in the WAL](decisions/wal-layout.md)
 - [One derived codec for messages and stored values](decisions/wire-and-storage-encoding.md)
 - [Analyzing text word by word](decisions/word-analysis.md)
 - [Write blocks and required copies](decisions/write-blocks.md)
+- [What remains of a write's cost](decisions/write-path-after-request-times.md)
 - [CPU of a single-document write](decisions/write-path-cpu.md)
 - [Retrying writes and gets at the coordinator](decisions/write-retries.md)
 - [Deciding a write by query on the primary](decisions/writes-by-query.md)
@@ -100,6 +117,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [The step limit of regular expressions refused ordinary texts, and failed searches of stored ones](bugs/api/pattern-steps-refused-ordinary-texts.md)
 - [`_mget?realtime=false` read whole sources](bugs/api/refreshed-get-ignored-the-source-filter.md)
 - [A rejected `_mget` waited for each of its documents](bugs/api/rejected-multi-get-waited-for-each-document.md)
+- [A retried update omitted `get`](bugs/api/retried-update-omitted-get.md)
 - [Small requests exhausted the heap](bugs/api/small-requests-exhausted-the-heap.md)
 - [A reverted mapping change lifted the step limit](bugs/api/step-limit-after-a-reverted-mapping-change.md)
 - [The step limit left a text of 0.2.0 unindexed](bugs/api/step-limit-applied-to-earlier-texts.md)
@@ -118,6 +136,8 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A copied data directory replaced its original](bugs/control-plane/copied-directory-replaced-its-original.md)
 - [A master on a copied data directory voted as the original](bugs/control-plane/copied-master-directory-votes.md)
 - [A copy of the master's directory took over the cluster](bugs/control-plane/copied-master-took-over.md)
+- [A copied data directory let a third node answer stale searches](bugs/control-plane/copied-witness-counted-twice.md)
+- [Copied directories were told from moves by heuristics](bugs/control-plane/copies-told-from-moves-by-heuristics.md)
 - [A copied directory joined while its original had a state lease](bugs/control-plane/copy-joined-beside-a-leased-original.md)
 - [After `force-master`, health recommended deleting the only copy of the data](bugs/control-plane/deletion-advice-after-force-master.md)
 - [No master was elected over slow links, or behind a master that only sent](bugs/control-plane/election-livelock.md)
@@ -164,6 +184,8 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Other aliases served outdated documents after a swap](bugs/jobs/aliases-after-a-swap.md)
 - [A bulk item overwrote a later one after the swap of a live reindex](bugs/jobs/bulk-item-overtaken-during-a-swap.md)
 - [A copy refused the repetition of its last event](bugs/jobs/copy-refused-a-repeated-event.md)
+- [A reindex kept a deleted document whose routing had changed before the upgrade](bugs/jobs/delete-after-a-format-3-move.md)
+- [An edit hid a duplicate ID from a reindex](bugs/jobs/edited-duplicate-id.md)
 - [A reindex with external versions overwrote newer edits](bugs/jobs/external-reindex-over-unversioned-edits.md)
 - [A filtered reindex let a sold listing return](bugs/jobs/filtered-reindex.md)
 - [A reindex loses the version of an ID that is created again](bugs/jobs/id-created-again-during-a-reindex.md)
@@ -171,6 +193,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [`_delete_by_query` deleted edited documents that a search no longer found](bugs/jobs/job-expansions.md)
 - [`_delete_by_query` exceeded `max_docs` after a failover](bugs/jobs/job-limits.md)
 - [Jobs exhausted the heap, and stalled their owner](bugs/jobs/job-memory.md)
+- [A job continued after its credential was deleted](bugs/jobs/job-outlived-its-credential.md)
 - [Jobs reported wrong counts, answered late, or lost their outcome](bugs/jobs/job-reports.md)
 - [A write by query restored an old routing](bugs/jobs/job-routing.md)
 - [A job evaluated edited documents with the time of its start](bugs/jobs/job-time.md)
@@ -178,11 +201,16 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A live reindex failed on routed edits, and misled other jobs](bugs/jobs/live-reindex-edits.md)
 - [A version marker ignored edits, and replaced a delete's version](bugs/jobs/markers-of-edited-documents.md)
 - [Parallel slices with `version_type` omitted edited documents](bugs/jobs/markers-of-parallel-slices.md)
+- [A job got a 404 if its index was replaced during its plan](bugs/jobs/plan-across-a-deleted-index.md)
 - [The cursors of a reindex were quadratic in the shard count](bugs/jobs/quadratic-job-cursors.md)
+- [A default reindex deleted half of an archive](bugs/jobs/reindex-deleted-an-archive.md)
 - [A reindex kept writing to a former write index](bugs/jobs/reindex-into-a-rolled-alias.md)
+- [A reindex missed the documents that changed between its passes](bugs/jobs/reindex-missed-moved-documents.md)
 - [A reindex depended on the order of a rerouted document's records](bugs/jobs/reindex-of-a-rerouted-document.md)
+- [A slice with `dest.deletes: apply` removed the moved documents of other slices](bugs/jobs/slice-deletes-other-slices.md)
 - [A reindex omits rerouted documents if its source is replaced between two slices](bugs/jobs/source-replaced-between-slices.md)
 - [A swap lifted a block, and a late cancellation reported success](bugs/jobs/swap-guards.md)
+- [A swap undid an acknowledged mapping change](bugs/jobs/swap-undid-a-mapping-change.md)
 - [Writes wait if all masters fail during a swap (open)](bugs/jobs/swap-without-a-master.md)
 - [A repeated reindex missed a delete or an edit without a version](bugs/jobs/unversioned-write-after-a-copied-event.md)
 - [A write by query kept the former filter of its alias](bugs/jobs/write-by-query-after-a-filter-change.md)
@@ -200,6 +228,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [`force-master` as root stopped the master from starting](bugs/operations/force-master-as-root.md)
 - [A stop of the whole cluster recorded no clean shutdown behind a load balancer](bugs/operations/full-stop-behind-a-load-balancer.md)
 - [An exclusion in a grant was ignored](bugs/operations/grant-exclusions.md)
+- [Health and the status page were green during outages](bugs/operations/health-was-green-during-outages.md)
 - [`_cat/indices` listed hidden indices](bugs/operations/hidden-indices-in-cat.md)
 - [The documented installation and renewal did not work](bugs/operations/installation-commands.md)
 - [An upgrade in place mixed the jars of two releases](bugs/operations/jars-of-two-releases.md)
@@ -215,6 +244,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A directory of 0.1.0 was converted while that release still ran](bugs/operations/upgrade-beside-running-first-release.md)
 - [SIGTERM closed the connection of a waiting client](bugs/operations/waiting-clients-at-stop.md)
 - [A waiting write executed after its credential was deleted](bugs/operations/waiting-write-of-a-deleted-credential.md)
+- [A warm-up lost its ports](bugs/operations/warm-up-ports.md)
 
 ## bugs/replication
 
@@ -224,6 +254,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A corrupt deleted record blocked every catch-up](bugs/replication/corrupt-deleted-record-blocked-catch-ups.md)
 - [One corrupt document prevented every file copy](bugs/replication/corrupt-document-prevented-file-copies.md)
 - [A corrupt WAL group without records makes sole copies red](bugs/replication/corrupt-empty-wal-group.md)
+- [Dependent items of a bulk request ran concurrently](bugs/replication/dependent-bulk-items-ran-concurrently.md)
 - [An acknowledged WAL group was unrecoverable after one checksum error](bugs/replication/discarded-wal-group-was-unrecoverable.md)
 - [An empty shard of a restore replaced the intact closed index](bugs/replication/empty-shard-replaced-a-closed-index.md)
 - [A second live reindex failed after routed edits](bugs/replication/eviction-tombstones.md)
@@ -263,6 +294,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [An unreadable WAL segment that no copy needed stopped every start](bugs/replication/unreadable-wal-segment-stopped-a-start.md)
 - [One start with an unwritable empty WAL marks a disk as old](bugs/replication/unwritable-empty-wal.md)
 - [A shard that was never written stayed red](bugs/replication/unwritten-shard-stayed-red.md)
+- [A delayed write executed in its alias's former index](bugs/replication/write-executed-in-a-former-index.md)
 - [A restarted node refused all writes while one new index was unacknowledged](bugs/replication/writes-after-restart.md)
 
 ## bugs/search
@@ -273,6 +305,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [`bucket_sort` dropped a bucket without a value for its first key](bugs/search/bucket-sort-gaps.md)
 - [`>b` was text on the default field](bugs/search/comparison-on-the-default-field.md)
 - [A `composite` aggregation exhausted the heap](bugs/search/composite-keys-not-counted.md)
+- [Scores through a filtered alias disclosed the excluded documents](bugs/search/confined-scores.md)
 - [A point in time returned hits of a closed index](bugs/search/contexts-of-a-closed-index.md)
 - [`cross_fields` scored too low](bugs/search/cross-fields-with-a-sparse-field.md)
 - [`default_search` was ignored for a field with an `analyzer`](bugs/search/default-search-analyzer.md)
@@ -293,12 +326,14 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Scores changed without a write](bugs/search/live-statistics.md)
 - [One failed lookup failed a whole multi-search](bugs/search/lookup-failed-a-whole-multi-search.md)
 - [A lookup inside `wrapper` was not read](bugs/search/lookup-inside-a-wrapper.md)
+- [A synonym made `minimum_should_match` exclude the query's own text](bugs/search/minimum-should-match-with-synonyms.md)
 - [Paging lost hits whose sort value is -0.0](bugs/search/negative-zero-sort-value.md)
 - [`nested` inside `nested` of the same path was empty](bugs/search/nested-aggregation-of-the-same-path.md)
 - [A number as the text of a query matched nothing](bugs/search/number-as-query-text.md)
 - [One outdated cursor failed every search of an `_msearch`](bugs/search/outdated-cursor-failed-a-multi-search.md)
 - [Late and repeated scroll requests skipped pages or failed](bugs/search/outdated-scroll-ids.md)
 - [Pages by score came from different copies](bugs/search/pages-by-score-switched-copies.md)
+- [Searches were partial although no node had failed](bugs/search/partial-search-without-a-fault.md)
 - [Searches were partial although an in-sync copy ran](bugs/search/partial-searches-beside-running-copies.md)
 - [A phrase with many synonyms missed its own text](bugs/search/phrase-with-many-synonyms.md)
 - [A queued commit delayed the writes of a new term](bugs/search/queued-commit-delayed-a-new-term.md)
@@ -306,6 +341,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Some bucket paths and options were a 400, and a rescored top hit had the wrong explanation](bugs/search/refused-bucket-paths-and-options.md)
 - [A repeated first scroll ID can skip a page](bugs/search/repeated-first-scroll-id.md)
 - [An ordinary facet passed the response limit and lost shards](bugs/search/response-limit-dropped-shards.md)
+- [A bound was not converted as the stored value is](bugs/search/rounded-and-infinite-bounds.md)
 - [A scroll looked expired while its node was paused](bugs/search/scroll-of-a-paused-node.md)
 - [A scroll over two numeric types skipped hits or never ended](bugs/search/scroll-over-mixed-numeric-types.md)
 - [A search missed an acknowledged write that added a field](bugs/search/search-with-outdated-mapping.md)
@@ -319,6 +355,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [`terms` on more than 1,024 addresses or dates was a 400](bugs/search/terms-of-many-addresses.md)
 - [Two blending clauses shared one frequency under `dfs_query_then_fetch`](bugs/search/two-blending-clauses.md)
 - [The history checker ignored hit order and points in time](bugs/search/unchecked-order-and-points-in-time.md)
+- [Word lists kept byte order marks, line ends and comments](bugs/search/word-lists-as-lines.md)
 - [`insert_zeros` counted the bucket before the first derivative](bugs/search/zero-for-the-first-derivative.md)
 
 ## bugs/snapshots
@@ -337,7 +374,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Requests passed the guards of snapshots](bugs/snapshots/guards-of-snapshot-requests.md)
 - [A repository that was copied over itself gave an unclear error](bugs/snapshots/merged-repository-root.md)
 - [The time value `1M` was read as one minute](bugs/snapshots/month-read-as-minute.md)
-- [A mount point that 0.2.0 registered can pass for a new repository (open)](bugs/snapshots/mount-point-of-an-earlier-release.md)
+- [A mount point that 0.2.0 registered can pass for a new repository](bugs/snapshots/mount-point-of-an-earlier-release.md)
 - [A snapshot policy stopped when an excluded index was deleted](bugs/snapshots/policy-with-a-missing-exclusion.md)
 - [The systemd unit made the repository read-only](bugs/snapshots/read-only-repository-under-systemd.md)
 - [The verification of a read-only repository passed without a mount](bugs/snapshots/read-only-verification.md)
@@ -346,6 +383,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A short outage of a repository failed a restore for good](bugs/snapshots/repository-outages.md)
 - [A symbolic link hid an unmounted repository from a registration](bugs/snapshots/repository-registered-through-a-link.md)
 - [A snapshot in format version 3 made a shared repository unusable for 0.2.0](bugs/snapshots/repository-shared-with-an-earlier-release.md)
+- [A repository without a root could pass for a new one](bugs/snapshots/repository-without-a-root.md)
 - [A request got a 404 across a restore onto its closed index](bugs/snapshots/request-across-a-restore-onto-a-closed-index.md)
 - [A restore before finalization broke the rollback](bugs/snapshots/restore-of-a-later-format.md)
 - [A failed restore lost the closed index](bugs/snapshots/restore-onto-a-closed-index.md)
@@ -358,6 +396,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Snapshots without an index expired those with data](bugs/snapshots/retention-by-empty-snapshots.md)
 - [A cloned cluster deleted the original's snapshots](bugs/snapshots/retention-of-a-cloned-cluster.md)
 - [A snapshot reused corrupt blobs](bugs/snapshots/reuse-of-corrupt-blobs.md)
+- [S3 requests had no Content-MD5, and a refused deletion passed the verification](bugs/snapshots/s3-requests-without-content-md5.md)
 - [A search directly after a restore missed shards](bugs/snapshots/search-after-a-restore.md)
 - [A second name disabled the mount check of a repository of 0.2.0](bugs/snapshots/second-name-of-an-unmounted-repository.md)
 - [A snapshot across an alias swap restored a write block](bugs/snapshots/snapshot-across-an-alias-swap.md)
@@ -382,6 +421,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Keyword sorts failed on unconverted segments](bugs/store/keyword-sort-before-conversion.md)
 - [Reads of a large head exhausted the heap](bugs/store/large-heads-outside-the-budget.md)
 - [Concurrent merges of large heads exhausted the heap](bugs/store/merges-of-large-heads.md)
+- [A missing file counted as proof of a new or empty state](bugs/store/missing-file-counted-as-new.md)
 - [Overload ended nodes, because searches kept flushed tails](bugs/store/overload-pinned-tails.md)
 - [An overwrite of a whole document kept a corrupt value](bugs/store/overwrite-kept-a-corrupt-value.md)
 - [A patch over a corrupt record header lost intact values](bugs/store/patch-over-a-corrupt-header.md)
@@ -391,6 +431,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [The history checker accepted a compare-and-set with an outdated token](bugs/store/unchecked-outdated-tokens.md)
 - [One aggregation ended every data node](bugs/store/unmerged-results-not-counted.md)
 - [A corrupt record header gave a wrong external version and no routing](bugs/store/versions-of-a-corrupt-header.md)
+- [The identity of a WAL did not follow its segments](bugs/store/wal-identity-in-a-separate-file.md)
 
 ## bugs/tests
 
@@ -400,6 +441,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [The history checker passed a load without a successful search](bugs/tests/final-searches-hid-a-failed-load.md)
 - [A client without a credential took all request memory](bugs/tests/probe-request-memory.md)
 - [The simulator expected a full request table to keep all its entries](bugs/tests/probe-with-a-full-request-table.md)
+- [Scenario tests passed only with their own seed](bugs/tests/scenarios-passed-only-with-their-seed.md)
 - [The history checker accepted wrong pages and orders](bugs/tests/search-checks-that-could-not-fail.md)
 - [No process test took snapshots under heavy writes of large values](bugs/tests/snapshot-fault-test.md)
 - [Tests could lose their ports](bugs/tests/test-port-collisions.md)
