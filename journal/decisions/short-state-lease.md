@@ -76,7 +76,7 @@ report collection. Shortening only the primary's part could leave the last copy 
 A search finds a stale lease only if it arrives within those 150 ms, so random runs would rarely see one. `LeaseChecker` instead compares, after every simulated event, each process that holds a lease with the acknowledged version.
 It finds the changes by comparing states, and shares no code with the grantor.
 
-Each rule was then disabled in turn, and its scenario was run: all 42 mutations fail their test. One survived at first, the membership of a moved sole master, because the replacement was acknowledged before the
+Each rule was then disabled in turn, and its scenario was run: all 44 mutations fail their test. One survived at first, the membership of a moved sole master, because the replacement was acknowledged before the
 master had joined at its new address. The scenario for rule 7 found [a real fault](../bugs/control-plane/copied-witness-counted-twice.md) that the model lacks.
 
 Of 6,300 random simulator seeds, one failed, on a store fault that involves no lease. 170 more seeds finalize an upgrade under random faults. A cluster of real 0.3.0 processes was upgraded node by node under partitions and a loss of all masters,

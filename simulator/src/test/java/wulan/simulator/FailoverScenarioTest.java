@@ -7,12 +7,16 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.runtime.network.NodeAddress;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
+import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
 import wulan.state.settings.Settings;
 
@@ -68,6 +72,23 @@ class FailoverScenarioTest {
     assertThat(load.getEvictionCount()).isOne();
     assertThat(load.getMaxRedShardCount()).isZero();
     assertThat(load.takeMaxWriteMillis()).isLessThan(1700);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A primary removes a silent replica only after 2.8 s.",
+      withExceptions = AssertionError.class)
+  void separatedPairDelaysNoWriteFor1500Millis() {
+    ClusterState state = checked.checker.getLatestState();
+    List<NodeAddress> pair =
+        state.getShard(new ShardId(indices.getFirst().uuid(), 0)).copies().stream()
+            .map(copy -> state.getNode(copy.nodeId()).getAddress())
+            .toList();
+    startLoad(dataNodes.stream().filter(node -> !pair.contains(node.getAddress())).toList());
+    simulation.getNetwork().partitionNetwork(pair.subList(0, 1), pair.subList(1, 2));
+    simulation.runFor(Nanos.ofSeconds(8));
+
+    assertThat(load.takeMaxWriteMillis()).isLessThan(1500);
   }
 
   @Test
