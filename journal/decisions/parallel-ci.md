@@ -25,8 +25,9 @@ Surefire cannot test a module without the reactor having built its dependencies 
 |---|---|---|---|
 | first: all steps in one session, and the later steps after static analysis | 100 to 220 | 1,279 s, for 251 CPU minutes | 924 s, all passed |
 | a session for each step, static analysis on a copy | about 300 | 2,447 s | 2,385 s, 13 timeouts |
+| the same on 24 cores, with the weights of the two test sessions raised after 3 minutes | 120 to 220 | 1,030 s, for 313 CPU minutes | 982 s, one failure within those 3 minutes |
 
-251 CPU minutes are 8 minutes of 32 cores. Static analysis is nearly serial, and took 333 and 434 s.
+313 CPU minutes are 10 minutes of 32 cores. Static analysis is nearly serial, and took 333 to 466 s.
 
 **Wrong guess.** In the first run static analysis got under one core, and I blamed Linux's division of the processors among sessions, believing that each test node has its own. They do not. A session for
 each step gave the fault tests, with about 35 JVMs, the same share as any other step: 3.3 cores instead of 10. It also cancelled the simulator's `nice`. The steps share one session again.
