@@ -39,7 +39,6 @@ class FileCopyFaultTest extends FaultScenario {
         cluster.getDataNodes().stream().filter(node -> !node.equals(source)).toList();
     target = others.getFirst();
     bystander = others.getLast();
-    setRateCeiling("1mb");
 
     startMove();
     waitUntilCopied(1);
@@ -92,6 +91,8 @@ class FileCopyFaultTest extends FaultScenario {
 
   private void loadArchive() {
     bystander = cluster.getDataNodes().getFirst();
+    // This also ends rebalancing, which could otherwise move the new shard before the test does.
+    setRateCeiling("1mb");
     sendRequest(
         "PUT",
         "/archive",
