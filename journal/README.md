@@ -441,6 +441,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [The history checker passed a load without a successful search](bugs/tests/final-searches-hid-a-failed-load.md)
 - [A client without a credential took all request memory](bugs/tests/probe-request-memory.md)
 - [The simulator expected a full request table to keep all its entries](bugs/tests/probe-with-a-full-request-table.md)
+- [The rebalancer moved the shard that a fault test moves](bugs/tests/rebalancer-moved-the-tested-shard.md)
 - [Scenario tests passed only with their own seed](bugs/tests/scenarios-passed-only-with-their-seed.md)
 - [The history checker accepted wrong pages and orders](bugs/tests/search-checks-that-could-not-fail.md)
 - [No process test took snapshots under heavy writes of large values](bugs/tests/snapshot-fault-test.md)

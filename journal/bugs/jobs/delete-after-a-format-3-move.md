@@ -23,3 +23,6 @@ The records of 0.3.0 lack what these cases need, so the changelog has an upgrade
 - The document has no external version. Its copy then cannot be told from a client's write.
 - The former routing belongs to another shard of the destination. Each tombstone would have to go to every shard.
 - A live reindex or a restore has replaced the source since the copy, so the recorded shard is gone. With the fix, these were the only 4 failures among 30 versioned feeds with one destination shard.
+
+These cases are still open. `ReindexUpgradeTest.deletesACopyThatHasMovedToAnotherShardBeforeTheFinalization` is expected to fail, and the README has a row.
+An idea that was not tried: send a tombstone without a history to every shard of the destination, and report a live document with a lower external version as a conflict.

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import wulan.server.formats.FixtureCluster;
 
 /**
@@ -76,6 +77,30 @@ class ReindexUpgradeTest {
 
       assertThat(reported.path("version_conflicts").asInt()).isEqualTo(2);
       assertThat(applied.path("deleted").asInt()).isEqualTo(2);
+      assertThat(cluster.sendOk("GET", "/cars-copy/_count", null).path("count").asInt()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A tombstone of format version 3 names no former routing, so it misses the copy's shard.",
+      withExceptions = AssertionError.class)
+  void deletesACopyThatHasMovedToAnotherShardBeforeTheFinalization(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = startUnfinalizedCluster(directory)) {
+      String path = "/cars/_doc/sold?refresh&version_type=external&version=%d&routing=%s";
+      String body = "{'source':{'index':'cars'},'dest':{'index':'cars-copy'%s}}";
+      cluster.sendExpecting(200, "PUT", "/cars-copy", "{'settings':{'number_of_shards':2}}");
+      cluster.sendOk("PUT", path.formatted(1, LiveReindexTest.findRouting(0)), "{}");
+      cluster.sendExpecting(200, "POST", "/_reindex", body.formatted(""));
+      cluster.sendOk("DELETE", path.formatted(2, LiveReindexTest.findRouting(0)), null);
+      cluster.sendOk("PUT", path.formatted(3, LiveReindexTest.findRouting(1)), "{}");
+      cluster.sendOk("DELETE", path.formatted(4, LiveReindexTest.findRouting(1)), null);
+      cluster.sendOk("POST", "/_cluster/upgrade/_finalize", null);
+
+      cluster.sendExpecting(200, "POST", "/_reindex", body.formatted(",'deletes':'apply'"));
+
       assertThat(cluster.sendOk("GET", "/cars-copy/_count", null).path("count").asInt()).isZero();
     }
   }
