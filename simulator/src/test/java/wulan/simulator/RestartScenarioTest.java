@@ -37,7 +37,9 @@ import wulan.state.shard.ShardRouting;
 
 /** Planned stops, moves and restarts. Each test ends with all checks of a random run. */
 class RestartScenarioTest {
-  private static final long PROMPT_NANOS = Nanos.ofMillis(300);
+  /** Shorter than any wait for a lease. */
+  private static final long PROMPT_NANOS = LeaseTimeouts.LEASE_NANOS / 2;
+
   private static final List<String> IDS = List.of("a");
 
   private final Simulation simulation = new Simulation(1);

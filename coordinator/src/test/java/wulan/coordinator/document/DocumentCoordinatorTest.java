@@ -434,6 +434,29 @@ class DocumentCoordinatorTest {
     assertThat(awaitResult()).isEqualTo(CREATED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void asksForANewCommitPointInFormatVersion3BeforeItSendsARefusedWriteAgain(
+      boolean refusalArrivesFirst) {
+    view.applyChange(new StateChange.SetFormatVersion(3));
+    promoteCopy(0, 1);
+    submitWrite();
+    awaitAttempt(0).sendReply(new WriteResponse.CommitPoint(40));
+    awaitAttempt(1);
+    promoteCopy(1, 2);
+
+    for (int attemptIndex : refusalArrivesFirst ? List.of(1, 2) : List.of(2, 1)) {
+      awaitAttempt(attemptIndex).sendReply(attemptIndex == 1 ? TERM_ENDED : UNVERIFIED);
+      simulation.runFor(Nanos.ofMillis(100));
+    }
+
+    assertThat(awaitAttempt(3).getShard().items()).isEmpty();
+    awaitAttempt(3).sendReply(new WriteResponse.CommitPoint(41));
+    assertThat(awaitAttempt(4).getShard().retry()).isFalse();
+    awaitAttempt(4).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+    assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
   @Test
   void takesTheResultOfTheFormerPrimaryOnlyAfterItsRetryHasEnded() {
     abandonFirstAttempt();
@@ -1201,6 +1224,21 @@ class DocumentCoordinatorTest {
     submitWrite();
     assertThat(attempts).hasSize(attemptCount + 1);
     assertThat(attempts.getLast().request().imported()).isFalse();
+  }
+
+  @Test
+  void refusesImportsItselfWhileThePrimaryRejectsThem() {
+    coordinator = new DocumentCoordinator(startCoordinatorProcess(), view, master);
+    promoteCopy(0, 1);
+
+    for (int attemptIndex = 0; attemptIndex < 200; attemptIndex++) {
+      IntStream.range(0, 3).forEach(_ -> submitWrites(100));
+      awaitAttempt(attemptIndex)
+          .sendReply(new WriteResponse.NotExecuted(ShardFailures.createOverloaded(SHARD_ID, 200)));
+    }
+
+    assertThat(refusals)
+        .anyMatch(failure -> failure.status() == 429 && failure.reason().contains("arrive faster"));
   }
 
   @Test
