@@ -33,3 +33,6 @@ Surefire cannot test a module without the reactor having built its dependencies 
 each step gave the fault tests, with about 35 JVMs, the same share as any other step: 3.3 cores instead of 10. It also cancelled the simulator's `nice`. The steps share one session again.
 
 `CrashLoopFixtureTest` and `LimitsTest` met timeouts of 60 and 30 s under that load. The first now passes a longer `timeout`, and the second was a fixed limit in the product.
+
+**With the reverted script.** On a fresh clone of 223a9801, `.ci/run` passed in 785 s on 32 cores, while another build used up to two of them. The fault tests
+took 645 s, the other tests 686 s, the simulator 732 s and static analysis 733 s, all at once.
