@@ -14,7 +14,8 @@ import wulan.state.Credential;
 
 /**
  * Authorizes one request of a credential of the cluster state. Each check reads the latest state,
- * and a refusal by a state that can be outdated is a 503, which clients retry.
+ * and a refusal that a later state could lift is a 503, which clients retry, unless a lease covers
+ * it.
  */
 final class CredentialAuthorizer implements Authorizer {
   private record Check(Access access, String indexExpression) {}
@@ -94,9 +95,10 @@ final class CredentialAuthorizer implements Authorizer {
     // A lease covers the states that are read after it.
     boolean current = isCurrent();
     ClusterState state = clusterView.getState();
+    // A deleted secret never becomes valid again, so this 401 needs no lease.
+    GrantChecker latest = state == checker.state() ? checker : authenticateClient(state);
     try {
-      if (state != checker.state()) {
-        GrantChecker latest = authenticateClient(state);
+      if (latest != checker) {
         passedChecks.forEach(
             passed -> latest.checkAccess(passed.access(), passed.indexExpression()));
         checker = latest;

@@ -2,6 +2,7 @@ package wulan.rest.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -9,11 +10,16 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.ReferenceCountUtil;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -32,6 +38,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
+import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
@@ -175,6 +182,29 @@ class CredentialTimingTest {
 
     assertThat(readStatuses(read)).containsExactly(403);
     assertThat(readStatuses(write)).containsExactly(200);
+  }
+
+  /** A waiting write reports the failure of this check as its outcome. */
+  @Test
+  void repeatedCheckRefusesADeletedCredentialWhileTheLeaseHasLapsed() {
+    HttpRequest request =
+        new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.PUT, "/listings/_doc");
+    request
+        .headers()
+        .set(
+            "Authorization",
+            "Basic "
+                + Base64.getEncoder()
+                    .encodeToString(("site:" + SECRET).getBytes(StandardCharsets.UTF_8)));
+    Authorizer authorizer =
+        new CredentialGuard(Secrets.hashSecret(SECRET), new ScriptedView()).admitRequest(request);
+    deleteCredential();
+    leased = false;
+
+    assertThatThrownBy(authorizer::repeatChecks)
+        .isInstanceOfSatisfying(
+            WulanException.class,
+            refusal -> assertThat(refusal.getFailure().status()).isEqualTo(401));
   }
 
   @Test
