@@ -3,7 +3,9 @@ package wulan.transport;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -56,6 +58,12 @@ final class Connection extends ByteToMessageDecoder {
 
   private static final long HANDSHAKE_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
+  /** The length of the frame after which its sender writes nothing more to the connection. */
+  private static final int END_FRAME_LENGTH = 0;
+
+  /** A connection is idle after this many calls of {@link #retireIfIdle} without any traffic. */
+  private static final int IDLE_SWEEP_COUNT = 4;
+
   private final LaneNetwork network;
   private BinaryWriter pending = new BinaryWriter();
   private @Nullable NodeAddress address;
@@ -64,6 +72,8 @@ final class Connection extends ByteToMessageDecoder {
   private @Nullable ChunkFrame incomingChunk;
   private boolean flushScheduled;
   private boolean oldVersionRefused;
+  private int idleSweepCount;
+  private boolean retired;
   private boolean closed;
 
   /** {@code destination} is null for an accepted connection, whose peer names its own address. */
@@ -81,6 +91,7 @@ final class Connection extends ByteToMessageDecoder {
       return;
     }
     channel = connectedChannel;
+    network.addOpenConnection(this);
     connectedChannel.closeFuture().addListener(_ -> close());
     network.scheduler.scheduleTask(
         HANDSHAKE_TIMEOUT_NANOS,
@@ -93,6 +104,7 @@ final class Connection extends ByteToMessageDecoder {
   }
 
   void sendMessage(Message message) {
+    idleSweepCount = 0;
     if (getQueuedBytes() > MAX_QUEUED_BYTES + network.getBudgetedBytes()) {
       LOG.warn(
           "closing the connection to {}: it has not read {} queued bytes",
@@ -131,11 +143,44 @@ final class Connection extends ByteToMessageDecoder {
     return peer != null && !peer.equals(node);
   }
 
+  /** Returns the interval of {@link #retireIfIdle} for a timeout of {@code idleTimeoutNanos}. */
+  static long computeSweepIntervalNanos(long idleTimeoutNanos) {
+    return idleTimeoutNanos / IDLE_SWEEP_COUNT;
+  }
+
+  void retireIfIdle() {
+    if (++idleSweepCount > IDLE_SWEEP_COUNT && peer != null) {
+      retireConnection();
+    }
+  }
+
+  /**
+   * Sends the end frame, after which messages to the peer open another connection. The channel
+   * stays open until the peer's end frame arrives, so no message is lost in either direction, and
+   * no disconnect is reported.
+   */
+  private void retireConnection() {
+    if (!retired && !closed) {
+      retired = true;
+      network.retireConnection(requireNonNull(address), this);
+      pending.writeFixedInt(END_FRAME_LENGTH);
+      flushMessages();
+    }
+  }
+
+  private void handleEndFrame() {
+    retireConnection();
+    requireNonNull(channel)
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(ChannelFutureListener.CLOSE);
+  }
+
   void close() {
     if (closed) {
       return;
     }
     closed = true;
+    network.removeOpenConnection(this);
     if (address != null) {
       network.removeConnection(address, this);
     }
@@ -146,6 +191,7 @@ final class Connection extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
+    idleSweepCount = 0;
     decodeMessages(input);
     if (peer != null && address != null) {
       network.recordRead(address, input.isReadable() || incomingChunk != null);
@@ -173,6 +219,8 @@ final class Connection extends ByteToMessageDecoder {
       input.skipBytes(Integer.BYTES).readBytes(bytes, 0, length);
       if (peer == null) {
         handleIdentity(IDENTITY_CODEC.decodeValue(bytes));
+      } else if (length == END_FRAME_LENGTH) {
+        handleEndFrame();
       } else {
         handleMessage(peer, bytes, length);
       }

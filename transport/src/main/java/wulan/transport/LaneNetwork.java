@@ -11,8 +11,10 @@ import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -23,6 +25,7 @@ import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.BinaryWriter;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.network.Lane;
@@ -50,19 +53,29 @@ public final class LaneNetwork implements Network {
 
   private final Lane.Kind lane;
   private final ChannelSecurity security;
+  private final long idleTimeoutNanos;
+
+  /** The connection on which messages to each address are sent. */
   private final Map<NodeAddress, Connection> connections = new HashMap<>();
+
+  /** Every connection with a channel, including those that only receive. */
+  private final Set<Connection> openConnections = new HashSet<>();
+
   private final Map<Class<?>, BiConsumer<NodeIdentity, Message>> handlers = new HashMap<>();
   private final List<Consumer<NodeAddress>> disconnectListeners = new ArrayList<>();
   private final Map<NodeAddress, Long> partialArrivalNanos = new ConcurrentHashMap<>();
   private final AtomicLong sentBytes = new AtomicLong();
   private byte[] receiveBuffer = new byte[0];
+  private boolean sweepScheduled;
 
   LaneNetwork(
       NodeIdentity identity,
       NodeFormat format,
       Lane.Kind lane,
       LoopScheduler scheduler,
-      ChannelSecurity security) {
+      ChannelSecurity security,
+      long idleTimeoutNanos) {
+    this.idleTimeoutNanos = idleTimeoutNanos;
     this.identity = identity;
     this.format = format;
     this.lane = lane;
@@ -169,6 +182,40 @@ public final class LaneNetwork implements Network {
     if (lane != Lane.Kind.CONTROL) {
       connections.putIfAbsent(peer.address(), accepted);
     }
+  }
+
+  void addOpenConnection(Connection connection) {
+    openConnections.add(connection);
+    scheduleSweep();
+  }
+
+  void removeOpenConnection(Connection connection) {
+    openConnections.remove(connection);
+  }
+
+  int getOpenConnectionCount() {
+    return openConnections.size();
+  }
+
+  /** Stops sending on {@code connection}, without reporting a disconnect. */
+  void retireConnection(NodeAddress address, Connection connection) {
+    connections.remove(address, connection);
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled && !openConnections.isEmpty()) {
+      sweepScheduled = true;
+      scheduler.scheduleTask(
+          Connection.computeSweepIntervalNanos(idleTimeoutNanos), this::retireIdleConnections);
+    }
+  }
+
+  private void retireIdleConnections() {
+    sweepScheduled = false;
+    if (Feature.CONNECTION_END_FRAMES.isEnabled(format.getVersion())) {
+      List.copyOf(openConnections).forEach(Connection::retireIfIdle);
+    }
+    scheduleSweep();
   }
 
   void removeConnection(NodeAddress address, Connection connection) {

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInitializer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Function;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.network.Lane;
@@ -21,8 +22,14 @@ import wulan.runtime.network.NodeAddress;
  * length. Each message starts with its format version, and, if that version needed a finalization,
  * with the UUID of the cluster that has finalized it. Two nodes use one connection a lane, in both
  * directions, opened on demand. A file's bytes travel in a {@link ChunkFrame} instead.
+ *
+ * <p>A frame of length 0 ends one direction. A node sends it on an idle connection, and in reply to
+ * the peer's. The connection closes once both directions have ended.
  */
 public final class Transport {
+  /** At the peak on 400 nodes, two nodes exchange a write about every 3 s. */
+  private static final long IDLE_TIMEOUT_NANOS = Nanos.ofSeconds(120);
+
   private final Map<Lane.Kind, LaneNetwork> networks = new EnumMap<>(Lane.Kind.class);
 
   public Transport(
@@ -30,8 +37,20 @@ public final class Transport {
       NodeFormat format,
       Function<Lane.Kind, LoopScheduler> schedulers,
       ChannelSecurity security) {
+    this(identity, format, schedulers, security, IDLE_TIMEOUT_NANOS);
+  }
+
+  Transport(
+      NodeIdentity identity,
+      NodeFormat format,
+      Function<Lane.Kind, LoopScheduler> schedulers,
+      ChannelSecurity security,
+      long idleTimeoutNanos) {
     for (Lane.Kind kind : Lane.Kind.values()) {
-      networks.put(kind, new LaneNetwork(identity, format, kind, schedulers.apply(kind), security));
+      networks.put(
+          kind,
+          new LaneNetwork(
+              identity, format, kind, schedulers.apply(kind), security, idleTimeoutNanos));
     }
   }
 

@@ -24,6 +24,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,7 @@ import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.network.ByteChunk;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
@@ -66,7 +68,17 @@ class TransportTest {
     }
   }
 
-  private record Node(NodeAddress address, Lane lane, LoopScheduler control, LoopScheduler data) {}
+  private record Node(NodeAddress address, Lane lane, LaneNetwork network, LoopScheduler data) {
+    int countOpenConnections() {
+      return CompletableFuture.supplyAsync(
+              network::getOpenConnectionCount, network.scheduler::executeTask)
+          .join();
+    }
+  }
+
+  private long idleTimeoutNanos = Nanos.ofSeconds(120);
+  private int formatVersion = FormatVersions.getLatest();
+  private final List<NodeAddress> disconnectedAddresses = new CopyOnWriteArrayList<>();
 
   @AfterEach
   void stopLoops() {
@@ -90,13 +102,19 @@ class TransportTest {
     schedulers.addAll(List.of(control, data));
     NodeIdentity identity =
         new NodeIdentity(new NodeId(address.port()), schedulers.size(), address);
+    NodeFormat format = new Simulation(0).addMachine("node").startProcess().getFormat();
+    if (formatVersion > format.getVersion()) {
+      format.raiseVersion(1, formatVersion);
+    }
     Transport transport =
         new Transport(
             identity,
-            new Simulation(0).addMachine("node").startProcess().getFormat(),
+            format,
             kind -> kind == Lane.Kind.DATA ? data : control,
-            ChannelSecurity.PLAINTEXT);
+            ChannelSecurity.PLAINTEXT,
+            idleTimeoutNanos);
     LaneNetwork network = transport.getNetwork(laneKind);
+    network.addDisconnectListener(disconnectedAddresses::add);
     Lane lane =
         new Lane(
             data,
@@ -118,7 +136,7 @@ class TransportTest {
               reply.onSuccess(chunk);
             });
     transport.bindAddress(address).syncUninterruptibly();
-    return new Node(address, lane, control, data);
+    return new Node(address, lane, network, data);
   }
 
   private static CompletableFuture<Echo> sendEcho(Node source, NodeAddress destination, Echo echo) {
@@ -141,8 +159,61 @@ class TransportTest {
     return result;
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"CONTROL", "DATA", "RECOVERY"})
+  void closesIdleConnectionsWithoutADisconnect(Lane.Kind lane) throws Exception {
+    idleTimeoutNanos = Nanos.ofMillis(40);
+    Node first = startNode(findFreeAddress(), lane);
+    Node second = startNode(findFreeAddress(), lane);
+
+    for (String text : List.of("first connection", "second connection")) {
+      assertThat(sendEcho(first, second.address, new Echo(text, new byte[0])).join().text())
+          .isEqualTo(text);
+      long deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
+      while (first.countOpenConnections() + second.countOpenConnections() > 0) {
+        assertThat(deadlineNanos - System.nanoTime()).as("time left for the close").isPositive();
+        Thread.sleep(10);
+      }
+    }
+
+    assertThat(disconnectedAddresses).isEmpty();
+  }
+
+  @Test
+  void losesNoCallThatRacesWithTheCloseOfAnIdleConnection() throws IOException {
+    idleTimeoutNanos = Nanos.ofMillis(1);
+    Node first = startNode(findFreeAddress());
+    Node second = startNode(findFreeAddress());
+    Random random = new Random(1);
+
+    for (int i = 0; i < 500; i++) {
+      Echo echo = new Echo("call " + i, new byte[0]);
+      CompletableFuture<Echo> forward = sendEcho(first, second.address, echo);
+      LockSupport.parkNanos(random.nextLong(3 * idleTimeoutNanos));
+      assertThat(sendEcho(second, first.address, echo).join().text()).isEqualTo(echo.text());
+      assertThat(forward.join().text()).isEqualTo(echo.text());
+    }
+
+    assertThat(disconnectedAddresses).isEmpty();
+  }
+
+  /** Release 0.3.0 cannot decode an end frame. */
+  @Test
+  void keepsIdleConnectionsUntilTheUpgradeIsFinalized() throws IOException {
+    idleTimeoutNanos = Nanos.ofMillis(1);
+    formatVersion = 3;
+    Node first = startNode(findFreeAddress());
+    Node second = startNode(findFreeAddress());
+    sendEcho(first, second.address, new Echo("a", new byte[0])).join();
+
+    LockSupport.parkNanos(200 * idleTimeoutNanos);
+
+    assertThat(first.countOpenConnections()).isEqualTo(1);
+  }
+
   @Test
   void dropsAMessageOfFormatVersion2AndRepliesWithItsOwnVersion() throws IOException {
+    formatVersion = FormatVersions.MIN_CLUSTER;
     Node node = startNode(findFreeAddress());
     NodeIdentity oldNode = new NodeIdentity(new NodeId(1), 1, findFreeAddress());
     BinaryWriter call = new BinaryWriter(FormatVersions.BASE);

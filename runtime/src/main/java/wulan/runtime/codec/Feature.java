@@ -17,6 +17,9 @@ public enum Feature {
   SINGLE_USE_FIRST_SCROLL_ID(4),
   /** A node sends a small result of a search as a part of its response. */
   SMALL_QUERY_RESULTS(4),
+  /** A node ends an idle connection with a frame of length 0. */
+  CONNECTION_END_FRAMES(4),
+
   /** The state records the version at which each alias last changed. */
   ALIAS_VERSIONS(3),
 
