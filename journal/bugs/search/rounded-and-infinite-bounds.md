@@ -15,3 +15,6 @@ Rounding an edge down admits points up to 9 mm outside of it, as the north and e
 without an area, which was a 400, and is now accepted. A box across the antimeridian is now two ordinary boxes, so the executor evaluates it instead of Lucene.
 
 Two cases of `aggregations.json` had recorded the `half_float` fault as the expected result, because OpenSearch's query has it too.
+
+`search_after` had the same fault: a client that took 4.7 from a source, instead of the hit's sort value, got the `half_float` or `scaled_float` of 4.7 again. The value is now rounded too.
+That alone would skip hits where one index maps the field as `float` and another as `half_float`, so each precision now counts as a type of its own, which makes the position exact.

@@ -113,18 +113,27 @@ class ScrollRetryTest {
   }
 
   @Test
+  void releasesUnusedReadersSoonAfterTheOpeningTimeout() {
+    dropRenewals();
+    SearchRequest page = createPageRequest(PAGE_SIZE);
+    SearchRequest scroll =
+        new SearchRequest(
+            page.scope(), page.body(), SearchRequest.DEFAULT_TIMEOUT_NANOS, false, false);
+    cluster
+        .getClientNode()
+        .<SearchResponse>callCoordinator(
+            (coordinator, callback) -> coordinator.openScroll(scroll, KEEP_ALIVE_NANOS, callback));
+
+    cluster.simulation.runFor(SearchRequest.DEFAULT_TIMEOUT_NANOS);
+    assertThat(cluster.nodes)
+        .anySatisfy(node -> assertThat(node.readerReferenceCount).isPositive());
+    cluster.simulation.runFor(Nanos.ofSeconds(31));
+    assertThat(cluster.nodes).allSatisfy(node -> assertThat(node.readerReferenceCount).isZero());
+  }
+
+  @Test
   void keepsTheReadersAfterTheFirstRenewalsAreLost() {
-    Cancellable loss =
-        cluster
-            .simulation
-            .getNetwork()
-            .addFilter(
-                (_, _, message) ->
-                    !(message instanceof SearchMessages.RenewContext
-                        || (message instanceof Rpc.Call call
-                            && call.request() instanceof SearchMessages.ShardsRequest request
-                            && request.contextId() != 0
-                            && request.operation() instanceof SearchMessages.OpenContext)));
+    Cancellable loss = dropRenewals();
     ContextId id = openScroll();
     cluster.simulation.runFor(Nanos.ofSeconds(20));
     loss.cancelTask();
@@ -143,6 +152,19 @@ class ScrollRetryTest {
         .isInstanceOfSatisfying(
             WulanException.class,
             failure -> assertThat(failure.getFailure().status()).isEqualTo(503));
+  }
+
+  private Cancellable dropRenewals() {
+    return cluster
+        .simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof SearchMessages.RenewContext
+                    || (message instanceof Rpc.Call call
+                        && call.request() instanceof SearchMessages.ShardsRequest request
+                        && request.contextId() != 0
+                        && request.operation() instanceof SearchMessages.OpenContext)));
   }
 
   private ContextId openScroll() {

@@ -37,7 +37,9 @@ public final class HitRanker {
    * for 0.7 on an integer field, the position is directly before or after all hits with the nearest
    * key, and it has no values for the following sort keys.
    */
-  @Nullable SearchAfter resolvePosition(@Nullable SearchAfter after) {
+  @Nullable SearchAfter resolvePosition(@Nullable SearchAfter position) {
+    SearchAfter after =
+        position != null && position.allowsRounding() ? roundValues(position) : position;
     for (int i = 0; after != null && i < columns.size(); i++) {
       int order = columns.get(i).compareNearestKey(after, i);
       if (order != 0) {
@@ -46,6 +48,14 @@ public final class HitRanker {
       }
     }
     return after;
+  }
+
+  private SearchAfter roundValues(SearchAfter position) {
+    List<@Nullable Object> values = new ArrayList<>(position.sortValues());
+    for (int i = 0; i < values.size(); i++) {
+      values.set(i, columns.get(i).roundPositionValue(values.get(i)));
+    }
+    return position.withValues(values);
   }
 
   /** Returns a collector of all matches of one shard, for {@code top_hits}. */

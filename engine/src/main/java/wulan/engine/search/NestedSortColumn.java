@@ -71,6 +71,11 @@ record NestedSortColumn(NumericSortColumn column, BitSetProducer children) imple
   }
 
   @Override
+  public @Nullable Object roundPositionValue(@Nullable Object value) {
+    return column.roundPositionValue(value);
+  }
+
+  @Override
   public int compareNearestKey(SearchAfter position, int keyIndex) {
     return column.compareNearestKey(position, keyIndex);
   }

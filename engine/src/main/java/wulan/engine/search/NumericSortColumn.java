@@ -32,6 +32,7 @@ import wulan.engine.document.SchemaField;
 import wulan.engine.field.BooleanHandler;
 import wulan.engine.field.FieldHandler;
 import wulan.engine.field.NumberEncoding;
+import wulan.engine.field.NumberHandler;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
@@ -47,6 +48,7 @@ import wulan.state.mapping.FieldType;
  * @param reducer computes the key from a document's values; null for their minimum or maximum
  * @param textParser converts a {@code search_after} string; null unless the field is a date or
  *     boolean
+ * @param roundedField the floating-point field whose own values are the keys, or null
  */
 record NumericSortColumn(
     String path,
@@ -55,7 +57,8 @@ record NumericSortColumn(
     NumberEncoding encoding,
     long missingKey,
     @Nullable Reducer reducer,
-    @Nullable ToLongFunction<String> textParser)
+    @Nullable ToLongFunction<String> textParser,
+    @Nullable SchemaField roundedField)
     implements SortColumn {
 
   /** The double nearest to both limits of a long, up to the sign. */
@@ -119,6 +122,7 @@ record NumericSortColumn(
         withShard ? NumberEncoding.SHARD_DOC : NumberEncoding.LONG,
         0,
         null,
+        null,
         null);
   }
 
@@ -130,6 +134,7 @@ record NumericSortColumn(
         NumberEncoding.DOUBLE,
         NumberEncoding.DOUBLE.toKey(Double.POSITIVE_INFINITY),
         new DistanceReducer(key),
+        null,
         null);
   }
 
@@ -164,7 +169,8 @@ record NumericSortColumn(
         encoding,
         computeMissingKey(key, encoding, textParser),
         selects && encoding == source ? null : new NumberReducer(source, encoding),
-        textParser);
+        textParser,
+        selects && type.isFloatingPoint() && !encoding.isIntegral() ? field : null);
   }
 
   private static long computeMissingKey(
@@ -213,6 +219,16 @@ record NumericSortColumn(
     return number instanceof Long integer && encoding.isIntegral() && !encoding.is32Bit()
         ? integer
         : encoding.toKey(number.doubleValue());
+  }
+
+  /** The substitute for a missing value is not rounded, because the key of a hit can equal it. */
+  @Override
+  public @Nullable Object roundPositionValue(@Nullable Object value) {
+    if (roundedField == null || encodeKey(value, 0) == missingKey) {
+      return value;
+    }
+    double rounded = NumberHandler.roundValue(roundedField, parseDouble(value));
+    return Double.isFinite(rounded) ? (Object) rounded : value;
   }
 
   /**
@@ -367,7 +383,8 @@ record NumericSortColumn(
             encoding,
             missingKey,
             new NumberReducer(encoding, encoding),
-            textParser);
+            textParser,
+            roundedField);
   }
 
   /** Returns a sort by other values than the document's own. The column has a reducer. */

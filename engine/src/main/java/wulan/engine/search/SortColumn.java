@@ -29,6 +29,11 @@ sealed interface SortColumn
   /** Converts a hit's or a client's {@code search_after} value to one of Lucene's comparator. */
   @Nullable Object toLuceneValue(@Nullable Object value, int shardOrdinal);
 
+  /** Rounds a client's {@code search_after} value as the field rounds a document's value. */
+  default @Nullable Object roundPositionValue(@Nullable Object value) {
+    return value;
+  }
+
   /** See {@link NumericSortColumn#compareNearestKey}. Only numeric keys can differ from a value. */
   default int compareNearestKey(SearchAfter position, int keyIndex) {
     return 0;

@@ -112,6 +112,41 @@ class SearchCompletenessTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"float", "half_float", "scaled_float"})
+  void roundsASearchAfterValueAsTheFieldDoes(String type) {
+    String index = "ratings-" + type;
+    indexRatings(index, type, List.of(4.604, 4.704, 4.804));
+    String body = "{'sort': [{'rating': '%s'}], 'search_after': [4.704]}";
+    assertThat(listIds(sendPost("/" + index + "/_search", body.formatted("asc"))))
+        .containsExactly(index + "-2");
+    assertThat(listIds(sendPost("/" + index + "/_search", body.formatted("desc"))))
+        .containsExactly(index + "-0");
+  }
+
+  @Test
+  void doesNotRoundTheSearchAfterValueOfAnotherIndex() {
+    indexRatings("mixed-float", "float", List.of(4.7));
+    indexRatings("mixed-half", "half_float", List.of(4.7));
+    JsonNode page = sendPost("/mixed-*/_search", "{'size': 1, 'sort': [{'rating': 'desc'}]}");
+    assertThat(listIds(page)).containsExactly("mixed-float-0");
+    String body =
+        "{'sort': [{'rating': 'desc'}], 'search_after': %s}"
+            .formatted(page.at("/hits/hits/0/sort"));
+    assertThat(listIds(sendPost("/mixed-*/_search", body))).containsExactly("mixed-half-0");
+  }
+
+  private static void indexRatings(String index, String type, List<Double> ratings) {
+    String options = type.equals("scaled_float") ? ", 'scaling_factor': 100" : "";
+    loadIndex(
+        index,
+        "'rating': {'type': '%s'%s}".formatted(type, options),
+        IntStream.range(0, ratings.size())
+            .mapToObj(
+                i -> Json.createObject().put("id", index + "-" + i).put("rating", ratings.get(i)))
+            .toList());
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "'collapse': {'field': 'seller'},"})
   void aggregatesTheMatchesOfABoostedMinimumScore(String options) {
     JsonNode response =

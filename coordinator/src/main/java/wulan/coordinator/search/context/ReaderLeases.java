@@ -19,7 +19,7 @@ import wulan.runtime.network.Lane;
  */
 final class ReaderLeases {
   /** A lease is renewed once it ends less than this long after its context. */
-  private static final long MIN_GRACE_NANOS = Nanos.ofSeconds(30);
+  static final long MIN_GRACE_NANOS = Nanos.ofSeconds(30);
 
   /** A renewal adds this much more, so that most pages of a scroll need none. */
   private static final long RENEWAL_MARGIN_NANOS = Nanos.ofSeconds(10);

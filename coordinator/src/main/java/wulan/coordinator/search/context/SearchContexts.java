@@ -240,8 +240,10 @@ public final class SearchContexts {
             localNodeId,
             Ids.generateId(scheduler.getRandom()),
             ContextId.describeScope(scope, targets));
-    // A hedged request can leave readers on a node that is not used; they expire unless renewed.
-    OpenContext operation = new OpenContext(id.number(), timeoutNanos * 2);
+    // A hedged or failed request can leave readers on a node that is not used. They expire, whereas
+    // those that are used last until the round has ended and their first renewal has arrived.
+    OpenContext operation =
+        new OpenContext(id.number(), timeoutNanos + ReaderLeases.MIN_GRACE_NANOS);
     openingCount++;
     ScatterRound.startRound(
         services,

@@ -61,8 +61,8 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
         : 0;
   }
 
-  /** Returns {@code LONG}, {@code FLOAT} or {@code DOUBLE}, or null if the field is no number. */
-  private static @Nullable FieldType findValueType(Mapping mapping, @Nullable String path) {
+  /** Returns a name of the set of numbers that a field holds, or null if it is no number. */
+  private static @Nullable String findValueType(Mapping mapping, @Nullable String path) {
     FieldMapping field = path == null ? null : mapping.getField(path);
     if (field == null) {
       return null;
@@ -71,9 +71,9 @@ public record ClientSortValues(List<SortKey> sort, boolean hasMixedTypes, int se
     if (type == FieldType.ALIAS) {
       return findValueType(mapping, field.findString("path"));
     } else if (type.isFloatingPoint()) {
-      return type == FieldType.DOUBLE ? FieldType.DOUBLE : FieldType.FLOAT;
+      return type.getTypeName() + "/" + field.findParameter("scaling_factor");
     }
-    return type.hasSortableLongs() ? FieldType.LONG : null;
+    return type.hasSortableLongs() ? FieldType.LONG.getTypeName() : null;
   }
 
   /** Returns {@code request} with its {@code search_after} in the terms of hits. */
