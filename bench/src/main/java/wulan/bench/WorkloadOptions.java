@@ -16,7 +16,7 @@ final class WorkloadOptions {
       names = "--profile",
       paramLabel = "NAME",
       description =
-          "market (default), unique, full-shards, wide, large, production or production-small.")
+          "market (default), unique, full-shards, wide, large, production, production-small or site.")
   String profileName = Profile.MARKET.toString();
 
   @Option(
@@ -121,7 +121,8 @@ final class WorkloadOptions {
                 profile.hasUniqueQueries())
             .withQueryOptions(
                 Objects.requireNonNullElse(freshPercent, profile.getFreshPercent()),
-                profile.hasUnseededQueries());
+                profile.hasUnseededQueries())
+            .withSiteOperations(profile == Profile.SITE);
     return hasConstantSize ? traffic.excludeNewListings() : traffic;
   }
 

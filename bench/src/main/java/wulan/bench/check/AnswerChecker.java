@@ -88,6 +88,7 @@ public final class AnswerChecker {
     double previousValue =
         sort.isDescending() ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
     Set<String> ids = HashSet.newHashSet(Query.PAGE_SIZE);
+    Set<String> sellers = new HashSet<>();
     for (Hit hit : answer.hits) {
       Violation violation = checkContent(query.index(), hit.id(), hit.listing());
       if (violation != null) {
@@ -108,6 +109,10 @@ public final class AnswerChecker {
       if (!ids.add(hit.id())) {
         return new Violation(Reason.WRONG_COUNT, "hit " + hit.id() + " occurs twice");
       }
+      if (query.isCollapsed() && !sellers.add(hit.listing().seller())) {
+        return new Violation(
+            Reason.WRONG_COUNT, "seller " + hit.listing().seller() + " occurs twice");
+      }
       previousValue = value;
     }
     return null;
@@ -116,7 +121,9 @@ public final class AnswerChecker {
   private static @Nullable Violation checkCounts(Query query, SearchAnswer answer) {
     long total = answer.totalHitCount;
     int expectedHitCount = Math.clamp(total - query.from(), 0, Query.PAGE_SIZE);
-    if (total < 0 || answer.hits.size() != expectedHitCount) {
+    // The total of a collapsed search counts listings, which may all belong to one seller.
+    int minHitCount = query.isCollapsed() ? Math.min(1, expectedHitCount) : expectedHitCount;
+    if (total < 0 || answer.hits.size() < minHitCount || answer.hits.size() > expectedHitCount) {
       return new Violation(
           Reason.WRONG_COUNT,
           "expected %d hits for total %d, but there were %d"

@@ -2,10 +2,11 @@ package wulan.bench.check;
 
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import wulan.bench.check.Violation.Reason;
 import wulan.bench.workload.Facet;
@@ -17,11 +18,15 @@ import wulan.bench.workload.Query;
  * number of matches. Not thread-safe.
  */
 final class ExpectedAnswer {
-  private final Query query;
-  private final Comparator<Double> hitOrder;
+  /** {@code group} is the seller if the query is collapsed, and otherwise the ID. */
+  private record GroupHit(double sortValue, String group) {}
 
-  /** The best sort values up to the end of the query's page. The head is the worst of them. */
-  private final PriorityQueue<Double> bestSortValues;
+  private final Query query;
+
+  /** The best hits up to the end of the query's page, with one hit for each group. */
+  private final TreeSet<GroupHit> bestHits;
+
+  private final Map<String, GroupHit> bestHitsByGroup = new HashMap<>();
 
   private final Map<Facet, Map<String, Long>> facets = new EnumMap<>(Facet.class);
 
@@ -32,8 +37,11 @@ final class ExpectedAnswer {
 
   ExpectedAnswer(Query query) {
     this.query = query;
-    hitOrder = query.sort().isDescending() ? Comparator.reverseOrder() : Comparator.naturalOrder();
-    bestSortValues = new PriorityQueue<>(hitOrder.reversed());
+    Comparator<GroupHit> ascending = Comparator.comparingDouble(GroupHit::sortValue);
+    bestHits =
+        new TreeSet<>(
+            (query.sort().isDescending() ? ascending.reversed() : ascending)
+                .thenComparing(GroupHit::group));
   }
 
   Query getQuery() {
@@ -49,16 +57,31 @@ final class ExpectedAnswer {
       return;
     }
     matchCount++;
-    bestSortValues.add(query.sort().computeValue(listing));
-    if (bestSortValues.size() > query.from() + Query.PAGE_SIZE) {
-      bestSortValues.remove();
-    }
+    offerHit(
+        new GroupHit(
+            query.sort().computeValue(listing),
+            query.isCollapsed() ? listing.seller() : Integer.toString(listing.id())));
     if (query.hasFacets()) {
       for (Facet facet : Facet.values()) {
         facets
             .computeIfAbsent(facet, _ -> new TreeMap<>())
             .merge(facet.getBucketKey(listing), 1L, Long::sum);
       }
+    }
+  }
+
+  private void offerHit(GroupHit hit) {
+    GroupHit previous = bestHitsByGroup.get(hit.group());
+    if (previous != null) {
+      if (bestHits.comparator().compare(previous, hit) <= 0) {
+        return;
+      }
+      bestHits.remove(previous);
+    }
+    bestHits.add(hit);
+    bestHitsByGroup.put(hit.group(), hit);
+    if (bestHits.size() > query.from() + Query.PAGE_SIZE) {
+      bestHitsByGroup.remove(bestHits.removeLast().group());
     }
   }
 
@@ -75,8 +98,13 @@ final class ExpectedAnswer {
   }
 
   private @Nullable Violation compareSortValues(SearchAnswer answer) {
-    List<Double> sortValues = bestSortValues.stream().sorted(hitOrder).toList();
-    int hitCount = Math.min(answer.hits.size(), sortValues.size() - query.from());
+    List<Double> sortValues = bestHits.stream().map(GroupHit::sortValue).toList();
+    int hitCount = Math.max(0, sortValues.size() - query.from());
+    if (answer.hits.size() != hitCount) {
+      return new Violation(
+          Reason.WRONG_COUNT,
+          "expected %d hits, but there were %d".formatted(hitCount, answer.hits.size()));
+    }
     for (int position = 0; position < hitCount; position++) {
       double expected = sortValues.get(query.from() + position);
       double actual = answer.hits.get(position).sortValue();

@@ -22,6 +22,7 @@ import wulan.bench.workload.Partition;
 import wulan.bench.workload.Query;
 import wulan.bench.workload.QueryGenerator;
 import wulan.bench.workload.Sort;
+import wulan.bench.workload.Traffic;
 
 /**
  * Compares the cluster exactly with the model once this generator has stopped writing. Requests are
@@ -92,14 +93,14 @@ public final class FinalVerifier {
    * Refreshes an index and compares a sample of queries with a scan of the model. Call it after
    * {@link #verifyListings}. Returns the number of queries.
    *
-   * @param includesFreshKeywords whether the sample has searches with a freshness decay
+   * @param traffic determines the kinds of search in the sample
    */
-  public int verifyQueries(int index, boolean includesFreshKeywords) {
+  public int verifyQueries(int index, Traffic traffic) {
     client.sendWithRetries(
         HttpCall.createCall("POST", "/" + dataset.getIndexName(index) + "/_refresh"),
         result -> result.isSuccess() && result.parseJson().at("/_shards/failed").asInt() == 0);
     List<ExpectedAnswer> expectedAnswers =
-        sampleQueries(index, includesFreshKeywords).stream().map(ExpectedAnswer::new).toList();
+        sampleQueries(index, traffic).stream().map(ExpectedAnswer::new).toList();
     IndexModel indexModel = model.getIndex(index);
     for (int slot = 0; slot < indexModel.getSlotCount(); slot++) {
       Listing listing = indexModel.getAcknowledgedListing(slot);
@@ -133,7 +134,7 @@ public final class FinalVerifier {
     }
   }
 
-  List<Query> sampleQueries(int index, boolean includesFreshKeywords) {
+  List<Query> sampleQueries(int index, Traffic traffic) {
     QueryGenerator generator = new QueryGenerator(model.getGenerator(), false);
     SplittableRandom random = new SplittableRandom(dataset.seed() + index);
     List<Query> queries = new ArrayList<>();
@@ -142,9 +143,7 @@ public final class FinalVerifier {
       queries.add(new Query(OperationKind.FACETS, index, filters, new Sort.Newest(), 0));
     }
     for (OperationKind kind : OperationKind.values()) {
-      boolean isSampled =
-          kind == OperationKind.FRESH_KEYWORDS ? includesFreshKeywords : kind.isSearch();
-      for (int count = 0; isSampled && count < QUERIES_PER_KIND; count++) {
+      for (int count = 0; traffic.includesSearch(kind) && count < QUERIES_PER_KIND; count++) {
         queries.add(generator.sampleQuery(index, kind, random));
       }
     }

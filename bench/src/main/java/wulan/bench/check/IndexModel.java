@@ -85,6 +85,13 @@ public final class IndexModel {
     return slot < slotCount ? beginWrite(slot, nowSecond) : beginCreate(nowSecond);
   }
 
+  /** Starts the next write of a listing if that is a sale or a delete, and none is pending. */
+  public synchronized @Nullable Write beginExpiry(int slot, int nowSecond) {
+    OperationKind kind =
+        generator.getWriteKind(index, partition.getId(slot), acknowledgedRevisions[slot] + 1);
+    return kind.endsListing() && !pendingSlots.get(slot) ? beginWrite(slot, nowSecond) : null;
+  }
+
   /** Records that the pending write that produces {@code listing} is durable. */
   public synchronized void acknowledgeWrite(Listing listing, int nowMillis) {
     int slot = partition.findSlot(listing.id());

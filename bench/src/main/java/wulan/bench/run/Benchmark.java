@@ -140,8 +140,7 @@ public final class Benchmark implements AutoCloseable {
         task ->
             measurement.addCount(
                 Counter.VERIFIED_QUERIES,
-                verifier.verifyQueries(
-                    queriedIndices[task], settings.traffic().freshPercent() > 0)));
+                verifier.verifyQueries(queriedIndices[task], settings.traffic())));
   }
 
   @Override
@@ -178,8 +177,13 @@ public final class Benchmark implements AutoCloseable {
       VisibilityProber prober =
           new VisibilityProber(run, client, model, probeRate / clients.size(), probeTimeoutNanos);
       OperationSender sender = new OperationSender(run, client, model, prober);
-      new Worker(run, sender, sampler, settings.traffic(), rate / clients.size(), random.split())
+      double workerRate = rate / clients.size();
+      double burstRate = workerRate * settings.traffic().getBurstFraction();
+      new Worker(run, sender, sampler, settings.traffic(), workerRate - burstRate, random.split())
           .startSending();
+      if (burstRate > 0) {
+        new BurstSender(run, sender, sampler, burstRate, random.split()).startSending();
+      }
     }
   }
 

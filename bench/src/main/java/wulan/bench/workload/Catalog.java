@@ -2,6 +2,7 @@ package wulan.bench.workload;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The categories and cities of the generated site, each in order of popularity. */
 final class Catalog {
@@ -68,6 +69,10 @@ final class Catalog {
 
   static Category sampleCategory(RandomGenerator random) {
     return CATEGORIES.get(CATEGORY_RANKS.sampleRank(random));
+  }
+
+  static Stream<String> listNouns() {
+    return CATEGORIES.stream().flatMap(category -> category.nouns().stream());
   }
 
   static City sampleCity(RandomGenerator random) {

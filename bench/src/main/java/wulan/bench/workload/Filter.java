@@ -1,7 +1,9 @@
 package wulan.bench.workload;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** A query clause, both as JSON and as a predicate on the model. */
 public sealed interface Filter {
@@ -13,6 +15,11 @@ public sealed interface Filter {
   /** Returns true only if the listing must match. */
   default boolean mustMatch(Listing listing) {
     return mayMatch(listing);
+  }
+
+  /** Returns whether the clause contributes to the score. */
+  default boolean isScored() {
+    return this instanceof Keywords || this instanceof TitlePrefix || this instanceof FuzzyTitle;
   }
 
   /** A field of type {@code keyword}. */
@@ -102,6 +109,55 @@ public sealed interface Filter {
           Math.cos(Math.toRadians(latitude)) * Math.cos(Math.toRadians(listing.latitude()));
       double haversine = latitudeSine * latitudeSine + cosines * longitudeSine * longitudeSine;
       return 2 * EARTH_RADIUS_METERS * Math.asin(Math.sqrt(haversine));
+    }
+  }
+
+  /** A {@code match_bool_prefix} on the title that requires every word and the prefix. */
+  record TitlePrefix(List<String> words, String prefix) implements Filter {
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"match_bool_prefix\":{\"title\":{\"query\":\"");
+      words.forEach(word -> json.append(word).append(' '));
+      json.append(prefix).append("\",\"operator\":\"and\"}}}");
+    }
+
+    @Override
+    public boolean mayMatch(Listing listing) {
+      String paddedTitle = " " + listing.title() + " ";
+      return paddedTitle.contains(" " + prefix)
+          && words.stream().allMatch(word -> paddedTitle.contains(" " + word + " "));
+    }
+  }
+
+  /** A fuzzy {@code match} on the title that requires every word. */
+  final class FuzzyTitle implements Filter {
+    private final List<FuzzyWord> words;
+
+    public FuzzyTitle(List<String> words) {
+      this.words = words.stream().map(FuzzyWord::new).toList();
+    }
+
+    @Override
+    public void appendJson(StringBuilder json) {
+      json.append("{\"match\":{\"title\":{\"query\":\"");
+      json.append(words.stream().map(FuzzyWord::getText).collect(Collectors.joining(" ")));
+      json.append("\",\"fuzziness\":\"AUTO\",\"operator\":\"and\"}}}");
+    }
+
+    @Override
+    public boolean mayMatch(Listing listing) {
+      return matchesTitle(listing, FuzzyWord::mayExpandTo);
+    }
+
+    @Override
+    public boolean mustMatch(Listing listing) {
+      return matchesTitle(listing, FuzzyWord::mustExpandTo);
+    }
+
+    private boolean matchesTitle(Listing listing, BiPredicate<FuzzyWord, String> expandsTo) {
+      List<String> titleWords = List.of(listing.title().split(" "));
+      return words.stream()
+          .allMatch(word -> titleWords.stream().anyMatch(other -> expandsTo.test(word, other)));
     }
   }
 

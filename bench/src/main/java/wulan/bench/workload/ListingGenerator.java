@@ -50,7 +50,7 @@ public final class ListingGenerator {
     // Ends of a listing alternate with creates, so the parity of the preceding run decides.
     int precedingEndCount = 0;
     while (revision - precedingEndCount > 1
-        && endsListing(drawWriteKind(index, id, revision - precedingEndCount - 1))) {
+        && drawWriteKind(index, id, revision - precedingEndCount - 1).endsListing()) {
       precedingEndCount++;
     }
     return precedingEndCount % 2 == 1 ? OperationKind.CREATE : drawWriteKind(index, id, revision);
@@ -150,10 +150,6 @@ public final class ListingGenerator {
   /** Samples the triangular distribution on (-1, 1). */
   private static double sampleTriangular(SplittableRandom random) {
     return random.nextDouble() + random.nextDouble() - 1;
-  }
-
-  private static boolean endsListing(OperationKind kind) {
-    return kind == OperationKind.SOLD || kind == OperationKind.DELETE;
   }
 
   private long hashListing(int index, int id, int revision, Aspect aspect) {

@@ -19,10 +19,24 @@ public enum OperationKind {
   LATER_PAGE,
   SELLER_PAGE,
   FRESH_KEYWORDS,
+  AUTOCOMPLETE,
+  FUZZY,
+  COLLAPSE,
+  RESCORE,
+  DEEP_PAGE,
   GET;
 
   public boolean isWrite() {
     return compareTo(DELETE) <= 0;
+  }
+
+  public boolean endsListing() {
+    return this == SOLD || this == DELETE;
+  }
+
+  /** Returns whether this is one of the searches that only {@link Profile#SITE} sends. */
+  public boolean isSiteSearch() {
+    return isSearch() && compareTo(AUTOCOMPLETE) >= 0;
   }
 
   public boolean isSearch() {

@@ -14,7 +14,8 @@ public enum Profile {
   WIDE(850, 1, false),
   LARGE(17_000, 1, false),
   PRODUCTION(170_000, 50, true),
-  PRODUCTION_SMALL(170_000, 50, true);
+  PRODUCTION_SMALL(170_000, 50, true),
+  SITE(170_000, 50, true);
 
   private final int listingsPerShard;
   private final int bulkSize;
@@ -40,7 +41,7 @@ public enum Profile {
     return switch (this) {
       case MARKET, UNIQUE, FULL_SHARDS, LARGE -> 4;
       case WIDE -> Math.min(100, 5 * dataNodeCount);
-      case PRODUCTION -> 100;
+      case PRODUCTION, SITE -> 100;
       case PRODUCTION_SMALL -> 10;
     };
   }
@@ -51,7 +52,7 @@ public enum Profile {
           case MARKET, UNIQUE, LARGE -> 4 * dataNodeCount;
           case FULL_SHARDS -> dataNodeCount;
           case WIDE -> 30 * dataNodeCount;
-          case PRODUCTION, PRODUCTION_SMALL -> shardCount;
+          case PRODUCTION, PRODUCTION_SMALL, SITE -> shardCount;
         };
     return Math.max(1, Math.round((float) primaryCount / shardCount));
   }
@@ -84,7 +85,7 @@ public enum Profile {
   }
 
   private boolean isProduction() {
-    return this == PRODUCTION || this == PRODUCTION_SMALL;
+    return this == PRODUCTION || this == PRODUCTION_SMALL || this == SITE;
   }
 
   @Override

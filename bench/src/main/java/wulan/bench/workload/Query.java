@@ -8,6 +8,13 @@ import wulan.bench.http.HttpCall;
 public record Query(OperationKind kind, int index, List<Filter> filters, Sort sort, int from) {
   public static final int PAGE_SIZE = 20;
 
+  private static final int RESCORE_WINDOW_SIZE = 500;
+
+  /** Returns whether the page has only the best hit of each seller. */
+  public boolean isCollapsed() {
+    return kind == OperationKind.COLLAPSE;
+  }
+
   public boolean hasFacets() {
     return kind == OperationKind.FACETS;
   }
@@ -45,7 +52,7 @@ public record Query(OperationKind kind, int index, List<Filter> filters, Sort so
 
   public String formatJson(boolean hasExactTotal) {
     StringBuilder json = new StringBuilder(512).append("{\"query\":");
-    if (sort instanceof Sort.FreshRelevance freshRelevance) {
+    if (kind != OperationKind.RESCORE && sort instanceof Sort.FreshRelevance freshRelevance) {
       appendBoolQuery(json.append("{\"function_score\":{\"query\":"));
       freshRelevance.decay().appendJson(json.append(','));
       json.append("}}");
@@ -57,6 +64,11 @@ public record Query(OperationKind kind, int index, List<Filter> filters, Sort so
       json.append(",\"from\":").append(from);
     }
     sort.appendJson(json);
+    if (isCollapsed()) {
+      json.append(",\"collapse\":{\"field\":\"seller\"}");
+    } else if (kind == OperationKind.RESCORE) {
+      appendRescore(json);
+    }
     if (hasFacets()) {
       String separator = ",\"aggs\":{";
       for (Facet facet : Facet.values()) {
@@ -68,17 +80,37 @@ public record Query(OperationKind kind, int index, List<Filter> filters, Sort so
     return json.append(hasExactTotal ? ",\"track_total_hits\":true}" : "}").toString();
   }
 
+  /**
+   * Multiplies the score by the sort's decay, or else adds the score of the keywords as a phrase.
+   */
+  private void appendRescore(StringBuilder json) {
+    json.append(",\"rescore\":{\"window_size\":").append(RESCORE_WINDOW_SIZE);
+    json.append(",\"query\":{\"rescore_query\":");
+    if (sort instanceof Sort.FreshRelevance freshRelevance) {
+      freshRelevance.decay().appendJson(json.append("{\"function_score\":{"));
+      json.append("}},\"score_mode\":\"multiply\"}}");
+      return;
+    }
+    json.append("{\"match_phrase\":{\"title\":\"");
+    for (Filter filter : filters) {
+      if (filter instanceof Filter.Keywords keywords) {
+        json.append(String.join(" ", keywords.words()));
+      }
+    }
+    json.append("\"}}}}");
+  }
+
   private void appendBoolQuery(StringBuilder json) {
     json.append("{\"bool\":{");
     for (Filter filter : filters) {
-      if (filter instanceof Filter.Keywords) {
+      if (filter.isScored()) {
         filter.appendJson(json.append("\"must\":["));
         json.append("],");
       }
     }
     String separator = "\"filter\":[";
     for (Filter filter : filters) {
-      if (!(filter instanceof Filter.Keywords)) {
+      if (!filter.isScored()) {
         filter.appendJson(json.append(separator));
         separator = ",";
       }

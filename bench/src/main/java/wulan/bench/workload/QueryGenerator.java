@@ -1,7 +1,10 @@
 package wulan.bench.workload;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import wulan.bench.workload.Catalog.Category;
 import wulan.bench.workload.Catalog.City;
@@ -13,6 +16,21 @@ import wulan.bench.workload.Filter.Term;
 
 /** Samples buyers' queries. Immutable. */
 public final class QueryGenerator {
+  /** The percentage of the searches of {@link Profile#SITE} that each of its own kinds has. */
+  public static final Map<OperationKind, Integer> SITE_PERCENTAGES =
+      Collections.unmodifiableMap(
+          new EnumMap<>(
+              Map.of(
+                  OperationKind.AUTOCOMPLETE, 15,
+                  OperationKind.FUZZY, 4,
+                  OperationKind.COLLAPSE, 5,
+                  OperationKind.RESCORE, 4,
+                  OperationKind.DEEP_PAGE, 2)));
+
+  /** The last page within the default {@code index.max_result_window}, counted from 0. */
+  private static final int LAST_PAGE = 10_000 / Query.PAGE_SIZE - 1;
+
+  private static final int FIRST_DEEP_PAGE = 10;
   private static final Zipf QUERY_RANKS = new Zipf(100_000, 0.9);
 
   private final ListingGenerator listings;
@@ -49,6 +67,18 @@ public final class QueryGenerator {
     return sampleQuery(index, kind, random);
   }
 
+  /** Samples the mix of {@link Profile#SITE}, of which 70% is that of the other profiles. */
+  public Query sampleSiteQuery(int index, SplittableRandom random) {
+    int percentile = random.nextInt(100);
+    for (Map.Entry<OperationKind, Integer> share : SITE_PERCENTAGES.entrySet()) {
+      percentile -= share.getValue();
+      if (percentile < 0) {
+        return sampleQuery(index, share.getKey(), random);
+      }
+    }
+    return sampleQuery(index, random);
+  }
+
   public Query sampleQuery(int index, OperationKind kind, SplittableRandom random) {
     if (hasUniqueQueries) {
       return generateQuery(index, kind, random);
@@ -73,7 +103,7 @@ public final class QueryGenerator {
     filters.add(new Term(KeywordField.STATUS, Listing.ACTIVE));
     Sort sort = new Sort.Newest();
     switch (kind) {
-      case KEYWORDS, FRESH_KEYWORDS -> {
+      case KEYWORDS, FRESH_KEYWORDS, RESCORE -> {
         if (random.nextBoolean()) {
           filters.add(categoryFilter);
         }
@@ -82,6 +112,7 @@ public final class QueryGenerator {
         filters.add(keywords);
         sort =
             kind == OperationKind.KEYWORDS
+                    || (kind == OperationKind.RESCORE && random.nextBoolean())
                 ? new Sort.Relevance()
                 : new Sort.FreshRelevance(
                     new FreshnessDecay(System.currentTimeMillis()), keywords.computeMaxScore());
@@ -91,7 +122,18 @@ public final class QueryGenerator {
         addOptionalFilters(filters, category, city, random);
         sort = kind == OperationKind.BROWSE_BY_PRICE ? new Sort.Cheapest() : sort;
       }
-      case FACETS -> {
+      case AUTOCOMPLETE, FUZZY -> {
+        if (random.nextBoolean()) {
+          filters.add(categoryFilter);
+        }
+        List<String> words = generateKeywords(category, random).words();
+        words = words.subList(0, Math.min(2, words.size()));
+        filters.add(
+            kind == OperationKind.FUZZY ? addTypo(words, random) : truncateWords(words, random));
+        sort = new Sort.Relevance();
+      }
+      case DEEP_PAGE -> filters.add(categoryFilter);
+      case FACETS, COLLAPSE -> {
         boolean hasKeywords = random.nextBoolean();
         filters.add(hasKeywords ? generateKeywords(category, random) : categoryFilter);
         sort = hasKeywords ? new Sort.Relevance() : sort;
@@ -114,8 +156,39 @@ public final class QueryGenerator {
       filters.add(
           new PriceRange(random.nextLong(median / 2), random.nextLong(2 * median, 10 * median)));
     }
-    int from = kind == OperationKind.LATER_PAGE ? Query.PAGE_SIZE * random.nextInt(1, 5) : 0;
-    return new Query(kind, index, filters, sort, from);
+    int page =
+        switch (kind) {
+          case LATER_PAGE -> random.nextInt(1, 5);
+          case DEEP_PAGE ->
+              (int) Math.exp(random.nextDouble(Math.log(FIRST_DEEP_PAGE), Math.log(LAST_PAGE + 1)));
+          default -> 0;
+        };
+    return new Query(kind, index, filters, sort, Query.PAGE_SIZE * page);
+  }
+
+  /** Returns {@code words} as they are after at least two characters of the last one. */
+  private static Filter truncateWords(List<String> words, SplittableRandom random) {
+    String lastWord = words.getLast();
+    return new Filter.TitlePrefix(
+        words.subList(0, words.size() - 1),
+        lastWord.substring(0, random.nextInt(2, lastWord.length() + 1)));
+  }
+
+  /** Deletes, inserts, replaces or transposes one character of the last word. */
+  private static Filter addTypo(List<String> words, SplittableRandom random) {
+    StringBuilder word = new StringBuilder(words.getLast());
+    int position = random.nextInt(1, word.length());
+    char original = word.charAt(position);
+    char letter = (char) random.nextInt('a', 'z' + 1);
+    switch (random.nextInt(4)) {
+      case 0 -> word.deleteCharAt(position);
+      case 1 -> word.insert(position, letter);
+      case 2 -> word.setCharAt(position, letter);
+      default -> word.deleteCharAt(position).insert(position - 1, original);
+    }
+    List<String> typedWords = new ArrayList<>(words);
+    typedWords.set(words.size() - 1, word.toString());
+    return new Filter.FuzzyTitle(typedWords);
   }
 
   private void addOptionalFilters(

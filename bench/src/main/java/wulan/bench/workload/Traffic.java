@@ -9,6 +9,8 @@ package wulan.bench.workload;
  * @param freshPercent the percentage of keyword searches that have a freshness decay
  * @param hasUnseededQueries whether queries are independent of the seed, so that a second run at
  *     the same rate does not repeat those of the first
+ * @param hasSiteOperations whether the load includes the searches, the feed and the bursts of
+ *     {@link Profile#SITE}
  */
 public record Traffic(
     int updateWeight,
@@ -18,7 +20,10 @@ public record Traffic(
     boolean hasUniqueQueries,
     boolean addsListings,
     int freshPercent,
-    boolean hasUnseededQueries) {
+    boolean hasUnseededQueries,
+    boolean hasSiteOperations) {
+  private static final double BURST_FRACTION = 0.1;
+
   public Traffic {
     if (updateWeight + searchWeight + getWeight <= 0 || bulkSize < 1) {
       throw new IllegalArgumentException(
@@ -45,6 +50,7 @@ public record Traffic(
         hasUniqueQueries,
         true,
         0,
+        false,
         false);
   }
 
@@ -57,7 +63,8 @@ public record Traffic(
         hasUniqueQueries,
         false,
         freshPercent,
-        hasUnseededQueries);
+        hasUnseededQueries,
+        hasSiteOperations);
   }
 
   public Traffic withQueryOptions(int newFreshPercent, boolean isUnseeded) {
@@ -69,7 +76,35 @@ public record Traffic(
         hasUniqueQueries,
         addsListings,
         newFreshPercent,
-        isUnseeded);
+        isUnseeded,
+        hasSiteOperations);
+  }
+
+  public Traffic withSiteOperations(boolean isIncluded) {
+    return new Traffic(
+        updateWeight,
+        searchWeight,
+        getWeight,
+        bulkSize,
+        hasUniqueQueries,
+        addsListings,
+        freshPercent,
+        hasUnseededQueries,
+        isIncluded);
+  }
+
+  /**
+   * Returns the fraction of all operations that are writes in bursts. The weights divide the rest.
+   */
+  public double getBurstFraction() {
+    return hasSiteOperations && updateWeight > 0 ? BURST_FRACTION : 0;
+  }
+
+  /** Returns whether the load has searches of {@code kind}. */
+  public boolean includesSearch(OperationKind kind) {
+    return kind == OperationKind.FRESH_KEYWORDS
+        ? freshPercent > 0
+        : kind.isSearch() && (hasSiteOperations || !kind.isSiteSearch());
   }
 
   public double getWriteRequestsPerOperation() {

@@ -8,6 +8,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Indonesian-like words with Zipf frequencies. Every word is a single lowercase token under the
@@ -48,6 +50,18 @@ final class Vocabulary {
   /** Returns {@code wordCount} words that are not stop words, separated by spaces. */
   static String generateKeywords(int wordCount, SplittableRandom random) {
     return joinWords(wordCount, STOP_WORDS.size(), random);
+  }
+
+  /** Returns every word that a title or a description can contain, once. */
+  static Stream<String> listWords() {
+    Stream<String> words =
+        IntStream.range(0, VOCABULARY_SIZE)
+            .map(rank -> rank * ENTRY_BYTES)
+            .mapToObj(
+                start ->
+                    new String(
+                        WORD_TABLE, start, WORD_TABLE[start + ENTRY_BYTES - 1] - 1, ISO_8859_1));
+    return Stream.concat(words, Catalog.listNouns()).distinct();
   }
 
   private static String joinWords(int wordCount, int minimumRank, SplittableRandom random) {

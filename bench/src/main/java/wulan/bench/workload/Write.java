@@ -4,11 +4,27 @@ import java.util.List;
 import java.util.SplittableRandom;
 import wulan.bench.http.HttpCall;
 
-/** The write that turns the previous revision of a listing into {@code listing}. */
-public record Write(int index, OperationKind kind, Listing listing) {
+/**
+ * The write that turns the previous revision of a listing into {@code listing}.
+ *
+ * @param isFeedEvent whether it sends the whole document, with the revision plus 1 as its external
+ *     version
+ */
+public record Write(int index, OperationKind kind, Listing listing, boolean isFeedEvent) {
+  public Write(int index, OperationKind kind, Listing listing) {
+    this(index, kind, listing, false);
+  }
+
+  public Write toFeedEvent() {
+    return new Write(index, kind, listing, true);
+  }
+
   public HttpCall createCall(Dataset dataset) {
     String endpoint = isPartialUpdate() ? "/_update/" : "/_doc/";
     String path = "/" + dataset.getIndexName(index) + endpoint + listing.id();
+    if (isFeedEvent) {
+      path += "?version_type=external&version=" + (listing.revision() + 1);
+    }
     if (kind == OperationKind.DELETE) {
       return HttpCall.createCall("DELETE", path);
     }
@@ -23,7 +39,12 @@ public record Write(int index, OperationKind kind, Listing listing) {
       String action = write.isPartialUpdate() ? "update" : isDelete ? "delete" : "index";
       body.append("{\"").append(action).append("\":{\"_index\":\"");
       body.append(dataset.getIndexName(write.index));
-      body.append("\",\"_id\":\"").append(write.listing.id()).append("\"}}\n");
+      body.append("\",\"_id\":\"").append(write.listing.id()).append('"');
+      if (write.isFeedEvent) {
+        body.append(",\"version_type\":\"external\",\"version\":");
+        body.append(write.listing.revision() + 1);
+      }
+      body.append("}}\n");
       if (!isDelete) {
         write.appendBody(dataset, body).append('\n');
       }
@@ -32,11 +53,11 @@ public record Write(int index, OperationKind kind, Listing listing) {
   }
 
   private boolean isPartialUpdate() {
-    return kind != OperationKind.CREATE && kind != OperationKind.DELETE;
+    return !isFeedEvent && kind != OperationKind.CREATE && kind != OperationKind.DELETE;
   }
 
   private StringBuilder appendBody(Dataset dataset, StringBuilder json) {
-    if (kind == OperationKind.CREATE) {
+    if (!isPartialUpdate()) {
       listing.appendJson(json);
       if (dataset.listingBytes() > 0) {
         json.setCharAt(json.length() - 1, ',');

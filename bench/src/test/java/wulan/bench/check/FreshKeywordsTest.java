@@ -23,6 +23,7 @@ import wulan.bench.workload.OperationKind;
 import wulan.bench.workload.Partition;
 import wulan.bench.workload.Query;
 import wulan.bench.workload.Sort;
+import wulan.bench.workload.Traffic;
 
 /** Tests the request and the checks of a keyword search with a freshness decay. */
 class FreshKeywordsTest {
@@ -110,8 +111,9 @@ class FreshKeywordsTest {
   @Test
   void appendsFreshQueriesToTheFinalSampleOnlyOnRequest() {
     FinalVerifier verifier = new FinalVerifier(null, model, _ -> {});
-    List<Query> plainQueries = verifier.sampleQueries(0, false);
-    List<Query> queries = verifier.sampleQueries(0, true);
+    Traffic traffic = Traffic.parseMix("0:1", 1, false);
+    List<Query> plainQueries = verifier.sampleQueries(0, traffic);
+    List<Query> queries = verifier.sampleQueries(0, traffic.withQueryOptions(25, false));
     assertThat(queries.subList(0, 23)).isEqualTo(plainQueries);
     assertThat(queries.subList(23, queries.size()))
         .hasSize(3)

@@ -57,7 +57,7 @@ public final class KernelBenchmark implements Callable<Integer> {
   @Option(names = "--updates", description = "The updates of a shard after its load.")
   private int updateCount = 170_000;
 
-  @Option(names = "--kinds", split = ",", description = "Names, or mix, or other.")
+  @Option(names = "--kinds", split = ",", description = "Names, mix, site or other.")
   private List<String> kindNames = List.of("mix");
 
   @Option(names = "--count-limit", description = "NAME=LIMIT: a build's track_total_hits.")
@@ -126,7 +126,9 @@ public final class KernelBenchmark implements Callable<Integer> {
 
   private boolean isSelected(Kind kind) {
     boolean isBuyerKind = kind.share() > 0 || kind.name().equals("fresh");
-    return kindNames.contains(kind.name()) || kindNames.contains(isBuyerKind ? "mix" : "other");
+    return kindNames.contains(kind.name())
+        || (isBuyerKind && kindNames.contains("mix"))
+        || kindNames.contains(kind.siteShare() > 0 ? "site" : "other");
   }
 
   private ShardGroup openGroup(Path checkout, Path directory) throws Exception {
@@ -253,17 +255,19 @@ public final class KernelBenchmark implements Callable<Integer> {
   private void printTimes(List<Kind> selected, double[][] micros) {
     System.out.printf("%-10s", "us");
     selected.forEach(kind -> System.out.printf(" %8s", kind.name()));
-    System.out.printf(" %8s%n", "mix");
+    System.out.printf(" %8s %8s%n", "mix", "site");
     int build = 0;
     for (String name : groups.keySet()) {
       System.out.printf("%-10s", name);
       double mixMicros = 0;
+      double siteMicros = 0;
       for (int i = 0; i < selected.size(); i++) {
         int width = Math.max(8, selected.get(i).name().length());
         System.out.printf(" %" + width + ".0f", micros[build][i]);
         mixMicros += selected.get(i).share() * micros[build][i];
+        siteMicros += selected.get(i).siteShare() * micros[build][i];
       }
-      System.out.printf(" %8.0f%n", mixMicros);
+      System.out.printf(" %8.0f %8.0f%n", mixMicros, siteMicros);
       build++;
     }
   }

@@ -15,8 +15,16 @@ import wulan.bench.workload.QueryGenerator;
 
 /** The searches of {@link KernelBenchmark}. Their parameters are random, so they rarely repeat. */
 final class SearchKinds {
-  /** {@code share} is the kind's part of the buyers' mix, or 0. */
-  record Kind(String name, double share, Function<SplittableRandom, String> generator) {}
+  /** The shares are the kind's parts of the buyers' mix and of the profile {@code site}, or 0. */
+  record Kind(
+      String name, double share, double siteShare, Function<SplittableRandom, String> generator) {}
+
+  /** The part of the profile {@code site} that is the buyers' mix. */
+  private static final double BUYER_SHARE =
+      1 - QueryGenerator.SITE_PERCENTAGES.values().stream().reduce(0, Integer::sum) / 100.0;
+
+  /** The part of the buyers' mix that has a freshness decay in the profile {@code site}. */
+  private static final double FRESH_SHARE = 0.1;
 
   private final ListingGenerator listings;
   private final QueryGenerator queries;
@@ -36,7 +44,19 @@ final class SearchKinds {
     all.addBuyerKind("geo", 0.1, OperationKind.GEO_RADIUS);
     all.addBuyerKind("later-page", 0.05, OperationKind.LATER_PAGE);
     all.addBuyerKind("seller", 0.05, OperationKind.SELLER_PAGE);
-    all.kinds.add(new Kind("fresh", 0, random -> all.generateFresh(random, nowMillis.getAsLong())));
+    all.kinds.add(
+        new Kind(
+            "fresh",
+            0,
+            BUYER_SHARE * FRESH_SHARE,
+            random -> all.generateFresh(random, nowMillis.getAsLong())));
+    QueryGenerator.SITE_PERCENTAGES.forEach(
+        (kind, percentage) ->
+            all.addGeneratedKind(
+                kind.name().toLowerCase(Locale.ROOT).replace('_', '-'),
+                0,
+                percentage / 100.0,
+                kind));
     all.addTemplate("match-all", "{}");
     all.addTemplate("all-by-price", "{'sort':['price']}");
     all.addTemplate("all-by-date", "{'sort':[{'bumped_at':'desc'}]}");
@@ -59,13 +79,6 @@ final class SearchKinds {
         "{'query':{'multi_match':{'query':'$TITLE','fields':['title','description'],'operator':'and'}}}");
     all.addTemplate(
         "synonyms", "{'query':{'match':{'title':{'query':'$WORDS','analyzer':'synonyms'}}}}");
-    all.addTemplate("fuzzy", "{'query':{'match':{'title':{'query':'$WORDS','fuzziness':'AUTO'}}}}");
-    all.addTemplate("autocomplete", "{'query':{'match_bool_prefix':{'title':'$PREFIX'}}}");
-    all.addTemplate(
-        "collapse", "{'collapse':{'field':'seller'},'query':{'match':{'title':'$WORDS'}}}");
-    all.addTemplate(
-        "rescore",
-        "{'query':{'match':{'title':'$WORDS'}},'rescore':{'window_size':500,'query':{'rescore_query':{'match_phrase':{'description':'$PHRASE'}}}}}");
     all.addTemplate(
         "two-keys",
         "{'sort':['price',{'bumped_at':'desc'}],'query':{'term':{'category':'$CATEGORY'}}}");
@@ -89,8 +102,17 @@ final class SearchKinds {
   }
 
   private void addBuyerKind(String name, double share, OperationKind kind) {
+    double siteShare = BUYER_SHARE * (kind == OperationKind.KEYWORDS ? share - FRESH_SHARE : share);
+    addGeneratedKind(name, share, siteShare, kind);
+  }
+
+  private void addGeneratedKind(String name, double share, double siteShare, OperationKind kind) {
     kinds.add(
-        new Kind(name, share, random -> queries.sampleQuery(0, kind, random).formatJson(false)));
+        new Kind(
+            name,
+            share,
+            siteShare,
+            random -> queries.sampleQuery(0, kind, random).formatJson(false)));
   }
 
   private String generateFresh(SplittableRandom random, long nowMillis) {
@@ -102,7 +124,7 @@ final class SearchKinds {
 
   /** The variables of {@code template} take the values of a random listing. */
   private void addTemplate(String name, String template) {
-    kinds.add(new Kind(name, 0, random -> fillTemplate(template, random)));
+    kinds.add(new Kind(name, 0, 0, random -> fillTemplate(template, random)));
   }
 
   private String fillTemplate(String template, SplittableRandom random) {
@@ -112,11 +134,6 @@ final class SearchKinds {
     return template
         .replace('\'', '"')
         .replace("$WORDS", titleWords.get(0) + " " + titleWords.get(1))
-        .replace(
-            "$PREFIX",
-            titleWords.get(0)
-                + " "
-                + titleWords.get(1).substring(0, Math.min(3, titleWords.get(1).length())))
         .replace("$ID", Integer.toString(listing.id()))
         .replace("$DIGITS", Integer.toString(random.nextInt(100, 1000)))
         .replace("$TITLE", listing.title())
