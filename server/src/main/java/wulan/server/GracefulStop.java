@@ -12,10 +12,13 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.coordinator.cluster.ClusterStats;
 import wulan.master.service.MasterService;
 import wulan.node.NodeServices;
+import wulan.rest.cluster.RestartRules;
 import wulan.rest.http.ActiveRequests;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
@@ -33,9 +36,14 @@ import wulan.state.shard.ShardCopy;
  * The steps between SIGTERM and exit. Each waits a bounded time, and skipping one loses no data.
  *
  * @param graceNanos the time that a load balancer needs to notice that the node is not ready
+ * @param catchUpTimeoutNanos bounds the sum of the waits for other nodes to catch up
  */
 record GracefulStop(
-    NodeServices services, Channel httpListener, ActiveRequests requests, long graceNanos) {
+    NodeServices services,
+    Channel httpListener,
+    ActiveRequests requests,
+    long graceNanos,
+    long catchUpTimeoutNanos) {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulStop.class);
   private static final long STEP_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
@@ -53,6 +61,9 @@ record GracefulStop(
   private static final long PUBLICATION_NANOS = Nanos.ofMillis(200);
   private static final long POLL_INTERVAL_NANOS = Nanos.ofMillis(10);
 
+  /** Each check reads the routing of every shard. */
+  private static final long CATCH_UP_POLL_INTERVAL_NANOS = Nanos.ofMillis(100);
+
   /** Writes to this node's replicas wait from the start of the last step until the exit. */
   private static final long SHUTDOWN_RECORD_TIMEOUT_NANOS = Nanos.ofSeconds(2);
 
@@ -64,13 +75,21 @@ record GracefulStop(
    * Returns the longest stop: that of a master which runs its own steps, and then waits for a node
    * that has just begun its grace period. A service manager must wait for longer.
    */
-  static long computeMaxStopNanos(long graceNanos) {
-    return 2 * (graceNanos + OTHER_STOP_TIMEOUT_NANOS + QUIET_NANOS) + PUBLICATION_NANOS;
+  static long computeMaxStopNanos(long graceNanos, long catchUpTimeoutNanos) {
+    return catchUpTimeoutNanos
+        + 2 * (graceNanos + OTHER_STOP_TIMEOUT_NANOS + QUIET_NANOS)
+        + PUBLICATION_NANOS;
   }
 
-  /** The copies stay in sync until the clients have left, which keeps their shards redundant. */
+  /**
+   * The node stays ready while it waits for a catch-up, because the node that catches up is not.
+   * Its copies stay in sync until the clients have left, which keeps their shards redundant.
+   */
   void stopNode() {
+    long remainingNanos = awaitCatchUp(catchUpTimeoutNanos);
     releaseClients();
+    // Another node can have joined meanwhile.
+    var _ = awaitCatchUp(remainingNanos);
     awaitStep("handing over primaries", startOnDataLoop(this::handOverPrimaries));
     MasterService masterService = services.getMasterService();
     boolean endsQuorum =
@@ -89,6 +108,33 @@ record GracefulStop(
       awaitOtherStops();
     }
     LOG.info("stopping on request");
+  }
+
+  /**
+   * Waits while this node's stop would make a shard or the quorum unavailable, and another node is
+   * about to prevent that. Returns the unused part of {@code timeoutNanos}.
+   */
+  private long awaitCatchUp(long timeoutNanos) {
+    String blocker = findStopBlocker();
+    if (blocker == null || timeoutNanos <= 0) {
+      return timeoutNanos;
+    }
+    LOG.info("delaying the stop for at most {} ms: {}", Nanos.toMillis(timeoutNanos), blocker);
+    long startNanos = System.nanoTime();
+    waitWhile(() -> findStopBlocker() != null, timeoutNanos, CATCH_UP_POLL_INTERVAL_NANOS);
+    blocker = findStopBlocker();
+    if (blocker != null) {
+      LOG.warn("stopping after --shutdown-catch-up-timeout, although {}", blocker);
+    }
+    return timeoutNanos - (System.nanoTime() - startNanos);
+  }
+
+  /** Returns null in a stop of the whole cluster, and if this node's state can be outdated. */
+  private @Nullable String findStopBlocker() {
+    ClusterStats stats = services.getClusterService().getStats();
+    return isQuorumStopping() || !stats.leaseValid()
+        ? null
+        : RestartRules.findStopBlocker(getState(), getLocalId());
   }
 
   /** Serves on while clients move to other nodes: each response now closes its connection. */
@@ -202,9 +248,13 @@ record GracefulStop(
   }
 
   private static void waitWhile(BooleanSupplier condition, long timeoutNanos) {
+    waitWhile(condition, timeoutNanos, POLL_INTERVAL_NANOS);
+  }
+
+  private static void waitWhile(BooleanSupplier condition, long timeoutNanos, long intervalNanos) {
     long startNanos = System.nanoTime();
     while (condition.getAsBoolean() && System.nanoTime() - startNanos < timeoutNanos) {
-      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      LockSupport.parkNanos(intervalNanos);
     }
   }
 

@@ -97,7 +97,8 @@ public final class Node implements Closeable {
             assembly.getServices(),
             httpBinding.channel(),
             activeRequests,
-            options.getShutdownGraceNanos());
+            options.getShutdownGraceNanos(),
+            options.getShutdownCatchUpTimeoutNanos());
     runtime.startLoops();
     awaitBinding(transportBinding, options.getTransportBindAddress());
     awaitBinding(httpBinding, options.getHttpBindAddress());

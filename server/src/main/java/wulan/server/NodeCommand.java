@@ -45,6 +45,7 @@ final class NodeCommand implements Callable<Integer> {
     try {
       var _ = options.getWarmUpDuration();
       var _ = options.getShutdownGraceNanos();
+      var _ = options.getShutdownCatchUpTimeoutNanos();
       var _ = options.createNodeMemory();
       var _ = options.getMaxBodyBytes();
     } catch (IllegalArgumentException | WulanException exception) {

@@ -142,6 +142,14 @@ public final class NodeOptions {
   String shutdownGrace = "7s";
 
   @Option(
+      names = "--shutdown-catch-up-timeout",
+      paramLabel = "TIME",
+      description =
+          "How long SIGTERM waits while the node has a shard's only serving copy, or a vote that"
+              + " the quorum needs, and another node is catching up.")
+  String shutdownCatchUpTimeout = "60s";
+
+  @Option(
       names = "--warm-up",
       paramLabel = "TIME",
       description =
@@ -162,6 +170,10 @@ public final class NodeOptions {
 
   long getShutdownGraceNanos() {
     return Units.parseNanos("--shutdown-grace", shutdownGrace);
+  }
+
+  long getShutdownCatchUpTimeoutNanos() {
+    return Units.parseNanos("--shutdown-catch-up-timeout", shutdownCatchUpTimeout);
   }
 
   NodeMemory createNodeMemory() {
@@ -227,6 +239,10 @@ public final class NodeOptions {
     if (getShutdownGraceNanos() < 0) {
       throw new IllegalArgumentException(
           "--shutdown-grace must not be negative, but was " + shutdownGrace);
+    }
+    if (getShutdownCatchUpTimeoutNanos() < 0) {
+      throw new IllegalArgumentException(
+          "--shutdown-catch-up-timeout must not be negative, but was " + shutdownCatchUpTimeout);
     }
     if (getMaxBodyBytes() < 1) {
       throw new IllegalArgumentException(

@@ -31,6 +31,9 @@ class SystemdUnitTest {
 
     assertThat(timeout.find()).isTrue();
     assertThat(Nanos.ofSeconds(Long.parseLong(timeout.group(1))))
-        .isGreaterThan(GracefulStop.computeMaxStopNanos(new NodeOptions().getShutdownGraceNanos()));
+        .isGreaterThan(
+            GracefulStop.computeMaxStopNanos(
+                new NodeOptions().getShutdownGraceNanos(),
+                new NodeOptions().getShutdownCatchUpTimeoutNanos()));
   }
 }

@@ -11,10 +11,20 @@ import wulan.state.node.NodeInfo;
 
 /**
  * {@code GET} and {@code HEAD /_ready}: tells a load balancer at once whether this node serves
- * clients. That depends on its state lease, and neither on a master nor on any shard.
+ * clients. Once its {@link StartupGate} is open, that depends on its state lease, and neither on a
+ * master nor on any shard. The response names no index or node, because it needs no credential.
  */
-public record ReadinessHandler(AdminContext context) implements RestHandler {
+public final class ReadinessHandler implements RestHandler {
   public static final String PATH = "/_ready";
+
+  private final AdminContext context;
+  private final StartupGate gate;
+
+  public ReadinessHandler(AdminContext context) {
+    this.context = context;
+    gate = new StartupGate(context);
+    context.getScheduler().executeTask(gate::checkUntilOpen);
+  }
 
   /**
    * Returns a guard that admits the probe without a credential, and asks {@code guard} otherwise.
@@ -35,8 +45,10 @@ public record ReadinessHandler(AdminContext context) implements RestHandler {
         status = "not_joined";
       } else if (context.clusterStats().get().stopping()) {
         status = "shutting_down";
+      } else if (!context.hasStateLease()) {
+        status = "no_state_lease";
       } else {
-        status = context.hasStateLease() ? "ready" : "no_state_lease";
+        status = gate.findWaitReason() == null ? "ready" : "catching_up";
       }
       callback.onSuccess(
           RestResponse.ofJson(

@@ -122,7 +122,10 @@ public record StopCheckHandler(AdminContext context) implements RestHandler {
         if (copies.stream().anyMatch(copy -> selectedIds.contains(copy.nodeId()))) {
           long remainingCount =
               copies.stream()
-                  .filter(copy -> remainingIds.contains(copy.nodeId()) && canTakeOver(state, copy))
+                  .filter(
+                      copy ->
+                          remainingIds.contains(copy.nodeId())
+                              && RestartRules.canTakeOver(state, copy))
                   .count();
           if (remainingCount < Math.max(1, requiredCount)) {
             (remainingCount == 0 ? unavailableShards : unwritableShards)
@@ -135,12 +138,6 @@ public record StopCheckHandler(AdminContext context) implements RestHandler {
         describeShards(unavailableShards, "no copy that is ready to serve"),
         describeShards(
             unwritableShards, "fewer copies than their [index.write.wait_for_active_shards]"));
-  }
-
-  /** A copy that replays its log delays searches, and a retiring one is about to be dropped. */
-  private static boolean canTakeOver(ClusterState state, ShardCopy copy) {
-    NodeInfo node = state.getNode(copy.nodeId());
-    return node != null && !node.replaying() && !copy.retiring();
   }
 
   private static Stream<String> describeShards(List<String> shards, String shortage) {
