@@ -38,6 +38,16 @@ public final class RestartRules {
     return shard == null ? null : "a copy of " + shard + " is catching up";
   }
 
+  /** Returns whether {@code node} is a master on an empty disk whose former ID is still a voter. */
+  static boolean replacesVoter(ClusterState state, NodeInfo node) {
+    return node.masterEligible()
+        && !state.grantors().isLegacy()
+        && ClusterWarnings.listVoters(state).stream()
+            .anyMatch(
+                voter ->
+                    voter.address().equals(node.getAddress()) && !voter.id().equals(node.getId()));
+  }
+
   /** Finds a shard of {@code node} that has no primary, and waits for no offline node. */
   static @Nullable String findPendingPromotion(ClusterState state, NodeInfo node) {
     String shard =

@@ -73,9 +73,10 @@ final class StartupGate {
     String voterWaitReason = context.clusterStats().get().voterWaitReason();
     if (node.replaying()) {
       return "the node is replaying its log";
-    } else if (voterWaitReason != null || node.problems().cannotVote()) {
-      return "this master cannot vote yet"
-          + (voterWaitReason == null ? "" : ": " + voterWaitReason);
+    } else if (voterWaitReason != null) {
+      return "this master cannot vote yet: " + voterWaitReason;
+    } else if (RestartRules.replacesVoter(state, node)) {
+      return "this master has yet to replace its predecessor as a voter";
     }
     return RestartRules.findMissingCopy(state, node);
   }
