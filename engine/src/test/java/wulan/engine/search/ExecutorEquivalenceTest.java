@@ -3,12 +3,10 @@ package wulan.engine.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import wulan.api.aggregation.AggregationReducer;
-import wulan.api.aggregation.KeyFormatter;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchBody;
@@ -41,7 +37,6 @@ import wulan.engineapi.search.ScoreStatistics;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
-import wulan.rest.aggregation.AggregationWriter;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
@@ -252,36 +247,7 @@ class ExecutorEquivalenceTest {
     PartialResult actual = executor.searchShards(job, shards, () -> {});
     SearchBody body = job.body();
     compareConcurrentTasks(executor, job, shards, description);
-    assertThat(actual.hits().hits())
-        .as(description)
-        .containsExactlyElementsOf(expected.hits().hits());
-    assertThat((Object) actual.hits().maxScore())
-        .as(description)
-        .isEqualTo(expected.hits().maxScore());
-    long countLimit = body.totalHitsLimit() + 1L;
-    assertThat(Math.min(actual.hits().totalCount(), countLimit))
-        .as(description)
-        .isEqualTo(Math.min(expected.hits().totalCount(), countLimit));
-    assertThat(actual.terminatedEarly()).as(description).isEqualTo(expected.terminatedEarly());
-    assertThat(formatAggregations(body, actual))
-        .as(description)
-        .isEqualTo(formatAggregations(body, expected));
+    SearchedGroup.assertEqualResults(body, expected, actual, description);
     return expected.hits().hits();
-  }
-
-  private static String formatAggregations(SearchBody body, PartialResult result)
-      throws IOException {
-    StringWriter text = new StringWriter();
-    try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
-      generator.writeStartObject();
-      AggregationWriter.writeAggregations(
-          generator,
-          body.aggregations(),
-          AggregationReducer.finishResults(
-              body.aggregations(), result.aggregations(), KeyFormatter.RAW),
-          false,
-          false);
-    }
-    return text.toString();
   }
 }
