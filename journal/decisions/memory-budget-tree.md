@@ -12,6 +12,20 @@ queue. Only the write that lacks memory leaves its shard's queue, and returns wh
 | Notify only as many waiters as fit together | A notified write can expire without reserving, and the rest would then wait for a release that never comes. |
 | **Notify every waiter that fits by itself** | Chosen. There is at most one for each waiting write, and a loser waits again. |
 
-**Not done.** The tree is still static. The heap and the `Limit`s belong to the process, and the engine reserves from nine classes that have no access to a
-node, so injection would change about 60 files. `WriteAdmission` keeps its own counters, and `ResponseBudget` still polls the send queue every 5 ms, because
-`Network` has no event for writability. No gain in speed was measured.
+## One tree for each node
+
+The tree was static at first, so the nodes of a simulation shared one, and a leak on one node could hide behind a release on another. `MemoryBudgets` is now the tree of one
+node, and `NodeRuntime.getMemory` returns it.
+
+| how the engine gets the tree | verdict |
+|---|---|
+| A parameter, as in the other modules | Nine classes reserve below Lucene's callbacks (token streams, comparators, stored records), so about 40 further signatures would carry it. |
+| An inheritable thread-local value | A pool thread inherits the value of whichever thread first submits to its pool. |
+| **A scoped value that the runtime binds to each thread of the node** | Chosen. It costs nothing for each task. The store's own threads get the tree of the thread that has constructed them. |
+
+The `Limit`s stay static, because they are cluster settings and Lucene's clause limit is static too.
+
+The writes on primaries are a second tree, with a share for each shard. Below the first root they would count twice on the node that also coordinates them, and their fifth of the heap is
+what that root's 70% leaves free. They are refused instead of queued, because the coordinator already queues them.
+
+A response that waits in a send queue polled it every 5 ms. `Network.awaitWritable` now reports when the queue has drained. No gain in speed was expected or measured.

@@ -20,6 +20,8 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.disk.Disk;
+import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Network;
 import wulan.runtime.task.BlockingExecutor;
@@ -45,6 +47,16 @@ public final class ReplicationContext {
   public final DocumentProcessor documents;
   public final FilterCompiler filters;
   public final ReplicationOptions options;
+  public final MemoryBudgets memory;
+
+  /** The unanswered writes of the node's primaries. */
+  public final MemoryBudget inFlightWrites;
+
+  /**
+   * The imports among {@link #inFlightWrites}, with the limit up to which they delay small writes.
+   */
+  public final MemoryBudget inFlightImports;
+
   public final NodeLog nodeLog;
   public final BlockingExecutor writeExecutor;
   public final BlockingExecutor backgroundExecutor;
@@ -69,8 +81,6 @@ public final class ReplicationContext {
   public final PeerProber peerProber;
   public final WalMarkWriter walMarks;
 
-  public long inFlightWriteBytes;
-  public long inFlightImportBytes;
   public long writtenOperationCount;
   public long rejectedWriteCount;
 
@@ -96,6 +106,10 @@ public final class ReplicationContext {
     this.documents = documents;
     this.filters = filters;
     this.options = options;
+    this.memory = runtime.getMemory();
+    this.inFlightWrites = MemoryBudget.createRoot("unanswered writes", options.maxInFlightBytes());
+    this.inFlightImports =
+        MemoryBudget.createRoot("unanswered imports", options.maxInFlightBytes() / 4 * 3);
     this.nodeLog = new NodeLog(runtime, stores, options.segmentBytes(), options.requestTableSize());
     this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);

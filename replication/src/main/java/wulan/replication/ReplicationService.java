@@ -183,7 +183,7 @@ public final class ReplicationService {
         maxRefreshLag,
         context.writtenOperationCount,
         context.rejectedWriteCount,
-        context.inFlightWriteBytes,
+        context.inFlightWrites.getUsedBytes(),
         context.nodeLog.getCachedBytes(),
         wal.getSyncCount(),
         wal.getSegmentCount(),

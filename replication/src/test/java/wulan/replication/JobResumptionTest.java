@@ -30,6 +30,7 @@ import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
@@ -96,7 +97,7 @@ class JobResumptionTest {
             false);
 
     WriteResolver.BatchResult result;
-    try (MemoryBudget.Reservation memory = MemoryBudget.UPDATES.createReservation()) {
+    try (MemoryBudget.Reservation memory = new MemoryBudgets().updates.createReservation()) {
       result =
           new WriteResolver(
                   new FlatDocumentProcessor(), (_, _) -> _ -> true, shard, 5, 1 << 20, memory)
@@ -142,6 +143,12 @@ class JobResumptionTest {
     WriteRequest request =
         new WriteRequest(items.length, 0, 1, RefreshPolicy.NONE, 1, false, List.of(shard));
     return new PendingWrite(
-        new WriteCall(request, new AttemptTable.Origin(1, 1, 1), 1), shard, _ -> {});
+        new WriteCall(
+            request,
+            new AttemptTable.Origin(1, 1, 1),
+            1,
+            new MemoryBudgets().createResponseBudget()),
+        shard,
+        _ -> {});
   }
 }

@@ -43,7 +43,8 @@ final class LargeUpdateTest extends WriteTestBase {
   void waitsForUpdateMemoryThatOtherShardsHold() {
     indexLargeDocuments();
     Reply<WriteResponse.Outcome> bulk;
-    try (MemoryBudget.Reservation others = MemoryBudget.UPDATES.createReservation()) {
+    try (MemoryBudget.Reservation others =
+        primary.runtime.getMemory().updates.createReservation()) {
       others.adjustBytes(2 * Limit.UPDATE_MEMORY.getValue());
       bulk = fixture.startWrite(primary, updates);
       fixture.runForMillis(1000);
@@ -57,7 +58,8 @@ final class LargeUpdateTest extends WriteTestBase {
   @Test
   void rejectsTheUpdatesThatGetNoMemoryWithinTheTimeout() {
     indexLargeDocuments();
-    try (MemoryBudget.Reservation others = MemoryBudget.UPDATES.createReservation()) {
+    try (MemoryBudget.Reservation others =
+        primary.runtime.getMemory().updates.createReservation()) {
       others.adjustBytes(2 * Limit.UPDATE_MEMORY.getValue());
       Reply<WriteResponse.Outcome> bulk = fixture.startWrite(primary, updates);
       fixture.runForMillis(120_000);
@@ -99,7 +101,8 @@ final class LargeUpdateTest extends WriteTestBase {
     Reply<WriteResponse.Outcome> bulk = fixture.startWrite(primary, updates);
     fixture.waitUntil(() -> countOperations() > DOCUMENT_COUNT);
     List<String> results;
-    try (MemoryBudget.Reservation others = MemoryBudget.UPDATES.createReservation()) {
+    try (MemoryBudget.Reservation others =
+        primary.runtime.getMemory().updates.createReservation()) {
       others.adjustBytes(2 * Limit.UPDATE_MEMORY.getValue());
       results = awaitResults(bulk);
     }

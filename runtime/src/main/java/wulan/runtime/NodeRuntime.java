@@ -3,6 +3,7 @@ package wulan.runtime;
 import java.io.UncheckedIOException;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.PriorityExecutor;
@@ -46,6 +47,8 @@ public interface NodeRuntime {
 
   /** Returns the format version in which this node may write and send records. */
   NodeFormat getFormat();
+
+  MemoryBudgets getMemory();
 
   Lane getLane(Lane.Kind kind);
 

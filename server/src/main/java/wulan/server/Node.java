@@ -59,9 +59,13 @@ public final class Node implements Closeable {
     httpLoops =
         httpThreadCount == 0
             ? runtime.getScheduler(Lane.Kind.SEARCH).getLoop().parent()
-            : EventLoops.createGroup("http", httpThreadCount, EventLoops.Polling.COALESCED);
+            : EventLoops.createGroup(
+                "http",
+                httpThreadCount,
+                EventLoops.Polling.COALESCED,
+                runtime.getMemory()::bindTask);
     try {
-      assembly = new NodeAssembly(runtime, options);
+      assembly = runtime.getMemory().callBound(() -> new NodeAssembly(runtime, options));
     } catch (IOException | RuntimeException exception) {
       stopRuntime();
       throw exception;
@@ -80,6 +84,7 @@ public final class Node implements Closeable {
         new HttpServer(
             assembly.getRouter(),
             dataLoop,
+            runtime.getMemory(),
             runtime.getPool(NodeRuntime.Pool.REQUEST),
             guard,
             assembly.getMetrics(),

@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.network.Lane;
@@ -75,6 +76,16 @@ final class SimulatedEndpoint implements Network {
     // The messages that a dead process had not read are gone with its connection.
     int unreadCount = link.reader != null && link.reader.isAlive() ? link.unreadCount : 0;
     return link.inFlightCount + unreadCount < MAX_UNREAD_MESSAGES;
+  }
+
+  /** Polls, because the death of the reader's process also drains a queue, without any event. */
+  @Override
+  public void awaitWritable(NodeAddress destination, Runnable action) {
+    if (isWritable(destination)) {
+      action.run();
+    } else {
+      loop.scheduleTask(Nanos.ofMillis(5), () -> awaitWritable(destination, action));
+    }
   }
 
   @Override

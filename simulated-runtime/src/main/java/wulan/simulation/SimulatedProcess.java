@@ -16,6 +16,7 @@ import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.PriorityExecutor;
@@ -29,6 +30,7 @@ final class SimulatedProcess implements NodeRuntime {
   private final SimulatedMachine machine;
   private final NodeFormat format;
   private final NodeIdentity identity;
+  private final MemoryBudgets memory = new MemoryBudgets();
   private final SplittableRandom random;
   private final double clockRate;
   private final long clockOriginNanos;
@@ -84,6 +86,11 @@ final class SimulatedProcess implements NodeRuntime {
   @Override
   public NodeFormat getFormat() {
     return format;
+  }
+
+  @Override
+  public MemoryBudgets getMemory() {
+    return memory;
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +66,7 @@ final class Connection extends ByteToMessageDecoder {
   private static final int IDLE_SWEEP_COUNT = 4;
 
   private final LaneNetwork network;
+  private final List<Runnable> drainListeners = new ArrayList<>(0);
   private BinaryWriter pending = new BinaryWriter();
   private @Nullable NodeAddress address;
   private @Nullable NodeIdentity peer;
@@ -139,6 +141,23 @@ final class Connection extends ByteToMessageDecoder {
     return getQueuedBytes() < HIGH_WATERMARK_BYTES;
   }
 
+  /** Runs {@code listener} once, when this connection is writable again or closed. */
+  void addDrainListener(Runnable listener) {
+    drainListeners.add(listener);
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    notifyIfDrained();
+  }
+
+  private void notifyIfDrained() {
+    if (!drainListeners.isEmpty() && (closed || isWritable())) {
+      drainListeners.forEach(network.scheduler::executeTask);
+      drainListeners.clear();
+    }
+  }
+
   boolean leadsToOtherProcessThan(NodeIdentity node) {
     return peer != null && !peer.equals(node);
   }
@@ -181,6 +200,7 @@ final class Connection extends ByteToMessageDecoder {
     }
     closed = true;
     network.removeOpenConnection(this);
+    notifyIfDrained();
     if (address != null) {
       network.removeConnection(address, this);
     }
@@ -367,5 +387,6 @@ final class Connection extends ByteToMessageDecoder {
     } else {
       pending.truncateBuffer(0);
     }
+    notifyIfDrained();
   }
 }

@@ -50,6 +50,13 @@ public final class CrossLoopNetwork implements Network {
     return !unwritableDestinations.contains(destination);
   }
 
+  /** Never runs {@code action} inline. */
+  @Override
+  public void awaitWritable(NodeAddress destination, Runnable action) {
+    network.scheduler.executeTask(
+        () -> network.awaitWritable(destination, () -> callerLoop.executeTask(action)));
+  }
+
   @Override
   public boolean isReceivingMessage(NodeAddress source) {
     return network.isReceivingMessage(source);

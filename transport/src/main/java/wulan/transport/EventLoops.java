@@ -15,6 +15,8 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.UnaryOperator;
 
 /** Creates Netty event loops and matching channel types: epoll where available, NIO elsewhere. */
 public final class EventLoops {
@@ -30,13 +32,16 @@ public final class EventLoops {
 
   private EventLoops() {}
 
-  public static EventLoopGroup createGroup(String name, int threadCount, Polling polling) {
+  /** Each thread runs the task that {@code threadWrapper} returns for its loop. */
+  public static EventLoopGroup createGroup(
+      String name, int threadCount, Polling polling, UnaryOperator<Runnable> threadWrapper) {
+    ThreadFactory threads = new DefaultThreadFactory(name);
     IoHandlerFactory factory =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
 
     return new MultiThreadIoEventLoopGroup(
         threadCount,
-        new DefaultThreadFactory(name),
+        (ThreadFactory) task -> threads.newThread(threadWrapper.apply(task)),
         polling == Polling.IMMEDIATE
             ? factory
             : executor -> new CoalescingIoHandler(factory.newHandler(executor)));

@@ -1,5 +1,7 @@
 package wulan.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -110,6 +112,15 @@ public final class LaneNetwork implements Network {
   public boolean isWritable(NodeAddress destination) {
     Connection connection = connections.get(destination);
     return connection == null || connection.isWritable();
+  }
+
+  @Override
+  public void awaitWritable(NodeAddress destination, Runnable action) {
+    if (isWritable(destination)) {
+      action.run();
+    } else {
+      requireNonNull(connections.get(destination)).addDrainListener(action);
+    }
   }
 
   /** Thread-safe. */

@@ -7,6 +7,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
@@ -23,13 +24,20 @@ public final class LoopScheduler implements Scheduler {
   private final AtomicLong startedTaskCount = new AtomicLong();
 
   public LoopScheduler(String threadName, long seed, Consumer<Throwable> defectHandler) {
-    this(threadName, Polling.IMMEDIATE, seed, defectHandler);
+    this(threadName, Polling.IMMEDIATE, UnaryOperator.identity(), seed, defectHandler);
   }
 
-  /** {@code defectHandler} receives whatever a task or a message handler throws. */
+  /**
+   * The thread runs inside {@code threadWrapper}. {@code defectHandler} receives whatever a task or
+   * a message handler throws.
+   */
   public LoopScheduler(
-      String threadName, Polling polling, long seed, Consumer<Throwable> defectHandler) {
-    this.loop = EventLoops.createGroup(threadName, 1, polling).next();
+      String threadName,
+      Polling polling,
+      UnaryOperator<Runnable> threadWrapper,
+      long seed,
+      Consumer<Throwable> defectHandler) {
+    this.loop = EventLoops.createGroup(threadName, 1, polling, threadWrapper).next();
     this.random = new SplittableRandom(seed);
     this.defectHandler = defectHandler;
   }

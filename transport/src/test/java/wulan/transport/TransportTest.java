@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
@@ -195,6 +196,30 @@ class TransportTest {
     }
 
     assertThat(disconnectedAddresses).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsThatASendQueueHasDrainedOrIsDropped(boolean peerReads) throws Exception {
+    Node node = startNode(findFreeAddress());
+    CompletableFuture<Unit> drained = new CompletableFuture<>();
+    try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      NodeAddress address = new NodeAddress("127.0.0.1", peer.getLocalPort());
+      node.data.executeTask(
+          () -> {
+            node.network.sendMessage(address, new Echo("large", new byte[32 << 20]));
+            node.network.awaitWritable(address, () -> drained.complete(Unit.INSTANCE));
+          });
+      try (Socket socket = peer.accept()) {
+        socket.getInputStream().skipNBytes(1 << 20);
+        assertThat(drained).isNotDone();
+        if (peerReads) {
+          socket.getInputStream().skipNBytes(31 << 20);
+          drained.get(30, TimeUnit.SECONDS);
+        }
+      }
+    }
+    drained.get(30, TimeUnit.SECONDS);
   }
 
   /** Release 0.3.0 cannot decode an end frame. */

@@ -1,6 +1,7 @@
 package wulan.coordinator.document;
 
 import java.util.Set;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Rpc;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterView;
@@ -9,6 +10,7 @@ import wulan.state.ClusterView;
 record DispatchContext(
     Scheduler scheduler,
     Rpc rpc,
+    MemoryBudgets memory,
     ClusterView clusterView,
     RequestClock requestClock,
     NewIndexGate newIndexGate,

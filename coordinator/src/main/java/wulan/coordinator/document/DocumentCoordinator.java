@@ -85,6 +85,7 @@ public final class DocumentCoordinator {
         new DispatchContext(
             lane.scheduler(),
             lane.rpc(),
+            runtime.getMemory(),
             clusterView,
             new RequestClock(lane.scheduler()),
             newIndexGate,

@@ -35,7 +35,7 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
 
   private final Callback<List<ReadOutcome>> callback;
   private final Permit permit;
-  private final ResponseBudget budget = new ResponseBudget();
+  private final ResponseBudget budget;
   private ReadOutcome[] outcomes = {};
 
   /** The reads, by item index, whose index was removed. Their names are resolved again. */
@@ -50,6 +50,7 @@ final class ReadDispatch extends PrimaryDispatch<DocumentRead, GetResponse> {
       Permit permit,
       Callback<List<ReadOutcome>> callback) {
     super(context, deadlineNanos);
+    this.budget = context.memory().createResponseBudget();
     this.permit = permit;
     this.callback = budget.closeBefore(callback);
   }

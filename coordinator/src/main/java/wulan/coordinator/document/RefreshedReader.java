@@ -27,6 +27,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
@@ -42,11 +43,13 @@ public final class RefreshedReader {
 
   private final Scheduler scheduler;
   private final ClusterView clusterView;
+  private final MemoryBudgets memory;
   private final SearchCoordinator searchCoordinator;
 
   public RefreshedReader(
       NodeRuntime runtime, ClusterView clusterView, SearchCoordinator searchCoordinator) {
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
+    this.memory = runtime.getMemory();
     this.clusterView = clusterView;
     this.searchCoordinator = searchCoordinator;
   }
@@ -54,7 +57,7 @@ public final class RefreshedReader {
   /** Reads the documents one after another, and calls back with one outcome for each. */
   public void readDocuments(
       List<DocumentRead> reads, Preference preference, Callback<List<ReadOutcome>> callback) {
-    ResponseBudget budget = new ResponseBudget();
+    ResponseBudget budget = memory.createResponseBudget();
     clusterView.awaitLease(
         LEASE_TIMEOUT_NANOS,
         callback.onResult(

@@ -25,11 +25,12 @@ import wulan.runtime.memory.ResponseBudget;
 final class ReturnedSources {
   private final DispatchContext context;
   private final ClientWrite request;
-  private final MemoryBudget.Reservation memory = MemoryBudget.RESPONSES.createReservation();
+  private final MemoryBudget.Reservation memory;
   private boolean hasSource;
 
   ReturnedSources(DispatchContext context, ClientWrite request) {
     this.context = context;
+    this.memory = context.memory().responses.createReservation();
     this.request = request;
   }
 
@@ -47,12 +48,16 @@ final class ReturnedSources {
    * updates with a source in one round. An executed update can no longer be rejected, so each node
    * gets its share in advance.
    *
+   * @param freeBytes what is free in the budget of this node's responses
    * @param earlierBytes the size of the sources of earlier rounds
    * @param hasFirstItem whether the node executes the first of the round's updates
    */
   static WriteRequest.SourceLimit computeLimit(
-      long earlierBytes, long nodeItemCount, long roundItemCount, boolean hasFirstItem) {
-    long freeBytes = MemoryBudget.RESPONSES.getFreeBytes();
+      long freeBytes,
+      long earlierBytes,
+      long nodeItemCount,
+      long roundItemCount,
+      boolean hasFirstItem) {
     long maxBytes =
         Math.min(
             Math.max(0, ResponseBudget.getMaxResponseBytes() - earlierBytes),

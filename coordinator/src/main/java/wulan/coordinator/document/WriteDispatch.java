@@ -302,6 +302,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
             .filter(sourceItems::get)
             .summaryStatistics();
     return ReturnedSources.computeLimit(
+        context.memory().responses.getFreeBytes(),
         earlierSourceBytes,
         itemIndices.getCount(),
         sourceItems.cardinality(),

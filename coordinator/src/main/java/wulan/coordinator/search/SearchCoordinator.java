@@ -39,6 +39,7 @@ import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
 import wulan.runtime.network.Rpc;
@@ -120,6 +121,7 @@ public final class SearchCoordinator {
     this.services =
         new SearchServices(
             lane,
+            runtime.getMemory(),
             new CopyDirectory(
                 runtime.getIdentity().id(), clusterView, lane.scheduler(), offlinePeers),
             offlinePeers,
@@ -162,6 +164,10 @@ public final class SearchCoordinator {
    */
   public int getContextCount() {
     return contexts.getCount();
+  }
+
+  public MemoryBudgets getMemory() {
+    return services.memory();
   }
 
   /** Returns the loop on which searches are coordinated. */

@@ -7,12 +7,14 @@ import wulan.coordinator.search.phase.RestartQueue;
 import wulan.coordinator.search.routing.CopyDirectory;
 import wulan.coordinator.search.routing.HedgePolicy;
 import wulan.coordinator.search.routing.OfflinePeers;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.BlockingExecutor;
 
 /** What the searches of one coordinator share. Search loop only. */
 public record SearchServices(
     Lane lane,
+    MemoryBudgets memory,
     CopyDirectory directory,
     OfflinePeers offlinePeers,
     StateConfirmer stateConfirmer,

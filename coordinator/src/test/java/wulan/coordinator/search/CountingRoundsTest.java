@@ -25,7 +25,7 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 
 /**
  * A {@code sum_other_doc_count} that takes several rounds is exact, or the search says otherwise.
@@ -35,7 +35,6 @@ class CountingRoundsTest {
   private static final int TERM_COUNT = 2000;
 
   private final SimulatedSearchCluster cluster = new SimulatedSearchCluster(1);
-  private final long initialReservedBytes = MemoryBudget.HEAP.getUsedBytes();
   private final IdentityHashMap<Object, Long> termDocCountsByReader = new IdentityHashMap<>();
 
   /** The count of each of those terms in a reader that is acquired now. */
@@ -57,7 +56,7 @@ class CountingRoundsTest {
     Limit limit = Limit.AGGREGATION_MEMORY;
     limit.setValue(limit.parseValue(limit.getDefaultText()));
     cluster.simulation.runFor(Nanos.ofSeconds(10));
-    assertThat(MemoryBudget.HEAP.getUsedBytes()).isEqualTo(initialReservedBytes);
+    assertThat(cluster.nodes).allMatch(node -> node.runtime.getMemory().heap.getUsedBytes() == 0);
     assertThat(cluster.nodes).allMatch(node -> node.readerReferenceCount == 0);
   }
 
@@ -115,7 +114,7 @@ class CountingRoundsTest {
     roundListener =
         partition -> {
           if (partition.count() < 20) {
-            throw MemoryBudget.HEAP.createRejection(0);
+            throw new MemoryBudgets().heap.createRejection(0);
           }
         };
 
@@ -126,7 +125,7 @@ class CountingRoundsTest {
   void failsIfTheSmallestPartitionIsRejected() {
     roundListener =
         _ -> {
-          throw MemoryBudget.HEAP.createRejection(0);
+          throw new MemoryBudgets().heap.createRejection(0);
         };
 
     assertThatThrownBy(this::runSearch)

@@ -24,6 +24,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
 import wulan.state.index.IndexMetadata;
@@ -57,7 +58,9 @@ class NodeQueryTest {
             List.of(new ShardFailure("listings", 4, null, SearchFailures.createTimeout())), 0, 20);
     for (int taskCount : List.of(1, 2, 5, 12)) {
       node.searchedRequests.clear();
-      ShardsWork work = new ShardsWork(scheduler, queue, index.uuid(), () -> false, Long.MAX_VALUE);
+      ShardsWork work =
+          new ShardsWork(
+              scheduler, new MemoryBudgets(), queue, index.uuid(), () -> false, Long.MAX_VALUE);
       NodeQuery.Outcome outcome =
           cluster.simulation.awaitResult(
               callback ->

@@ -23,7 +23,6 @@ import wulan.runtime.Json;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.network.Lane;
 
 /** What a search holds counts against the node's limits, and a limit fails the whole search. */
@@ -40,12 +39,11 @@ class SearchMemoryTest {
   @Test
   void countsTheResultsOfShardsThatAreSearchedOneAtATime() {
     Limit.AGGREGATION_MEMORY.setValue(MEBIBYTE);
-    long reservedBytes = MemoryBudget.HEAP.getUsedBytes();
     cluster.maxSearchedShardCount = 1;
     cluster.bucketKey = "x".repeat(MEBIBYTE * 3 / 4);
     assertStatus(429, createFacetRequest(0));
     cluster.simulation.runFor(Nanos.ofSeconds(10));
-    assertThat(MemoryBudget.HEAP.getUsedBytes()).isEqualTo(reservedBytes);
+    assertThat(cluster.nodes).allMatch(node -> node.runtime.getMemory().heap.getUsedBytes() == 0);
   }
 
   @Test
@@ -72,13 +70,13 @@ class SearchMemoryTest {
     cluster.simulation.runFor(Nanos.ofSeconds(1));
     Runnable check = cluster.deadlineChecks.getFirst();
     long excessBytes = Limit.RESERVED_MEMORY.getValue() + 1;
-    MemoryBudget.HEAP.addBytes(excessBytes);
+    cluster.nodes.forEach(node -> node.runtime.getMemory().heap.addBytes(excessBytes));
     try {
       check.run();
       cluster.nodes.forEach(node -> node.readersPinMemory = true);
       assertThatThrownBy(check::run).hasMessageContaining("node.max_reserved_memory");
     } finally {
-      MemoryBudget.HEAP.addBytes(-excessBytes);
+      cluster.nodes.forEach(node -> node.runtime.getMemory().heap.addBytes(-excessBytes));
     }
     assertThatThrownBy(check::run).hasMessageContaining("node.max_reserved_memory");
   }
@@ -123,7 +121,7 @@ class SearchMemoryTest {
   @ValueSource(booleans = {false, true})
   void completesLargeSearchesOfDifferentCoordinators(boolean limitsWholeNode) {
     if (limitsWholeNode) {
-      Limit.RESERVED_MEMORY.setValue(MemoryBudget.HEAP.getUsedBytes() + MEBIBYTE);
+      Limit.RESERVED_MEMORY.setValue(MEBIBYTE);
     } else {
       Limit.RESPONSE_MEMORY.setValue(MEBIBYTE);
     }

@@ -54,7 +54,6 @@ import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.FormatVersions;
-import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.network.Lane;
 import wulan.simulation.SimulatedMachine;
 import wulan.simulation.Simulation;
@@ -206,7 +205,7 @@ final class SimulatedSearchCluster {
       }
       if (shards.size() > maxSearchedShardCount
           || shards.stream().anyMatch(shard -> rejectedShards.contains(shard.ordinal()))) {
-        throw MemoryBudget.HEAP.createRejection(0);
+        throw runtime.getMemory().heap.createRejection(0);
       }
       List<Hits> parts = new ArrayList<>();
       for (Shard shard : shards) {

@@ -17,6 +17,7 @@ import wulan.engine.index.Workspace;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Limit;
 import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 
 /** What the collectors of one {@link Aggregator} share: the schema and the memory account. */
 public final class AggregationContext {
@@ -28,8 +29,6 @@ public final class AggregationContext {
   private static final long BYTES_PER_RESULT_BUCKET = 160;
 
   private static final int LARGE_SHARE_DIVISOR = 32;
-
-  private static long countedCacheBytes;
 
   public final AggregationPasses passes;
   public final QueryCompiler compiler;
@@ -44,7 +43,7 @@ public final class AggregationContext {
   private long usedBytes;
   private long allowedBytes = UNRESERVED_BYTES;
   private final MemoryBudget.Reservation reservation =
-      MemoryBudget.AGGREGATIONS.createReservation();
+      MemoryBudgets.getCurrent().aggregations.createReservation();
 
   AggregationContext(
       AggregationPasses passes,
@@ -88,8 +87,8 @@ public final class AggregationContext {
   /** The term caches outlast searches, so they leave less of the shared heap to requests. */
   private static synchronized void countCaches() {
     long cachedBytes = Vocabulary.getCachedBytes() + TermHashes.getCachedBytes();
-    MemoryBudget.HEAP.addBytes(cachedBytes - countedCacheBytes);
-    countedCacheBytes = cachedBytes;
+    MemoryBudget.Reservation termCaches = MemoryBudgets.getCurrent().termCaches;
+    termCaches.adjustBytes(cachedBytes - termCaches.getHeldBytes());
   }
 
   /** Returns a new capacity of at least {@code minLength}, after accounting for the growth. */

@@ -12,6 +12,7 @@ import wulan.engine.aggregation.terms.TermsCollector;
 import wulan.runtime.FailureKind;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 
 /**
  * Computes the aggregations of one search in as many passes over the same readers as their memory
@@ -71,7 +72,8 @@ public final class AggregationPasses {
     Aggregation partitioned = partitionedAggregations.get(level);
     int partitionCount = getPartition(partitioned).count();
     List<AggregationResult> merged = List.of();
-    try (MemoryBudget.Reservation memory = MemoryBudget.AGGREGATIONS.createReservation()) {
+    try (MemoryBudget.Reservation memory =
+        MemoryBudgets.getCurrent().aggregations.createReservation()) {
       for (int index = 0; index < partitionCount; index++) {
         memory.reserveBytes(ResultSizes.estimateBytes(merged) - memory.getHeldBytes());
         partitions.put(partitioned, new TermPartition(index, partitionCount));

@@ -18,6 +18,7 @@ import wulan.engine.query.QueryCompiler;
 import wulan.runtime.FailureKind;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.index.IndexSettings;
@@ -69,7 +70,7 @@ public final class Highlighter {
   /** Returns the fragments of each field that has any. */
   public Map<String, List<String>> highlightFields(JsonNode source) {
     Map<String, List<String>> fragmentsByField = new LinkedHashMap<>();
-    try (ResponseBudget budget = new ResponseBudget()) {
+    try (ResponseBudget budget = MemoryBudgets.getCurrent().createResponseBudget()) {
       highlightersByField.forEach(
           (name, highlighter) -> {
             List<String> fragments = highlighter.apply(source);

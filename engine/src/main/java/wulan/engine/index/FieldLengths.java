@@ -4,10 +4,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntToLongFunction;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
@@ -18,6 +19,7 @@ import org.apache.lucene.util.packed.GrowableWriter;
 import org.apache.lucene.util.packed.PackedInts;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.NodeMemory;
 
 /**
@@ -33,7 +35,7 @@ public final class FieldLengths implements Closeable {
   private static final int MAX_KEPT_TOTALS_COUNT = 4;
 
   private final Map<String, CachedField> cachedFields = new ConcurrentHashMap<>();
-  private final AtomicLong reservedBytes = new AtomicLong();
+  private final Queue<MemoryBudget.Reservation> reservations = new ConcurrentLinkedQueue<>();
 
   /** Returns the totals of {@code liveDocs} in {@code field}, whose terms are {@code terms}. */
   Totals computeTotals(SegmentIndex index, String field, Terms terms, LiveDocuments liveDocs)
@@ -66,7 +68,9 @@ public final class FieldLengths implements Closeable {
   @Override
   public void close() {
     cachedFields.clear();
-    MemoryBudget.HEAP.addBytes(-reservedBytes.getAndSet(0));
+    for (MemoryBudget.Reservation held; (held = reservations.poll()) != null; ) {
+      held.close();
+    }
   }
 
   private CachedField getCachedField(String field) {
@@ -126,8 +130,9 @@ public final class FieldLengths implements Closeable {
   }
 
   private void reserveBytes(long byteCount) {
-    reservedBytes.addAndGet(byteCount);
-    MemoryBudget.HEAP.addBytes(byteCount);
+    MemoryBudget.Reservation reservation = MemoryBudgets.getCurrent().heap.createReservation();
+    reservation.adjustBytes(MemoryBudget.UNCOUNTED_BYTES + byteCount);
+    reservations.add(reservation);
   }
 
   /** One field's restored lengths, and the totals of its deleted documents in recent views. */

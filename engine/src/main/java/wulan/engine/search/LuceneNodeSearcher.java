@@ -27,6 +27,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.task.BlockingExecutor;
@@ -176,7 +177,8 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         () -> {
           List<PartialResult> results = new ArrayList<>(1);
           List<List<Shard>> groups = groupByIndex(shards);
-          try (MemoryBudget.Reservation memory = MemoryBudget.AGGREGATIONS.createReservation()) {
+          try (MemoryBudget.Reservation memory =
+              MemoryBudgets.getCurrent().aggregations.createReservation()) {
             for (List<Shard> indexShards : groups) {
               results.add(
                   TaskMemory.runTask(
@@ -229,7 +231,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
                   shards,
                   shard -> hits.stream().anyMatch(hit -> hit.shardOrdinal() == shard.ordinal()));
           List<Hit> fetchedHits = new ArrayList<>(hits.size());
-          try (ResponseBudget budget = new ResponseBudget()) {
+          try (ResponseBudget budget = MemoryBudgets.getCurrent().createResponseBudget()) {
             for (Hit hit : hits) {
               checkDeadline.run();
               Shard shard = findShard(confinedShards, hit);

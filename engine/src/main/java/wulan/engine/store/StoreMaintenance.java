@@ -31,6 +31,7 @@ import wulan.engine.store.segment.DictionarySelector;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.codec.FormatVersions;
+import wulan.runtime.memory.MemoryBudgets;
 
 /**
  * Schedules the flushes, merges and garbage collections of a node's stores, and bounds the heap of
@@ -52,6 +53,7 @@ final class StoreMaintenance implements Closeable {
   private static final int READ_RETRY_TICK_COUNT = 4;
   private static final int SEARCH_IDLE_TICK_COUNT = 20;
 
+  private final MemoryBudgets memory = MemoryBudgets.getCurrent();
   private final StoreLimits limits;
   private final IntSupplier formatVersion;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -111,7 +113,7 @@ final class StoreMaintenance implements Closeable {
   }
 
   TailUsage createUsage() {
-    return new TailUsage(usedBytes, pinnedBytes);
+    return new TailUsage(memory.heap, usedBytes, pinnedBytes);
   }
 
   /** {@code mergeListener} runs on the merge thread after each merge or garbage collection. */
@@ -174,7 +176,7 @@ final class StoreMaintenance implements Closeable {
     }
   }
 
-  private static ExecutorService createPool(String namePrefix, int threadCount) {
+  private ExecutorService createPool(String namePrefix, int threadCount) {
     ThreadPoolExecutor pool =
         new SectionReaderPool(
             threadCount,
@@ -186,8 +188,9 @@ final class StoreMaintenance implements Closeable {
     return pool;
   }
 
-  private static ThreadFactory createThreadFactory(String namePrefix) {
-    return Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+  private ThreadFactory createThreadFactory(String namePrefix) {
+    ThreadFactory threads = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
+    return task -> threads.newThread(memory.bindTask(task));
   }
 
   /** The schedule of one store. */

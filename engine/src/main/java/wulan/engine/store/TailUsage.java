@@ -15,13 +15,15 @@ final class TailUsage {
   private static final int PINNED_SIZE_FACTOR = 2;
 
   private final Queue<PinnedTail> unflushedTails = new ConcurrentLinkedQueue<>();
+  private final MemoryBudget heap;
   private final AtomicLong nodeBytes;
   private final AtomicLong nodePinnedBytes;
   private final AtomicLong sealedBytes = new AtomicLong();
   private volatile long activeBytes;
   private volatile int activeDocCount;
 
-  TailUsage(AtomicLong nodeBytes, AtomicLong nodePinnedBytes) {
+  TailUsage(MemoryBudget heap, AtomicLong nodeBytes, AtomicLong nodePinnedBytes) {
+    this.heap = heap;
     this.nodePinnedBytes = nodePinnedBytes;
     this.nodeBytes = nodeBytes;
   }
@@ -79,19 +81,19 @@ final class TailUsage {
 
     synchronized void markFlushed() {
       reservedBytes = released ? 0 : PINNED_SIZE_FACTOR * byteCount;
-      MemoryBudget.HEAP.addBytes(reservedBytes);
+      heap.addBytes(reservedBytes);
     }
 
     synchronized void releaseTail() {
       released = true;
       nodePinnedBytes.addAndGet(-byteCount);
-      MemoryBudget.HEAP.addBytes(-reservedBytes);
+      heap.addBytes(-reservedBytes);
     }
   }
 
   /** A committed operation cannot be refused, so tails leave less to requests instead. */
   private void addNodeBytes(long byteCount) {
     nodeBytes.addAndGet(byteCount);
-    MemoryBudget.HEAP.addBytes(byteCount);
+    heap.addBytes(byteCount);
   }
 }

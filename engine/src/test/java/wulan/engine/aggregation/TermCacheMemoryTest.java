@@ -6,15 +6,16 @@ import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import wulan.engine.aggregation.terms.TermHashes;
 import wulan.engine.aggregation.terms.Vocabulary;
-import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 
 class TermCacheMemoryTest {
   @Test
   void countsCachedTermsInTheNodeMemoryAfterTheirSearch() {
-    addTerms("first");
-    long uncachedBytes = MemoryBudget.HEAP.getUsedBytes() - getCachedBytes();
-    addTerms("second");
-    assertThat(MemoryBudget.HEAP.getUsedBytes() - getCachedBytes())
+    MemoryBudgets memory = new MemoryBudgets();
+    memory.bindTask(() -> addTerms("first")).run();
+    long uncachedBytes = memory.heap.getUsedBytes() - getCachedBytes();
+    memory.bindTask(() -> addTerms("second")).run();
+    assertThat(memory.heap.getUsedBytes() - getCachedBytes())
         .isBetween(uncachedBytes - (4 << 20), uncachedBytes + (4 << 20));
   }
 

@@ -27,6 +27,7 @@ import wulan.engineapi.store.ShardStore.OperationReader;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.Limit;
 import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 
 /** A store refuses to read a document that is too large for its node before it reads a value. */
 class LargeDocumentTest {
@@ -80,17 +81,21 @@ class LargeDocumentTest {
     String source = commitLargeHead();
     store.refreshReader();
     Limit.RESPONSE_MEMORY.setValue(2 << 20);
+    MemoryBudgets memory = new MemoryBudgets();
 
     try (ShardSnapshot snapshot = provider.acquireSnapshot(SHARD_ID);
-        MemoryBudget.Reservation other = MemoryBudget.RESPONSES.createReservation()) {
+        MemoryBudget.Reservation other = memory.responses.createReservation()) {
       other.adjustBytes(2 << 20);
-      assertThatThrownBy(() -> store.readOperation("large", ValueSelector.NONE))
+      assertThatThrownBy(
+              () -> memory.callBound(() -> store.readOperation("large", ValueSelector.NONE)))
           .hasMessageContaining("http.max_response_memory");
-      assertThatThrownBy(() -> snapshot.readDocument(0, ValueSelector.NONE))
+      assertThatThrownBy(() -> memory.callBound(() -> snapshot.readDocument(0, ValueSelector.NONE)))
           .hasMessageContaining("http.max_response_memory");
     }
 
-    assertThat(store.getDocument("large", true).source()).asString().isEqualTo(source);
+    assertThat(memory.callBound(() -> store.getDocument("large", true)).source())
+        .asString()
+        .isEqualTo(source);
   }
 
   @Test

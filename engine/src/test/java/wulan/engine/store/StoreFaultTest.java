@@ -39,7 +39,7 @@ import wulan.engineapi.store.StoreFile;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.ShardId;
 import wulan.runtime.disk.CorruptDataException;
-import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.state.index.IndexMetadata;
 
 class StoreFaultTest {
@@ -364,7 +364,9 @@ class StoreFaultTest {
 
   @Test
   void countsAFlushedTailInTheNodeMemoryUntilItsLastSnapshotIsClosed() throws IOException {
-    StoreMaintenance maintenance = TestIndices.createMaintenance(1 << 30, 100_000);
+    MemoryBudgets memory = new MemoryBudgets();
+    StoreMaintenance maintenance =
+        memory.callBound(() -> TestIndices.createMaintenance(1 << 30, 100_000));
     try (LuceneStoreProvider provider =
         new LuceneStoreProvider(directory, schemas, maintenance, StoreDirectory::new)) {
       ShardStore store = provider.openStore(SHARD_ID, index);
@@ -377,10 +379,10 @@ class StoreFaultTest {
         store.commitStore(new byte[0]);
         store.refreshReader();
         assertThat(snapshot.hasSealedTail()).isTrue();
-        pinnedReservedBytes = MemoryBudget.HEAP.getUsedBytes();
+        pinnedReservedBytes = memory.heap.getUsedBytes();
       }
       store.close();
-      assertThat(pinnedReservedBytes - MemoryBudget.HEAP.getUsedBytes()).isGreaterThan(tailBytes);
+      assertThat(pinnedReservedBytes - memory.heap.getUsedBytes()).isGreaterThan(tailBytes);
     }
   }
 

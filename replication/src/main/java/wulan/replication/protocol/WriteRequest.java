@@ -67,14 +67,6 @@ public record WriteRequest(
   }
 
   /**
-   * Returns the part of {@code importBytes} that does not count against small writes in a budget of
-   * {@code limitBytes}, so that a quarter of it always remains for them.
-   */
-  public static long computeExcessImportBytes(long importBytes, long limitBytes) {
-    return Math.max(0, importBytes - limitBytes / 4 * 3);
-  }
-
-  /**
    * The items of one shard, executed in order.
    *
    * @param primaryTerm the term in the coordinator's state; any other term refuses the request

@@ -119,7 +119,8 @@ public final class ShardRequestHandlers {
         new WriteCall(
             request,
             new AttemptTable.Origin(sender.bootId(), callId, request.stateVersion()),
-            computeDeadline(request.timeoutNanos()));
+            computeDeadline(request.timeoutNanos()),
+            context.memory.createResponseBudget());
     long startNanos = context.scheduler.getNanos();
     boolean hasItems = request.shards().stream().anyMatch(shard -> !shard.items().isEmpty());
     gatherOutcomes(
@@ -195,7 +196,7 @@ public final class ShardRequestHandlers {
   }
 
   private void handleGet(NodeIdentity sender, GetRequest request, Callback<GetResponse> reply) {
-    ResponseBudget budget = new ResponseBudget();
+    ResponseBudget budget = context.memory.createResponseBudget();
     long deadlineNanos = computeDeadline(request.timeoutNanos());
     LongAccumulator queueNanos = new LongAccumulator(Math::max, 0);
     gatherOutcomes(

@@ -2,9 +2,9 @@ package wulan.replication.write;
 
 import org.jspecify.annotations.Nullable;
 import wulan.replication.ReplicationContext;
-import wulan.replication.protocol.WriteRequest;
 import wulan.runtime.Failure;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudget;
 
 /**
  * Bounds the bytes of one primary's unanswered writes. A shard gets at most half of the node's
@@ -14,33 +14,32 @@ import wulan.runtime.WulanException;
  */
 final class WriteAdmission {
   private final ReplicationContext context;
-  private long inFlightBytes;
-  private long importBytes;
+  private final MemoryBudget shardWrites;
+  private final MemoryBudget shardImports;
 
   WriteAdmission(ReplicationContext context) {
     this.context = context;
+    this.shardWrites = context.inFlightWrites.createShare(2);
+    this.shardImports = context.inFlightImports.createShare(2);
   }
 
   /** Counts the bytes of {@code write} and returns null, or returns a 429. */
   @Nullable Failure admitWrite(PendingWrite write) {
-    long limit = context.options.maxInFlightBytes();
-    long callBytes = write.call.inFlightBytes;
-    long nodeBytes = context.inFlightWriteBytes - callBytes;
-    long shardBytes = inFlightBytes;
-    if (!write.call.imported) {
-      nodeBytes -= WriteRequest.computeExcessImportBytes(context.inFlightImportBytes, limit);
-      shardBytes -= WriteRequest.computeExcessImportBytes(importBytes, limit / 2);
+    MemoryBudget nodeWrites = context.inFlightWrites;
+    if (hasCapacity(nodeWrites, context.inFlightImports, write, write.call.inFlightBytes)
+        && hasCapacity(shardWrites, shardImports, write, 0)) {
+      addBytes(write, write.bytes);
+      return null;
     }
-    if (exceedsBudget(nodeBytes, callBytes + write.bytes, limit)
-        || exceedsBudget(shardBytes, write.bytes, limit / 2)) {
-      context.rejectedWriteCount++;
-      return WulanException.createRejection(
-              "a write of %d bytes was rejected: the shard has %d bytes in flight, and the node %d of at most %d"
-                  .formatted(write.bytes, inFlightBytes, context.inFlightWriteBytes, limit))
-          .getFailure();
-    }
-    addBytes(write, write.bytes);
-    return null;
+    context.rejectedWriteCount++;
+    return WulanException.createRejection(
+            "a write of %d bytes was rejected: the shard has %d bytes in flight, and the node %d of at most %d"
+                .formatted(
+                    write.bytes,
+                    shardWrites.getUsedBytes(),
+                    nodeWrites.getUsedBytes(),
+                    nodeWrites.getLimitBytes()))
+        .getFailure();
   }
 
   void releaseBytes(PendingWrite write, long byteCount) {
@@ -48,16 +47,18 @@ final class WriteAdmission {
   }
 
   private void addBytes(PendingWrite write, long byteCount) {
-    inFlightBytes += byteCount;
     write.call.inFlightBytes += byteCount;
-    context.inFlightWriteBytes += byteCount;
+    shardWrites.addBytes(byteCount);
     if (write.call.imported) {
-      importBytes += byteCount;
-      context.inFlightImportBytes += byteCount;
+      shardImports.addBytes(byteCount);
     }
   }
 
-  private static boolean exceedsBudget(long usedBytes, long requestedBytes, long limit) {
-    return usedBytes > 0 && usedBytes + requestedBytes > limit;
+  /** {@code ownBytes} is the part of {@code writes} that the request of {@code write} holds. */
+  private static boolean hasCapacity(
+      MemoryBudget writes, MemoryBudget imports, PendingWrite write, long ownBytes) {
+    long ignoredBytes = write.call.imported ? 0 : Math.max(0, -imports.getFreeBytes());
+    return writes.getUsedBytes() <= ownBytes + ignoredBytes
+        || write.bytes <= writes.getFreeBytes() + ignoredBytes;
   }
 }

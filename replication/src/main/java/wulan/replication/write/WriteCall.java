@@ -27,7 +27,7 @@ public final class WriteCall {
   final long lastPartNanos;
 
   /** Counts the sources that the updates return. */
-  public final ResponseBudget responseBudget = new ResponseBudget();
+  public final ResponseBudget responseBudget;
 
   private final WriteRequest.@Nullable SourceLimit sourceLimit;
 
@@ -43,7 +43,12 @@ public final class WriteCall {
   /** The shards of a paced call that are admitted and unanswered. Data loop only. */
   int queuedShardCount;
 
-  public WriteCall(WriteRequest request, AttemptTable.Origin origin, long deadlineNanos) {
+  public WriteCall(
+      WriteRequest request,
+      AttemptTable.Origin origin,
+      long deadlineNanos,
+      ResponseBudget responseBudget) {
+    this.responseBudget = responseBudget;
     this.origin = origin;
     this.requestId = request.requestId();
     this.imported = request.imported();

@@ -172,7 +172,7 @@ public final class WritePipeline {
     long nowNanos = context.scheduler.getNanos();
     long wallMillis = context.scheduler.getWallMillis();
     boolean lastCopy = isLastActiveCopy(state);
-    MemoryBudget.Reservation rewrittenBytes = MemoryBudget.UPDATES.createReservation();
+    MemoryBudget.Reservation rewrittenBytes = context.memory.updates.createReservation();
     long maxBytes =
         Math.min(
             part == null ? MAX_BATCH_BYTES : part.maxBytes, context.options.maxInFlightBytes() / 4);

@@ -10,7 +10,6 @@ import wulan.replication.group.ReplicationGroup;
 import wulan.replication.store.StoreDriver;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
-import wulan.runtime.memory.MemoryBudget;
 
 /**
  * Queues the writes of one primary, and decides when the next batch starts and from which queue.
@@ -126,7 +125,7 @@ final class WriteScheduler {
     memoryWaiters.put(
         write,
         List.of(
-            MemoryBudget.UPDATES.awaitFreeBytes(
+            context.memory.updates.awaitFreeBytes(
                 byteCount, () -> context.scheduler.executeTask(resume)),
             context.scheduler.scheduleTask(
                 write.call.lastPartNanos - context.scheduler.getNanos(), resume)));

@@ -8,6 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import wulan.api.write.RefreshPolicy;
 import wulan.replication.ShardFixture;
 import wulan.replication.protocol.WriteRequest;
+import wulan.runtime.memory.MemoryBudgets;
 
 /** An attempt that a retry has overtaken is refused, however much the table has evicted since. */
 final class AttemptTableTest {
@@ -48,6 +49,9 @@ final class AttemptTableTest {
     WriteRequest request =
         new WriteRequest(requestId, stateVersion, 1, RefreshPolicy.NONE, 1, false, List.of(shard));
     AttemptTable.Origin origin = new AttemptTable.Origin(senderBootId, nextCallId++, stateVersion);
-    return new PendingWrite(new WriteCall(request, origin, 1), shard, _ -> {});
+    return new PendingWrite(
+        new WriteCall(request, origin, 1, new MemoryBudgets().createResponseBudget()),
+        shard,
+        _ -> {});
   }
 }

@@ -7,6 +7,7 @@ import wulan.api.document.ByteSearch;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 
 /**
  * Bounds the size of one request body, and the heap that all bodies take once they are parsed. A
@@ -31,11 +32,13 @@ final class BodyBudget {
 
   final IndexShares indexShares = new IndexShares();
 
+  private final MemoryBudgets memory;
   private final long maxContentLength;
 
   private final Map<String, AtomicLong> heapBytesByClient = new ConcurrentHashMap<>();
 
-  BodyBudget(long maxContentLength) {
+  BodyBudget(MemoryBudgets memory, long maxContentLength) {
+    this.memory = memory;
     this.maxContentLength = maxContentLength;
   }
 
@@ -91,10 +94,10 @@ final class BodyBudget {
               + Limit.REQUEST_MEMORY
               + "; send smaller requests");
     }
-    MemoryBudget.BODIES.addBytes(heapBytes);
+    memory.bodies.addBytes(heapBytes);
     long reserveBytes = maxHeapBytes / RESERVE_DIVISOR;
     boolean holdsLittle = getClientBytes(clientName).addAndGet(heapBytes) <= reserveBytes;
-    if (MemoryBudget.BODIES.getFreeBytes() + (holdsLittle ? reserveBytes : 0) < 0) {
+    if (memory.bodies.getFreeBytes() + (holdsLittle ? reserveBytes : 0) < 0) {
       releaseBytes(clientName, heapBytes);
       throw WulanException.createRejection(
           "the request bodies in flight would take more than the "
@@ -102,15 +105,15 @@ final class BodyBudget {
               + " bytes of "
               + Limit.REQUEST_MEMORY);
     }
-    if (MemoryBudget.HEAP.isExceeded() && heldBytes + heapBytes > MemoryBudget.UNCOUNTED_BYTES) {
+    if (memory.heap.isExceeded() && heldBytes + heapBytes > MemoryBudget.UNCOUNTED_BYTES) {
       releaseBytes(clientName, heapBytes);
-      throw MemoryBudget.HEAP.createRejection(heldBytes + heapBytes);
+      throw memory.heap.createRejection(heldBytes + heapBytes);
     }
   }
 
   void releaseBytes(String clientName, long heapBytes) {
     getClientBytes(clientName).addAndGet(-heapBytes);
-    MemoryBudget.BODIES.addBytes(-heapBytes);
+    memory.bodies.addBytes(-heapBytes);
   }
 
   private AtomicLong getClientBytes(String clientName) {

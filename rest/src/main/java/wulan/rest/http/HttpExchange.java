@@ -49,8 +49,7 @@ final class HttpExchange {
 
   private final HttpServer server;
   private final RequestBody body;
-  private final MemoryBudget.Reservation responseMemory =
-      MemoryBudget.RESPONSES.createReservation();
+  private final MemoryBudget.Reservation responseMemory;
   private final IndexShares indexShares;
   private final List<FairShares<String>.Claim> claims = new ArrayList<>(0);
   private final HttpRequest request;
@@ -66,6 +65,7 @@ final class HttpExchange {
 
   HttpExchange(HttpServer server, BodyBudget budget, HttpRequest request) {
     this.server = server;
+    this.responseMemory = server.memory().responses.createReservation();
     this.body = new RequestBody(budget);
     this.indexShares = budget.indexShares;
     this.request = request;
@@ -267,7 +267,7 @@ final class HttpExchange {
       boolean rejectable = request.method().equals(HttpMethod.GET) && response.admittedBytes() == 0;
       FullHttpResponse rendered =
           ResponseCompressor.compressIfAccepted(
-              request, format.renderResponse(response, allocator));
+              request, format.renderResponse(response, allocator, server.memory().responses));
       addHeaders(response, rendered.headers());
       long addedBytes = rendered.content().capacity() - responseMemory.getHeldBytes();
       try {

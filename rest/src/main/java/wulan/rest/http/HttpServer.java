@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.NodeAddress;
 import wulan.runtime.task.Scheduler;
 
@@ -26,6 +27,7 @@ import wulan.runtime.task.Scheduler;
 public record HttpServer(
     RestRouter router,
     Scheduler dataLoop,
+    MemoryBudgets memory,
     Executor parsingExecutor,
     RequestGuard guard,
     RequestObserver observer,
@@ -50,7 +52,7 @@ public record HttpServer(
 
   /** Starts to accept connections. The port closes with the loops of {@code bootstrap}. */
   public ChannelFuture bindAddress(NodeAddress address, ServerBootstrap bootstrap) {
-    BodyBudget budget = new BodyBudget(maxBodyBytes);
+    BodyBudget budget = new BodyBudget(memory, maxBodyBytes);
     ConnectionLimit connectionLimit = new ConnectionLimit();
     return bootstrap
         .childOption(ChannelOption.SO_KEEPALIVE, true)

@@ -71,13 +71,14 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
         filterPath == null ? null : FilterPath.parseFilter(filterPath));
   }
 
-  FullHttpResponse renderResponse(RestResponse response, ByteBufAllocator allocator)
-      throws IOException {
+  /** Indentation is reserved in {@code budget}. */
+  FullHttpResponse renderResponse(
+      RestResponse response, ByteBufAllocator allocator, MemoryBudget budget) throws IOException {
     return switch (response) {
       case RestResponse.RawBody(int status, String contentType, byte[] body) ->
           restrictBrowser(createResponse(status, contentType, Unpooled.wrappedBuffer(body)));
       case RestResponse.JsonBody body ->
-          createResponse(body.status(), JSON_TYPE, renderJson(body, allocator));
+          createResponse(body.status(), JSON_TYPE, renderJson(body, allocator, budget));
     };
   }
 
@@ -101,7 +102,8 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
     }
   }
 
-  private ByteBuf renderJson(RestResponse.JsonBody body, ByteBufAllocator allocator)
+  private ByteBuf renderJson(
+      RestResponse.JsonBody body, ByteBufAllocator allocator, MemoryBudget budget)
       throws IOException {
     ByteBuf json =
         writeJson(
@@ -123,16 +125,16 @@ record ResponseFormat(boolean pretty, @Nullable FilterPath filterPath) {
         json.writeCharSequence("{}", UTF_8);
       }
     }
-    return pretty ? indentJson(json) : json;
+    return pretty ? indentJson(json, budget) : json;
   }
 
   /**
    * Takes over {@code compact}. Indentation can multiply the size, so it is omitted if it does not
    * fit in memory.
    */
-  private static ByteBuf indentJson(ByteBuf compact) throws IOException {
+  private static ByteBuf indentJson(ByteBuf compact, MemoryBudget budget) throws IOException {
     try (InputStream input = new ByteBufInputStream(compact.slice(), true);
-        MemoryBudget.Reservation memory = MemoryBudget.RESPONSES.createReservation()) {
+        MemoryBudget.Reservation memory = budget.createReservation()) {
       ByteBuf indented = compact.alloc().ioBuffer();
       AtomicBoolean complete = new AtomicBoolean();
       writeJson(

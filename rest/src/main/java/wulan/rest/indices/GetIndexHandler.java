@@ -80,7 +80,7 @@ public record GetIndexHandler(AdminContext context, List<Section> sections) impl
         (state, callback) -> {
           List<IndexState> indices = resolveIndices.apply(state);
           long byteCount = estimateMappingBytes(indices);
-          try (ResponseBudget budget = new ResponseBudget()) {
+          try (ResponseBudget budget = context.runtime().getMemory().createResponseBudget()) {
             budget.reserveBytes(byteCount);
           }
           // The trees of many mappings can exceed the heap, so only one exists at a time.

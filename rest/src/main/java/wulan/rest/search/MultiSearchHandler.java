@@ -198,7 +198,7 @@ final class MultiSearchHandler implements RestHandler {
     private final Callback<RestResponse> callback;
     private final RestResponse.JsonWriter[] responses;
     private final long startNanos = System.nanoTime();
-    private final ResponseBudget budget = new ResponseBudget();
+    private final ResponseBudget budget = coordinator.getMemory().createResponseBudget();
     private long admittedBytes;
     private int startedCount;
     private int completedCount;

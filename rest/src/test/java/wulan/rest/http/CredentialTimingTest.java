@@ -39,7 +39,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
@@ -60,7 +60,8 @@ class CredentialTimingTest {
   private final List<Callback<ClusterState>> leaseWaiters = new ArrayList<>();
   private final List<Callback<RestResponse>> startedActions = new ArrayList<>();
   private final List<EmbeddedChannel> channels = new ArrayList<>();
-  private final BodyBudget budget = new BodyBudget(100 << 20);
+  private final MemoryBudgets memory = new MemoryBudgets();
+  private final BodyBudget budget = new BodyBudget(memory, 100 << 20);
   private final long defaultRequestMemory = Limit.REQUEST_MEMORY.getValue();
   private final long defaultResponseMemory = Limit.RESPONSE_MEMORY.getValue();
   private final List<ChannelPromise> unfinishedWrites = new ArrayList<>();
@@ -130,6 +131,7 @@ class CredentialTimingTest {
         new HttpServer(
             router,
             inlineLoop,
+            memory,
             Runnable::run,
             ReadinessHandler.exemptProbe(
                 new CredentialGuard(Secrets.hashSecret(SECRET), new ScriptedView())),
@@ -250,10 +252,10 @@ class CredentialTimingTest {
 
   @Test
   void reservesNoMemoryForTheBodyOfAProbe() {
-    long reservedBytes = MemoryBudget.HEAP.getUsedBytes();
+    long reservedBytes = memory.heap.getUsedBytes();
     EmbeddedChannel channel =
         openChannel(formatHeaders("GET /_ready", "unknown", 100_001) + " ".repeat(100_000));
-    assertThat(MemoryBudget.HEAP.getUsedBytes()).isEqualTo(reservedBytes);
+    assertThat(memory.heap.getUsedBytes()).isEqualTo(reservedBytes);
 
     sendText(channel, " ");
     completeActions();

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.runtime.memory.MemoryBudgets;
 
 /** The decoding of a request's target and body. Each character of a URI stands for one byte. */
 class RequestDecodingTest {
@@ -51,7 +52,7 @@ class RequestDecodingTest {
   private static String decodeBody(String header, String value, byte[] encoded) {
     HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/");
     request.headers().set(header, value).setInt("Content-Length", encoded.length);
-    RequestBody body = new RequestBody(new BodyBudget(1 << 20));
+    RequestBody body = new RequestBody(new BodyBudget(new MemoryBudgets(), 1 << 20));
     body.readHeaders(request, "");
     body.appendChunk(Unpooled.wrappedBuffer(encoded));
     body.inflateUpTo(Integer.MAX_VALUE);

@@ -13,11 +13,15 @@ import org.junit.jupiter.api.Timeout;
 import wulan.runtime.Json;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudgets;
 
 class ResponseFormatTest {
   private static String renderResponse(ResponseFormat format, JsonNode body) throws IOException {
     FullHttpResponse response =
-        format.renderResponse(RestResponse.ofJson(200, body), UnpooledByteBufAllocator.DEFAULT);
+        format.renderResponse(
+            RestResponse.ofJson(200, body),
+            UnpooledByteBufAllocator.DEFAULT,
+            new MemoryBudgets().responses);
     try {
       return response.content().toString(UTF_8);
     } finally {
@@ -49,7 +53,8 @@ class ResponseFormatTest {
     try {
       assertThatThrownBy(
               () ->
-                  ResponseFormat.DEFAULT.renderResponse(response, UnpooledByteBufAllocator.DEFAULT))
+                  ResponseFormat.DEFAULT.renderResponse(
+                      response, UnpooledByteBufAllocator.DEFAULT, new MemoryBudgets().responses))
           .isInstanceOf(WulanException.class)
           .hasMessageContaining("http.max_response_size");
     } finally {

@@ -4,6 +4,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
@@ -12,26 +13,10 @@ import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 
 /**
- * A node of the tree that bounds the heap of this process. The bytes of a budget also count toward
- * its parent. The tree is static, like its {@link Limit}s, because all nodes in a process share one
- * heap. Thread-safe.
+ * A node of a tree that bounds the heap; see {@link MemoryBudgets}. The bytes of a budget also
+ * count toward its parent. Thread-safe.
  */
 public final class MemoryBudget {
-  /** The root. Memory that cannot be refused, such as tail segments, is added to it directly. */
-  public static final MemoryBudget HEAP = new MemoryBudget(null, Limit.RESERVED_MEMORY, false);
-
-  public static final MemoryBudget BODIES = new MemoryBudget(HEAP, Limit.REQUEST_MEMORY, true);
-  public static final MemoryBudget RESPONSES = new MemoryBudget(HEAP, Limit.RESPONSE_MEMORY, true);
-  public static final MemoryBudget AGGREGATIONS =
-      new MemoryBudget(HEAP, Limit.AGGREGATION_MEMORY, true);
-
-  /** What stays between the requests of searches: open scrolls, and hits that await a fetch. */
-  public static final MemoryBudget SEARCH_STATE =
-      new MemoryBudget(HEAP, Limit.RESPONSE_MEMORY, true);
-
-  /** An update waits for this while its body counts toward the root, so it ignores that limit. */
-  public static final MemoryBudget UPDATES = new MemoryBudget(HEAP, Limit.UPDATE_MEMORY, false);
-
   /** A reservation holds this much outside the budget, so a small request is never rejected. */
   public static final long UNCOUNTED_BYTES = 32 * 1024;
 
@@ -49,7 +34,8 @@ public final class MemoryBudget {
   }
 
   private final @Nullable MemoryBudget parent;
-  private final Limit limit;
+  private final String name;
+  private final LongSupplier limitBytes;
   private final boolean obeysParent;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -58,10 +44,30 @@ public final class MemoryBudget {
 
   private volatile boolean hasWaiters;
 
-  private MemoryBudget(@Nullable MemoryBudget parent, Limit limit, boolean obeysParent) {
+  MemoryBudget(@Nullable MemoryBudget parent, Limit limit, boolean obeysParent) {
+    this(parent, limit.toString(), limit::getValue, obeysParent);
+  }
+
+  private MemoryBudget(
+      @Nullable MemoryBudget parent, String name, LongSupplier limitBytes, boolean obeysParent) {
     this.parent = parent;
-    this.limit = limit;
+    this.name = name;
+    this.limitBytes = limitBytes;
     this.obeysParent = obeysParent;
+  }
+
+  /** Returns a root for a part of the heap that {@link MemoryBudgets#heap} leaves out. */
+  public static MemoryBudget createRoot(String name, long limitBytes) {
+    return new MemoryBudget(null, name, () -> limitBytes, false);
+  }
+
+  /** Returns a budget below this one, with {@code 1 / divisor} of its limit. */
+  public MemoryBudget createShare(int divisor) {
+    return new MemoryBudget(this, "a share of " + name, () -> getLimitBytes() / divisor, true);
+  }
+
+  public long getLimitBytes() {
+    return limitBytes.getAsLong();
   }
 
   /** Returns whether {@code failure}, from any node, rejects a reservation that would fit alone. */
@@ -77,7 +83,7 @@ public final class MemoryBudget {
 
   /** Returns the bytes below the limit of this budget; negative if it is exceeded. */
   public long getFreeBytes() {
-    return limit.getValue() - usedBytes.get();
+    return getLimitBytes() - usedBytes.get();
   }
 
   public boolean isExceeded() {
@@ -90,7 +96,7 @@ public final class MemoryBudget {
    * subtracts the bytes again.
    */
   public @Nullable MemoryBudget addBytes(long byteCount) {
-    boolean exceeded = usedBytes.addAndGet(byteCount) > limit.getValue();
+    boolean exceeded = usedBytes.addAndGet(byteCount) > getLimitBytes();
     MemoryBudget exceededAncestor = parent == null ? null : parent.addBytes(byteCount);
     if (byteCount < 0 && hasWaiters) {
       notifyWaiters();
@@ -104,7 +110,7 @@ public final class MemoryBudget {
         429,
         "circuit_breaking_exception",
         "the request needs at least [%d] bytes, but this node has reserved [%d] of the [%d] of %s"
-            .formatted(byteCount, getUsedBytes(), limit.getValue(), limit));
+            .formatted(byteCount, getUsedBytes(), getLimitBytes(), name));
   }
 
   /**
@@ -174,7 +180,10 @@ public final class MemoryBudget {
       if (exceeded != null) {
         long requiredBytes = heldBytes + byteCount;
         Failure failure = exceeded.createRejection(requiredBytes).getFailure();
-        boolean fitsAlone = requiredBytes <= Math.min(limit.getValue(), HEAP.limit.getValue());
+        boolean fitsAlone =
+            requiredBytes
+                <= Math.min(
+                    getLimitBytes(), parent == null ? Long.MAX_VALUE : parent.getLimitBytes());
         throw (fitsAlone ? failure.withDetail(DURABILITY, TRANSIENT) : failure).toException();
       }
     }

@@ -7,7 +7,7 @@ import java.lang.management.ManagementFactory;
  * Divides the memory of one node among its purposes.
  *
  * <p>Request bodies, responses, aggregations, updates and tail segments reserve from the {@link
- * MemoryBudget} tree. The rest is for the writes on the node's primaries. The verified blocks and
+ * MemoryBudgets} tree. The rest is for the writes on the node's primaries. The verified blocks and
  * the recently read records of the stores are outside the heap.
  *
  * @param heapBytes the maximum size of the heap

@@ -4,7 +4,6 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.FailureKind;
 import wulan.runtime.Limit;
-import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
@@ -15,14 +14,16 @@ import wulan.runtime.network.NodeAddress;
  * Thread-safe.
  */
 public final class ResponseBudget implements AutoCloseable {
-  private static final long SEND_POLL_INTERVAL_NANOS = Nanos.ofMillis(5);
-
   /** Keeps every message and every rendered response far below the 2 GiB of an array. */
   private static final long MAX_RESPONSE_BYTES = 512L << 20;
 
   private static final String SIZE_FAILURE_PREFIX = "the response takes more than the ";
 
-  private final MemoryBudget.Reservation reservation = MemoryBudget.RESPONSES.createReservation();
+  private final MemoryBudget.Reservation reservation;
+
+  ResponseBudget(MemoryBudget.Reservation reservation) {
+    this.reservation = reservation;
+  }
 
   /** Returns the limit of one response. */
   public static long getMaxResponseBytes() {
@@ -77,7 +78,11 @@ public final class ResponseBudget implements AutoCloseable {
     return Callback.createCallback(
         result -> {
           reply.onSuccess(result);
-          closeWhenWritable(lane, caller);
+          if (reservation.isCounted()) {
+            lane.network().awaitWritable(caller, this::close);
+          } else {
+            close();
+          }
         },
         failure -> {
           close();
@@ -88,14 +93,5 @@ public final class ResponseBudget implements AutoCloseable {
   @Override
   public void close() {
     reservation.close();
-  }
-
-  private void closeWhenWritable(Lane lane, NodeAddress caller) {
-    if (reservation.isCounted() && !lane.network().isWritable(caller)) {
-      lane.scheduler()
-          .scheduleTask(SEND_POLL_INTERVAL_NANOS, () -> closeWhenWritable(lane, caller));
-    } else {
-      close();
-    }
   }
 }

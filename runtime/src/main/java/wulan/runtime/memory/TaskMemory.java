@@ -2,7 +2,7 @@ package wulan.runtime.memory;
 
 /**
  * The heap that the calling thread's task holds until it returns, such as a compiled query or the
- * candidates of a sort. It counts in {@link MemoryBudget#RESPONSES}. The account is bound to the
+ * candidates of a sort. It counts in {@link MemoryBudgets#responses}. The account is bound to the
  * thread, so code that indexing shares with searches can report to it; indexing has none.
  */
 public final class TaskMemory {
@@ -12,7 +12,8 @@ public final class TaskMemory {
 
   /** Runs {@code task} with an account of its own, which is released when it returns. */
   public static <T, X extends Throwable> T runTask(ScopedValue.CallableOp<T, X> task) throws X {
-    try (MemoryBudget.Reservation reservation = MemoryBudget.RESPONSES.createReservation()) {
+    try (MemoryBudget.Reservation reservation =
+        MemoryBudgets.getCurrent().responses.createReservation()) {
       return ScopedValue.where(CURRENT, reservation).call(task);
     }
   }

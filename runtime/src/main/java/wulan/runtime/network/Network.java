@@ -24,6 +24,12 @@ public interface Network {
   boolean isWritable(NodeAddress destination);
 
   /**
+   * Runs {@code action} once the send queue to {@code destination} has drained or is dropped, and
+   * inline if {@link #isWritable} holds.
+   */
+  void awaitWritable(NodeAddress destination, Runnable action);
+
+  /**
    * Returns whether a message from {@code source} has partly arrived, and has advanced within the
    * last second. Later messages from there can then be queued behind it.
    */

@@ -11,7 +11,7 @@ class MemoryBudgetTest {
 
   @Test
   void releaseNotifiesEachWaiterThatFitsOnceAndNoCancelledOne() {
-    MemoryBudget budget = MemoryBudget.UPDATES;
+    MemoryBudget budget = new MemoryBudgets().updates;
     List<String> notified = new ArrayList<>();
     try (MemoryBudget.Reservation holder = budget.createReservation()) {
       holder.adjustBytes(budget.getFreeBytes() + MemoryBudget.UNCOUNTED_BYTES);

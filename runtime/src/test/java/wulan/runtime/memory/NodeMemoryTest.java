@@ -29,20 +29,21 @@ class NodeMemoryTest {
 
   @Test
   void poolWithinItsOwnLimitIsRefusedWhenOthersHoldTheHeap() {
+    MemoryBudgets budgets = new MemoryBudgets();
     long otherBytes = Limit.RESERVED_MEMORY.getValue();
-    long initialBytes = MemoryBudget.HEAP.getUsedBytes();
-    MemoryBudget.HEAP.addBytes(otherBytes);
-    try (MemoryBudget.Reservation aggregation = MemoryBudget.AGGREGATIONS.createReservation();
-        MemoryBudget.Reservation update = MemoryBudget.UPDATES.createReservation()) {
+    long initialBytes = budgets.heap.getUsedBytes();
+    budgets.heap.addBytes(otherBytes);
+    try (MemoryBudget.Reservation aggregation = budgets.aggregations.createReservation();
+        MemoryBudget.Reservation update = budgets.updates.createReservation()) {
       aggregation.reserveBytes(MemoryBudget.UNCOUNTED_BYTES);
       assertThatThrownBy(() -> aggregation.reserveBytes(1 << 20))
           .isInstanceOf(WulanException.class)
           .hasMessageContaining("[node.max_reserved_memory]");
       assertThat(update.tryReserveBytes(1 << 20)).isTrue();
     } finally {
-      MemoryBudget.HEAP.addBytes(-otherBytes);
+      budgets.heap.addBytes(-otherBytes);
     }
 
-    assertThat(MemoryBudget.HEAP.getUsedBytes()).isEqualTo(initialBytes);
+    assertThat(budgets.heap.getUsedBytes()).isEqualTo(initialBytes);
   }
 }

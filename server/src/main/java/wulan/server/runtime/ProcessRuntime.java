@@ -24,6 +24,7 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
 import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
 import wulan.runtime.task.BlockingExecutor;
@@ -50,6 +51,7 @@ public final class ProcessRuntime implements NodeRuntime {
 
   private final DataDirectory dataDirectory;
   private final NodeIdentity identity;
+  private final MemoryBudgets memory = new MemoryBudgets();
   private final Runnable haltAction;
   private final CompletableFuture<Unit> started = new CompletableFuture<>();
   private final Map<Lane.Kind, LoopScheduler> schedulers = new EnumMap<>(Lane.Kind.class);
@@ -156,6 +158,11 @@ public final class ProcessRuntime implements NodeRuntime {
   }
 
   @Override
+  public MemoryBudgets getMemory() {
+    return memory;
+  }
+
+  @Override
   public Lane getLane(Lane.Kind kind) {
     return requireNonNull(lanes.get(kind));
   }
@@ -209,7 +216,7 @@ public final class ProcessRuntime implements NodeRuntime {
 
   private LoopScheduler createScheduler(String name, Polling polling, SecureRandom random) {
     LoopScheduler scheduler =
-        new LoopScheduler(name, polling, random.nextLong(), this::handleDefect);
+        new LoopScheduler(name, polling, memory::bindTask, random.nextLong(), this::handleDefect);
     scheduler.executeTask(started::join);
     return scheduler;
   }
@@ -226,7 +233,7 @@ public final class ProcessRuntime implements NodeRuntime {
                 } else if (pool == Pool.IMPORT) {
                   ThreadPriorities.lowerPriority(ThreadPriorities.IMPORT_NICE_INCREMENT);
                 }
-                task.run();
+                memory.bindTask(task).run();
               });
       thread.setUncaughtExceptionHandler((_, defect) -> handleDefect(defect));
       return thread;

@@ -47,7 +47,6 @@ import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Feature;
 import wulan.runtime.memory.MemoryBudget;
-import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
@@ -190,7 +189,7 @@ public final class SearchContexts {
       SearchTargets targets,
       long keepAliveNanos,
       Callback<SearchResponse> callback) {
-    MemoryBudget.Reservation memory = MemoryBudget.SEARCH_STATE.createReservation();
+    MemoryBudget.Reservation memory = services.memory().searchState.createReservation();
     Callback<Context> opened =
         Callback.createCallback(
             context -> {
@@ -250,7 +249,7 @@ public final class SearchContexts {
         new SearchTask(),
         new ScatterRound.Plan(
             targets, targets.shards(), null, _ -> operation, scheduler.getNanos() + timeoutNanos),
-        new ResponseBudget(),
+        services.memory().createResponseBudget(),
         outcome -> {
           openingCount--;
           Map<Integer, SearchPeer> peersByOrdinal = new TreeMap<>();

@@ -25,7 +25,7 @@ final class ExpandPhase implements SearchPhase {
   private final SearchAttempt attempt;
   private final Collapse collapse;
   private final List<Map.Entry<String, HitsRequest>> requests;
-  private final ResponseBudget budget = new ResponseBudget();
+  private final ResponseBudget budget;
   private long deadlineNanos;
   private long groupCount;
   private long startedCount;
@@ -33,6 +33,7 @@ final class ExpandPhase implements SearchPhase {
 
   ExpandPhase(SearchAttempt attempt, Collapse collapse) {
     this.attempt = attempt;
+    this.budget = attempt.services.memory().createResponseBudget();
     this.collapse = collapse;
     this.requests = List.copyOf(collapse.innerHits().entrySet());
   }

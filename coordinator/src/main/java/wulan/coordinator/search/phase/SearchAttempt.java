@@ -45,7 +45,7 @@ final class SearchAttempt {
   final SearchServices services;
   final SearchRequest request;
   final SearchTask task;
-  final ResponseBudget budget = new ResponseBudget();
+  final ResponseBudget budget;
   final QueryPhase queryPhase = new QueryPhase(this);
 
   /** After the {@link QueryPhase}, each of {@link #remainingShards} is in exactly one result. */
@@ -77,6 +77,7 @@ final class SearchAttempt {
     this.execution = execution;
     this.task = new SearchTask(execution.task.getPermit());
     this.services = execution.services;
+    this.budget = services.memory().createResponseBudget();
     this.request = execution.request;
     this.targets = targets;
     this.shardRequest = shardRequest;

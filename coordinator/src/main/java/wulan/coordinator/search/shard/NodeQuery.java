@@ -55,8 +55,7 @@ public final class NodeQuery {
   private final Function<PartialResult, EncodedMessage> encoder;
 
   /** Holds the results of subsets of the shards until they are merged. */
-  private final MemoryBudget.Reservation unmergedMemory =
-      MemoryBudget.AGGREGATIONS.createReservation();
+  private final MemoryBudget.Reservation unmergedMemory;
 
   /**
    * Null until the first task has decoded the request. No other task starts before that one ends.
@@ -77,6 +76,7 @@ public final class NodeQuery {
     this.query = query;
     this.shards = shards;
     this.work = work;
+    this.unmergedMemory = work.getMemory().aggregations.createReservation();
   }
 
   /**

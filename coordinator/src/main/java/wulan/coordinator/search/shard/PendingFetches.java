@@ -10,6 +10,7 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Nanos;
 import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.task.Scheduler;
 
 /**
@@ -45,12 +46,14 @@ final class PendingFetches {
   }
 
   private final Scheduler scheduler;
+  private final MemoryBudgets memory;
   private final LinkedHashMap<Long, Entry> entries = new LinkedHashMap<>();
   private long nextFetchId;
   private boolean sweepScheduled;
 
   /** IDs start at {@code bootId}, so that a request to an earlier process matches no entry. */
-  PendingFetches(Scheduler scheduler, long bootId) {
+  PendingFetches(Scheduler scheduler, MemoryBudgets memory, long bootId) {
+    this.memory = memory;
     this.scheduler = scheduler;
     this.nextFetchId = bootId;
   }
@@ -69,7 +72,7 @@ final class PendingFetches {
             shards,
             outcome.rankedHits(),
             outcome.hasDeferredHits(),
-            MemoryBudget.SEARCH_STATE.createReservation(),
+            memory.searchState.createReservation(),
             scheduler.getNanos() + retentionNanos);
     nextFetchId++;
     if (entry.memory().tryReserveBytes(Hits.EMPTY.withHits(entry.hits()).estimateBytes())) {
@@ -102,7 +105,7 @@ final class PendingFetches {
         entry.shards(),
         entry.hits(),
         false,
-        MemoryBudget.SEARCH_STATE.createReservation(),
+        memory.searchState.createReservation(),
         entry.expiryNanos());
   }
 
@@ -123,7 +126,8 @@ final class PendingFetches {
     long nowNanos = scheduler.getNanos();
     for (Iterator<Entry> iterator = entries.values().iterator(); iterator.hasNext(); ) {
       Entry entry = iterator.next();
-      if (entry.expiryNanos() <= nowNanos || ShardsWork.isPinningScarceMemory(entry.shards())) {
+      if (entry.expiryNanos() <= nowNanos
+          || ShardsWork.isPinningScarceMemory(memory, entry.shards())) {
         iterator.remove();
         entry.releaseEntry();
       }

@@ -51,6 +51,7 @@ import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.Feature;
 import wulan.runtime.disk.NodeFormat;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
@@ -77,6 +78,7 @@ public final class ShardSearchService {
 
   private final Lane lane;
   private final Scheduler scheduler;
+  private final MemoryBudgets memory;
   private final NodeFormat format;
   private final NodeIdentity identity;
   private final ShardAcquisition.Services acquisitionServices;
@@ -105,6 +107,7 @@ public final class ShardSearchService {
       LongConsumer latencyListener) {
     this.lane = runtime.getLane(Lane.Kind.SEARCH);
     this.scheduler = lane.scheduler();
+    this.memory = runtime.getMemory();
     this.format = runtime.getFormat();
     this.identity = runtime.getIdentity();
     this.acquisitionServices =
@@ -120,7 +123,7 @@ public final class ShardSearchService {
     this.latencyListener = latencyListener;
     this.queue = new SearchQueue(scheduler, runtime.getSearchExecutor());
     this.contexts = new ReaderContexts(scheduler);
-    this.pendingFetches = new PendingFetches(scheduler, runtime.getIdentity().bootId());
+    this.pendingFetches = new PendingFetches(scheduler, memory, runtime.getIdentity().bootId());
     lane.rpc()
         .registerAbortableHandler(
             ShardsRequest.class,
@@ -239,6 +242,7 @@ public final class ShardSearchService {
     ShardsWork work =
         new ShardsWork(
             scheduler,
+            memory,
             queue,
             entry.shards().getFirst().id().index(),
             isAborted,
@@ -284,7 +288,7 @@ public final class ShardSearchService {
       this.local = sender.bootId() == identity.bootId();
       this.work =
           new ShardsWork(
-              scheduler, queue, firstIndex, isAborted, startNanos + request.timeoutNanos());
+              scheduler, memory, queue, firstIndex, isAborted, startNanos + request.timeoutNanos());
       this.reply = work.getBudget().closeAfterReply(lane, sender.address(), reply);
       this.failures = work.getFailures();
     }

@@ -19,7 +19,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
-import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.Scheduler;
@@ -41,12 +41,13 @@ public final class ShardsWork {
   }
 
   private final Scheduler scheduler;
+  private final MemoryBudgets memory;
   private final SearchQueue queue;
   private final IndexUuid index;
   private final BooleanSupplier isAborted;
   private final long deadlineNanos;
   private final Map<Integer, Failure> failures = Collections.synchronizedMap(new TreeMap<>());
-  private final ResponseBudget budget = new ResponseBudget();
+  private final ResponseBudget budget;
   private final AtomicLong runNanos = new AtomicLong();
   private final AtomicLong queueNanos = new AtomicLong();
   private final long pinningEndNanos;
@@ -56,10 +57,13 @@ public final class ShardsWork {
   /** The tasks count toward the queue of {@code index}. */
   public ShardsWork(
       Scheduler scheduler,
+      MemoryBudgets memory,
       SearchQueue queue,
       IndexUuid index,
       BooleanSupplier isAborted,
       long deadlineNanos) {
+    this.memory = memory;
+    this.budget = memory.createResponseBudget();
     this.queue = queue;
     this.index = index;
     this.isAborted = isAborted;
@@ -69,14 +73,18 @@ public final class ShardsWork {
   }
 
   /** Returns whether the node is short of heap that releasing {@code shards} can free. */
-  static boolean isPinningScarceMemory(List<Shard> shards) {
-    return MemoryBudget.HEAP.isExceeded()
+  static boolean isPinningScarceMemory(MemoryBudgets memory, List<Shard> shards) {
+    return memory.heap.isExceeded()
         && shards.stream().anyMatch(shard -> shard.reader().pinsMemory());
   }
 
   /** Sets the shards whose readers only this request keeps. */
   void setLatestShards(List<Shard> shards) {
     latestShards = shards;
+  }
+
+  MemoryBudgets getMemory() {
+    return memory;
   }
 
   /** Returns the budget that holds the result until it is sent. */
@@ -123,7 +131,8 @@ public final class ShardsWork {
     } else if (scheduler.getNanos() > deadlineNanos) {
       throw SearchFailures.createTimeout().toException();
     } else if (rejected
-        || (scheduler.getNanos() > pinningEndNanos && isPinningScarceMemory(latestShards))) {
+        || (scheduler.getNanos() > pinningEndNanos
+            && isPinningScarceMemory(memory, latestShards))) {
       rejected = true; // A caller that catches the failure checks again, and must get it again.
       throw new WulanException(
           429,

@@ -28,6 +28,7 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.index.IndexMetadata;
@@ -57,7 +58,7 @@ class ShardAttemptTrackerTest {
 
   private final List<SearchPeer> peers =
       IntStream.range(0, 3).mapToObj(ShardAttemptTrackerTest::createPeer).toList();
-  private ResponseBudget budget = new ResponseBudget();
+  private ResponseBudget budget = new MemoryBudgets().createResponseBudget();
   private ShardAttemptTracker tracker = createTracker();
 
   @Test
@@ -111,7 +112,7 @@ class ShardAttemptTrackerTest {
   @Test
   void accountsForEachShardOnceInAnyOrderOfEvents() {
     for (int seed = 0; seed < 3_000; seed++) {
-      budget = new ResponseBudget();
+      budget = new MemoryBudgets().createResponseBudget();
       tracker = createTracker();
       SplittableRandom random = new SplittableRandom(seed);
       for (long step = 0;

@@ -21,6 +21,7 @@ import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
 import wulan.runtime.Limit;
 import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 
 /** A write or a tombstone as a segment has it. Immutable. */
 public final class StoredRecord {
@@ -139,7 +140,8 @@ public final class StoredRecord {
     if (byteCount < MIN_RESERVED_BYTES) {
       return read.get();
     }
-    try (MemoryBudget.Reservation reservation = MemoryBudget.RESPONSES.createReservation()) {
+    try (MemoryBudget.Reservation reservation =
+        MemoryBudgets.getCurrent().responses.createReservation()) {
       reservation.reserveBytes(byteCount);
       return read.get();
     }
