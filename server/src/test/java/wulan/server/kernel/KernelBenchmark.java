@@ -33,6 +33,9 @@ import wulan.server.kernel.ShardGroup.Result;
  */
 @Command(name = "bench-kernel", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class KernelBenchmark implements Callable<Integer> {
+  /** The mean CPU time and allocation of a search, by build and kind. */
+  private record Costs(double[][] micros, double[][] kilobytes) {}
+
   private static final int LOAD_BATCH_SIZE = 500;
   private static final int DEFAULT_COUNT_LIMIT = 10_000;
 
@@ -66,6 +69,9 @@ public final class KernelBenchmark implements Callable<Integer> {
   @Option(names = "--force-merge", description = "Starts with one segment file in each shard.")
   private boolean mergesFirst;
 
+  @Option(names = "--fetch", description = "Includes the fetch of 20 hits.")
+  private boolean fetchesHits;
+
   @Option(names = "--warm-up-seconds")
   private int warmUpSeconds = 20;
 
@@ -98,6 +104,9 @@ public final class KernelBenchmark implements Callable<Integer> {
         loadGroup(group);
         Files.createFile(directory.resolve("loaded"));
       }
+      if (fetchesHits) {
+        group.enableFetch();
+      }
       if (mergesFirst) {
         group.mergeShards();
       }
@@ -111,7 +120,11 @@ public final class KernelBenchmark implements Callable<Integer> {
     List<Kind> selected = kinds.stream().filter(this::isSelected).toList();
     runSearches(selected, warmUpSeconds);
     for (int run = 0; run < runCount; run++) {
-      printTimes(selected, runSearches(selected, runSeconds));
+      Costs costs = runSearches(selected, runSeconds);
+      printTable("us", selected, costs.micros());
+      if (run == runCount - 1) {
+        printTable("kB", selected, costs.kilobytes());
+      }
     }
     for (Map.Entry<String, ShardGroup> group : groups.entrySet()) {
       System.out.println(group.getKey() + " segments: " + group.getValue().listSegmentSizes(0));
@@ -193,9 +206,9 @@ public final class KernelBenchmark implements Callable<Integer> {
     }
   }
 
-  /** Returns the mean microseconds by build and kind. */
-  private double[][] runSearches(List<Kind> selected, int seconds) throws IOException {
+  private Costs runSearches(List<Kind> selected, int seconds) throws IOException {
     double[][] micros = new double[groups.size()][selected.size()];
+    double[][] kilobytes = new double[groups.size()][selected.size()];
     int[] counts = new int[selected.size()];
     long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
     while (System.nanoTime() < endNanos) {
@@ -220,6 +233,7 @@ public final class KernelBenchmark implements Callable<Integer> {
         for (int i = 0; i < bodies.size(); i++) {
           Result result = results.get(i);
           micros[build][kindIndexes.get(i)] += result.cpuNanos() / 1e3;
+          kilobytes[build][kindIndexes.get(i)] += result.allocatedBytes() / 1e3;
           firstResults[i] = build == 0 ? result : firstResults[i];
           checkResult(bodies.get(i), firstResults[i], result);
         }
@@ -229,10 +243,9 @@ public final class KernelBenchmark implements Callable<Integer> {
         updateShard(shard, 1);
       }
     }
-    for (double[] buildMicros : micros) {
-      Arrays.setAll(buildMicros, kind -> buildMicros[kind] / counts[kind]);
-    }
-    return micros;
+    Stream.concat(Arrays.stream(micros), Arrays.stream(kilobytes))
+        .forEach(sums -> Arrays.setAll(sums, kind -> sums[kind] / counts[kind]));
+    return new Costs(micros, kilobytes);
   }
 
   private String limitCount(String body, String buildName) {
@@ -252,22 +265,22 @@ public final class KernelBenchmark implements Callable<Integer> {
     }
   }
 
-  private void printTimes(List<Kind> selected, double[][] micros) {
-    System.out.printf("%-10s", "us");
+  private void printTable(String unit, List<Kind> selected, double[][] means) {
+    System.out.printf("%-10s", unit);
     selected.forEach(kind -> System.out.printf(" %8s", kind.name()));
     System.out.printf(" %8s %8s%n", "mix", "site");
     int build = 0;
     for (String name : groups.keySet()) {
       System.out.printf("%-10s", name);
-      double mixMicros = 0;
-      double siteMicros = 0;
+      double mixMean = 0;
+      double siteMean = 0;
       for (int i = 0; i < selected.size(); i++) {
         int width = Math.max(8, selected.get(i).name().length());
-        System.out.printf(" %" + width + ".0f", micros[build][i]);
-        mixMicros += selected.get(i).share() * micros[build][i];
-        siteMicros += selected.get(i).siteShare() * micros[build][i];
+        System.out.printf(" %" + width + ".0f", means[build][i]);
+        mixMean += selected.get(i).share() * means[build][i];
+        siteMean += selected.get(i).siteShare() * means[build][i];
       }
-      System.out.printf(" %8.0f %8.0f%n", mixMicros, siteMicros);
+      System.out.printf(" %8.0f %8.0f%n", mixMean, siteMean);
       build++;
     }
   }

@@ -14,9 +14,13 @@ public interface ShardGroup extends Closeable {
 
   /**
    * @param cpuNanos the thread's CPU time from the parsed request to the ranked hits
+   * @param allocatedBytes the heap that the thread allocated in that time
    * @param sortValues those of the hits, which are equal in all builds unless they are scores
    */
-  record Result(long cpuNanos, long totalCount, String sortValues) {}
+  record Result(long cpuNanos, long allocatedBytes, long totalCount, String sortValues) {}
+
+  /** Includes the fetch of the last 20 hits of each later search in its result. */
+  void enableFetch();
 
   /** Applies {@code edits} to one shard, and makes them visible. */
   void applyEdits(int shard, List<Edit> edits) throws IOException;

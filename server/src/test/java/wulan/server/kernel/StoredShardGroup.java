@@ -3,7 +3,7 @@ package wulan.server.kernel;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import com.sun.management.ThreadMXBean;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,12 +35,14 @@ import wulan.state.settings.Settings;
 
 /** Real stores and their searcher. Every compared build must have the methods that it calls. */
 public final class StoredShardGroup implements ShardGroup {
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private static final int PAGE_SIZE = 20;
 
   private final IndexMetadata index;
   private final LuceneStoreProvider provider;
   private final LuceneNodeSearcher searcher;
   private final List<ShardStore> stores = new ArrayList<>();
+  private boolean fetchesHits;
 
   public StoredShardGroup(
       Path directory, int shardCount, String mappings, List<String> synonymRules)
@@ -84,6 +86,11 @@ public final class StoredShardGroup implements ShardGroup {
   }
 
   @Override
+  public void enableFetch() {
+    fetchesHits = true;
+  }
+
+  @Override
   public void applyEdits(int shard, List<Edit> edits) throws IOException {
     List<Operation> operations = new ArrayList<>();
     for (Edit edit : edits) {
@@ -124,6 +131,7 @@ public final class StoredShardGroup implements ShardGroup {
     }
     Hits[] hits = new Hits[jobs.size()];
     long[] cpuNanos = new long[jobs.size()];
+    long[] allocatedBytes = new long[jobs.size()];
     for (int i = 0; i < hits.length; i++) {
       // A store counts acquisitions as searches, and selects its tail size and merges by them.
       List<Shard> shards = new ArrayList<>();
@@ -131,9 +139,11 @@ public final class StoredShardGroup implements ShardGroup {
         ShardId id = new ShardId(index.uuid(), shard);
         shards.add(new Shard(shard, id, index, null, searcher.acquireReader(id)));
       }
+      long startBytes = THREADS.getCurrentThreadAllocatedBytes();
       long startNanos = THREADS.getCurrentThreadCpuTime();
-      hits[i] = searcher.searchShards(jobs.get(i), shards, () -> {}).hits();
+      hits[i] = runSearch(jobs.get(i), shards);
       cpuNanos[i] = THREADS.getCurrentThreadCpuTime() - startNanos;
+      allocatedBytes[i] = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
       shards.forEach(shard -> shard.reader().releaseReference());
     }
     return IntStream.range(0, hits.length)
@@ -141,9 +151,20 @@ public final class StoredShardGroup implements ShardGroup {
             i ->
                 new Result(
                     cpuNanos[i],
+allocatedBytes[i],
                     hits[i].totalCount(),
                     hits[i].hits().stream().map(Hit::sortValues).toList().toString()))
         .toList();
+  }
+
+  private Hits runSearch(ShardSearchRequest job, List<Shard> shards) throws IOException {
+    Hits hits = searcher.searchShards(job, shards, () -> {}).hits();
+    if (fetchesHits) {
+      List<Hit> ranked = hits.hits();
+      searcher.fetchHits(
+          job, shards, ranked.subList(Math.max(0, ranked.size() - PAGE_SIZE), ranked.size()), () -> {});
+    }
+    return hits;
   }
 
   @Override
