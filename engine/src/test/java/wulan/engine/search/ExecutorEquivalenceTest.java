@@ -52,6 +52,7 @@ import wulan.state.settings.Settings;
 class ExecutorEquivalenceTest {
   private static final int SHARD_COUNT = 3;
   private static final int SEARCH_COUNT = 800;
+  private static final int SITE_SEARCH_COUNT = 200;
 
   private final IndexSchemas schemas = new IndexSchemas();
   private final List<ShardStore> stores = new ArrayList<>();
@@ -118,7 +119,7 @@ class ExecutorEquivalenceTest {
       LuceneNodeSearcher executor = new LuceneNodeSearcher(provider, schemas);
       LuceneNodeSearcher lucene = new LuceneNodeSearcher(provider, schemas, LuceneExecutor::new);
       RandomSearches searches = new RandomSearches(random.split());
-      for (int i = 0; i < SEARCH_COUNT; i++) {
+      for (int i = 0; i < SEARCH_COUNT + SITE_SEARCH_COUNT; i++) {
         Future<?> edit =
             editor.submit(
                 () ->
@@ -128,7 +129,10 @@ class ExecutorEquivalenceTest {
                         editRandom.nextInt(40) == 0,
                         documents,
                         editRandom));
-        String json = i % 2 == 0 ? searches.generateBody() : searches.generatePrunedBody();
+        String json =
+            i >= SEARCH_COUNT
+                ? searches.generateSiteBody()
+                : i % 2 == 0 ? searches.generateBody() : searches.generatePrunedBody();
         compareResults(
             executor,
             lucene,

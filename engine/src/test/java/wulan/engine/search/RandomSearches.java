@@ -123,6 +123,71 @@ final class RandomSearches {
     return "{" + String.join(",", fields) + "}";
   }
 
+  /** Returns an autocomplete or fuzzy search, a deep page, or a rescored or faceted search. */
+  String generateSiteBody() {
+    List<String> clauses = new ArrayList<>();
+    addField(clauses, 80, pickChoice("must", "must", "must", "filter"), generateExpandedQuery());
+    addField(clauses, 10, "should", generateExpandedQuery());
+    addField(clauses, 5, "must_not", generateExpandedQuery());
+    String query =
+        "{\"bool\":{\"must\":{\"bool\":{%s}},\"filter\":[%s]}}"
+            .formatted(
+                String.join(",", clauses),
+                pickChoice(
+                    "", generateLeaf(14, 22), generateLeaf(14, 16) + "," + generateLeaf(17, 19)));
+    List<String> fields = new ArrayList<>();
+    addField(fields, 100, "query", random.nextInt(3) == 0 ? generateExpandedQuery() : query);
+    addField(fields, 70, "track_total_hits", pickChoice("false", "50", "700"));
+    switch (random.nextInt(6)) {
+      case 0 -> {
+        addField(fields, 100, "from", pickChoice(300, 1_000, 4_000));
+        addField(
+            fields, 70, "sort", "[" + generateSortKey() + pickChoice("", "", ",\"time\"") + "]");
+      }
+      case 1 ->
+          addField(
+              fields,
+              100,
+              "rescore",
+              "{\"window_size\":%d,\"query\":{\"score_mode\":\"%s\",\"rescore_query\":%s}}"
+                  .formatted(
+                      pickChoice(5, 500), pickChoice("total", "multiply"), generateTermQuery(1)));
+      case 2 ->
+          addField(
+              fields,
+              100,
+              "aggs",
+              """
+              {"kinds": {"terms": {"field": "kind"}}, "sold": {"terms": {"field": "sold"}},
+               "prices": {"range": {"field": "price", "ranges": [{"to": %d}, {"from": %d, "to": %d}]}}}"""
+                  .formatted(generatePrice(), generatePrice() / 8, generatePrice()));
+      default -> {}
+    }
+    return "{" + String.join(",", fields) + "}";
+  }
+
+  /** Returns a query with a prefix or with fuzzy terms. */
+  private String generateExpandedQuery() {
+    String field = pickChoice("title", "title", "body", "plain");
+    return switch (random.nextInt(5)) {
+      case 0, 1 ->
+          "{\"match_bool_prefix\":{\"%s\":{\"query\":%s,\"boost\":%s,%s}}}"
+              .formatted(field, generateText(3), generateBoost(), generateOperator());
+      case 2 ->
+          "{\"prefix\":{\"%s\":\"%s\"}}"
+              .formatted(pickChoice(field, "tags"), pickChoice("", "w", "w2", "k1", "x"));
+      default ->
+          "{\"match\":{\"%s\":{\"query\":%s,\"fuzziness\":%s,\"max_expansions\":%d,\"prefix_length\":%d,%s}}}"
+              .formatted(
+                  field,
+                  generateText(2),
+                  pickChoice("1", "2", "\"AUTO\""),
+                  pickChoice(3, 50),
+                  pickChoice(0, 0, 2),
+                  generateOperator());
+    };
+  }
+
   private String generateTermQuery(int depth) {
     return switch (random.nextInt(depth == 0 ? 4 : 0, 9)) {
       case 4 -> generatePhrase();

@@ -1,9 +1,9 @@
 package wulan.server.kernel;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -35,7 +35,8 @@ import wulan.state.settings.Settings;
 
 /** Real stores and their searcher. Every compared build must have the methods that it calls. */
 public final class StoredShardGroup implements ShardGroup {
-  private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private static final ThreadMXBean THREADS =
+      ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private static final int PAGE_SIZE = 20;
 
   private final IndexMetadata index;
@@ -151,7 +152,7 @@ public final class StoredShardGroup implements ShardGroup {
             i ->
                 new Result(
                     cpuNanos[i],
-allocatedBytes[i],
+                    allocatedBytes[i],
                     hits[i].totalCount(),
                     hits[i].hits().stream().map(Hit::sortValues).toList().toString()))
         .toList();
@@ -162,7 +163,10 @@ allocatedBytes[i],
     if (fetchesHits) {
       List<Hit> ranked = hits.hits();
       searcher.fetchHits(
-          job, shards, ranked.subList(Math.max(0, ranked.size() - PAGE_SIZE), ranked.size()), () -> {});
+          job,
+          shards,
+          ranked.subList(Math.max(0, ranked.size() - PAGE_SIZE), ranked.size()),
+          () -> {});
     }
     return hits;
   }
