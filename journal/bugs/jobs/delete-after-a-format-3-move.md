@@ -10,19 +10,28 @@ no tombstone named the routing of the copy.
 
 **A wrong guess.** We took this for a regression. A run on 0.3.0 showed that it keeps the document too, so it is what that release's records have lost.
 
-## Fix
+## First fix
 
-A record that format version 3 has copied names its source shard, and a shard has one record of an ID. So a delete of that shard with a higher external version now applies under any routing.
-Comparing the versions alone would be wrong: the delete of a former routing in another shard can have a higher version than the live document.
-The test is `ReindexUpgradeTest.deletesACopyWhoseRoutingHasChangedInsideItsShardBeforeTheFinalization`.
-
-## What remains
-
-The records of 0.3.0 lack what these cases need, so the changelog has an upgrade step for them:
+A record that format version 3 has copied names its source shard, so a newer delete of that shard applied under any routing. Three cases remained silent:
 
 - The document has no external version. Its copy then cannot be told from a client's write.
-- The former routing belongs to another shard of the destination. Each tombstone would have to go to every shard.
-- A live reindex or a restore has replaced the source since the copy, so the recorded shard is gone. With the fix, these were the only 4 failures among 30 versioned feeds with one destination shard.
+- The former routing belongs to another shard of the destination, which the tombstone does not reach.
+- A live reindex or a restore has replaced the source since the copy, so the recorded shard is gone. These were the only 4 failures among 30 versioned feeds with one destination shard.
 
-These cases are still open. `ReindexUpgradeTest.deletesACopyThatHasMovedToAnotherShardBeforeTheFinalization` is expected to fail, and the README has a row.
-An idea that was not tried: send a tombstone without a history to every shard of the destination, and report a live document with a lower external version as a conflict.
+Reading the code showed two more. A moved document that is still live left its former copy in another shard. And a live reindex of the copy carried all of these cases into an index of format version 4.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Refuse `apply` for a destination of an earlier release | It is safe, but every user with a repeated reindex would have to rebuild the copy, even without a routing. |
+| Send each tombstone without a history to every shard | It misses the live document, and a tombstone of format version 4 can have a history that lacks the earlier routing. A destination shard also cannot know whether another source shard has the document. |
+| Delete by the higher external version alone | It would delete a client's write, or the document of a second source with the same ID. |
+| **Read each ID from all shards of the destination, and each unexplained document from all shards of the source** | Chosen, in `OrphanFinder`. It replaces the first fix. |
+
+The destination deletes such an orphan only if its origin names the source index, because a client's write removes the origin. It reports every other one that is not provably newer.
+
+**Cost.** One more request to each shard of the destination for each batch, only if the destination can hold such records. It was not measured.
+A client's own write in such a destination can be a conflict, and an ID with records in several source shards can count once for each.
+
+**Tests.** `ReindexUpgradeTest`; 7 of its cases fail without the fix.

@@ -16,4 +16,10 @@ it takes a later `_seq_no` for a routing change. After an edit of either documen
 | **The same, but only a pair that lasts 1 s counts** | Chosen, in `DuplicateFinder`. The batch sends such a document as one that precedes the job, so no record or message changes. |
 
 A batch with an edited document costs one more request to each other shard of its index, and waits only if it has found a pair.
-A document that is created during the job is not looked up. It cannot be told from a slow routing change, whose delete the second pass follows.
+
+## Documents that are created during the job
+
+At first these were not looked up, because they cannot be told from a slow routing change. So one of them replaced the other document silently.
+Both passes now apply the rule of 1 s to every changed document. A slower routing change is a conflict, which is true of the source at that time.
+The item needed a flag after all: if both documents follow the start of the job, the destination cannot see the pair.
+`ReindexUnderEditsTest.reportsAListingThatIsCreatedWithTheIdOfAnother` failed in three of its four cases.

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
@@ -181,14 +180,7 @@ final class BatchWorker {
 
     private void copyOperations(ScanRequest.Selection selection, boolean lastSelection) {
       Callback<ScanResponse> copy =
-          JobContext.continueWith(
-              callback,
-              scan ->
-                  findDuplicates(
-                      selection,
-                      scan,
-                      JobContext.continueWith(
-                          callback, ids -> copyScan(selection, scan, ids, lastSelection))));
+          JobContext.continueWith(callback, scan -> copyScan(selection, scan, lastSelection));
       ShardCalls.scanShard(
           context,
           stream.shardId(),
@@ -201,41 +193,40 @@ final class BatchWorker {
                       .completeScan(scan, copy)));
     }
 
-    /** A live reindex finds its duplicates when it compares the counts of both indices. */
-    private void findDuplicates(
-        ScanRequest.Selection selection, ScanResponse scan, Callback<Set<String>> next) {
-      CopyRules rules = job.copyRules();
-      if (selection instanceof ScanRequest.Documents && rules != null && rules.readsOneIndex()) {
-        new DuplicateFinder(context, job, stream, requireDestination())
-            .findDuplicates(scan.operations(), next);
-      } else {
-        next.onSuccess(Set.of());
-      }
-    }
-
     private void copyScan(
-        ScanRequest.Selection selection,
-        ScanResponse scan,
-        Set<String> duplicateIds,
-        boolean lastSelection) {
+        ScanRequest.Selection selection, ScanResponse scan, boolean lastSelection) {
       if (selection instanceof ScanRequest.Changes
           && scan.droppedSeqNo() > Math.max(request.after().seqNo(), stream.startSeqNo())) {
         throw ShardCalls.createDroppedTombstoneFailure(stream.shardId());
+      }
+      if (selection instanceof ScanRequest.Documents && job.copyRules() != null) {
+        copyDocuments(scan, scan.complete() && lastSelection);
+        return;
       }
       List<JobWrite.Item> items = new ArrayList<>();
       int recordCount = 0;
       for (Operation operation : scan.operations()) {
         long seqNo = selection instanceof ScanRequest.Documents ? -1 : operation.seqNo();
-        // The destination reports a duplicate only among the documents that precede the job.
-        DocumentJob.JobStream origin =
-            duplicateIds.contains(operation.id()) ? stream.withStart(operation.seqNo()) : stream;
         recordCount +=
-            items.addAll(createItems(new SourceRecord(origin, operation), seqNo)) ? 1 : 0;
+            items.addAll(createItems(new SourceRecord(stream, operation), seqNo)) ? 1 : 0;
         routed |= operation.routing() != null;
       }
       lastSeqNo = scan.lastSeqNo();
       writeItems(
           new ItemBatch(items, recordCount, scan.end(), scan.complete() && lastSelection), null);
+    }
+
+    private void copyDocuments(ScanResponse scan, boolean complete) {
+      List<CopyBatchBuilder.Entry> entries =
+          scan.operations().stream()
+              .map(document -> List.of(new SourceRecord(stream, document)))
+              .map(records -> new CopyBatchBuilder.Entry(records, -1, List.of()))
+              .toList();
+      new CopyBatchBuilder(context, job, request, requireDestination(), entries)
+          .buildBatch(
+              scan.end(),
+              complete,
+              JobContext.continueWith(callback, batch -> writeItems(batch, null)));
     }
 
     private List<JobWrite.Item> createItems(SourceRecord record, long seqNo) {
@@ -248,7 +239,7 @@ final class BatchWorker {
                   requireDestination())
               .createItems(record.operation(), seqNo)
           : new CopyItems(job.parameters().action(), rules, requireDestination())
-              .createItems(List.of(record), seqNo);
+              .createItems(List.of(record), seqNo, CopyItems.Findings.NONE);
     }
 
     private IndexMetadata requireDestination() {

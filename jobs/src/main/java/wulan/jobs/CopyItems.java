@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.CopyRules;
@@ -28,10 +29,21 @@ import wulan.state.index.IndexMetadata;
  * each routing go to the destination shard of that routing, and each shard gets at most one item.
  */
 record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
+  /**
+   * What a job has found out about an ID in other shards than those of its records.
+   *
+   * @param moved whether the destination gets or keeps a document with this ID in some shard
+   * @param duplicateShards the destination's shards for which the source has two documents
+   */
+  record Findings(boolean moved, Set<Integer> duplicateShards, List<WriteItem.Orphan> orphans) {
+    static final Findings NONE = new Findings(false, Set.of(), List.of());
+  }
+
   /** What one shard of the destination gets. */
   private static final class ShardItem {
     final List<RoutingDelete> deletes = new ArrayList<>(0);
     @Nullable VersionMarker marker;
+    WriteItem.@Nullable Orphan orphan;
 
     /** The document, or else the first record with a routing of this shard. */
     SourceRecord record;
@@ -51,17 +63,22 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
    * @param records of distinct shards. Of two documents for one shard, the newer one is written
    * @param seqNo the position of the items, or -1 if their ID is
    */
-  List<JobWrite.Item> createItems(List<SourceRecord> records, long seqNo) {
-    boolean moved = records.stream().anyMatch(SourceRecord::isDocument);
+  List<JobWrite.Item> createItems(List<SourceRecord> records, long seqNo, Findings findings) {
+    boolean moved = findings.moved || records.stream().anyMatch(SourceRecord::isDocument);
     Map<Integer, ShardItem> itemsByShard = new TreeMap<>();
     records.forEach(record -> addRecord(itemsByShard, record));
+    for (WriteItem.Orphan orphan : findings.orphans) {
+      findItem(itemsByShard, records.getFirst(), orphan.routing()).orphan = orphan;
+    }
     List<JobWrite.Item> items = new ArrayList<>(1);
     itemsByShard.forEach(
         (shardNumber, item) -> {
           if (item.hasDocument
               || item.marker != null
+              || item.orphan != null
               || item.deletes.stream().anyMatch(delete -> hasEffect(delete, moved))) {
-            items.add(new JobWrite.Item(shardNumber, seqNo, createWrite(item, moved)));
+            boolean duplicate = findings.duplicateShards.contains(shardNumber);
+            items.add(new JobWrite.Item(shardNumber, seqNo, createWrite(item, moved, duplicate)));
           }
         });
     return items;
@@ -96,11 +113,15 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
 
   private ShardItem findItem(
       Map<Integer, ShardItem> itemsByShard, SourceRecord record, @Nullable String sourceRouting) {
-    String routing = action.convertRouting(sourceRouting);
     return itemsByShard.computeIfAbsent(
-        DocumentRouting.computeShardNumber(
-            destination, requireNonNullElse(routing, record.operation().id())),
+        computeShardNumber(record.operation().id(), sourceRouting),
         _ -> new ShardItem(record, sourceRouting));
+  }
+
+  /** Returns the destination's shard for a record of the source. */
+  int computeShardNumber(String id, @Nullable String sourceRouting) {
+    return DocumentRouting.computeShardNumber(
+        destination, requireNonNullElse(action.convertRouting(sourceRouting), id));
   }
 
   /** A delete without an external version refuses no event, so it can only remove a document. */
@@ -110,7 +131,7 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
         || (moved && delete.sourceSeqNo() >= 0);
   }
 
-  private WriteItem createWrite(ShardItem item, boolean moved) {
+  private WriteItem createWrite(ShardItem item, boolean moved, boolean duplicate) {
     Operation operation = item.record.operation();
     StoredDocument stored = StoredDocument.fromOperation(operation, false);
     String routing = action.convertRouting(item.sourceRouting);
@@ -135,7 +156,9 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
             moved,
             item.hasDocument
                 ? operation.omittedValues().stream().map(OmittedValue::toPlaceholder).toList()
-                : List.of()));
+                : List.of(),
+            duplicate,
+            item.orphan));
   }
 
   /**

@@ -1,128 +1,91 @@
 package wulan.jobs;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
-import wulan.api.document.SourceFilter;
-import wulan.engineapi.store.Operation;
-import wulan.jobs.DocumentJob.JobStream;
-import wulan.replication.protocol.ScanRequest;
-import wulan.replication.protocol.ScanResponse;
+import wulan.jobs.ShardCalls.Header;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
-import wulan.state.index.DocumentRouting;
-import wulan.state.index.IndexMetadata;
 
 /**
- * Finds the edited documents of a reindex's first pass whose ID is also live in another source
- * shard, for the same shard of the destination. The destination reports two such documents only if
- * both precede the job, because a later one can be the result of a routing change. A client can
- * also create the new routing before it deletes the former one, so a pair counts only if it lasts
- * for {@link #MAX_MOVE_NANOS}. Data loop only.
+ * Finds the IDs that are live in two source shards, for one shard of a reindex's destination. The
+ * destination detects two such documents by itself only if both precede the job, because a later
+ * one can be the result of a routing change. A client can also create the new routing before it
+ * deletes the former one, so a pair counts only if it lasts for {@link #MAX_MOVE_NANOS}. Data loop
+ * only.
+ *
+ * @param shards the source shards that the job reads
  */
-record DuplicateFinder(
-    JobContext context, DocumentJob job, JobStream stream, IndexMetadata destination) {
+record DuplicateFinder(JobContext context, List<ShardId> shards, CopyItems copyItems) {
   private static final long MAX_MOVE_NANOS = Nanos.ofSeconds(1);
 
-  /** Passes on the IDs of those {@code documents} of {@link #stream} that have a duplicate. */
-  void findDuplicates(List<Operation> documents, Callback<Set<String>> callback) {
-    Map<String, Operation> edits = new HashMap<>();
-    documents.stream().filter(this::isEdited).forEach(edit -> edits.put(edit.id(), edit));
-    List<ShardId> shards = List.copyOf(job.findShardStreams(stream.shardId().index()).keySet());
-    readDocuments(
-        shards.stream().filter(shardId -> !shardId.equals(stream.shardId())).toList(),
-        edits.keySet(),
+  /** Passes on the destination's shards that two live documents of an ID belong to, by ID. */
+  void findDuplicates(List<String> ids, Callback<Map<String, Set<Integer>>> callback) {
+    ShardCalls.readHeaders(
+        context,
+        shards,
+        shards.size() > 1 ? ids : List.of(),
         JobContext.continueWith(
             callback,
-            others -> {
-              Map<String, List<Located>> pairs = new HashMap<>();
-              for (Located other : others) {
-                Operation edit = edits.getOrDefault(other.document().id(), other.document());
-                if (computeShardNumber(edit) == computeShardNumber(other.document())) {
-                  pairs
-                      .computeIfAbsent(
-                          edit.id(),
-                          _ -> new ArrayList<>(List.of(new Located(stream.shardId(), edit))))
-                      .add(other);
-                }
-              }
+            headers -> {
+              Map<String, List<Header>> pairs = new LinkedHashMap<>(headers);
+              pairs.values().removeIf(records -> findSharedShards(records).isEmpty());
               if (pairs.isEmpty()) {
-                callback.onSuccess(Set.of());
+                callback.onSuccess(Map.of());
               } else {
                 context
                     .scheduler()
-                    .scheduleTask(MAX_MOVE_NANOS, () -> confirmPairs(shards, pairs, callback));
+                    .scheduleTask(MAX_MOVE_NANOS, () -> confirmPairs(pairs, callback));
               }
             }));
   }
 
-  private record Located(ShardId shardId, Operation document) {
-    /** Returns whether {@code later} is this document, which has not been deleted in between. */
-    boolean isContinuedBy(Located later) {
-      return shardId.equals(later.shardId) && !later.document.isRecreatedAfter(document.seqNo());
-    }
-  }
-
-  /** Returns whether {@code document} can have replaced one that preceded the job. */
-  private boolean isEdited(Operation document) {
-    return document.seqNo() > stream.startSeqNo()
-        && !document.isRecreatedAfter(stream.startSeqNo())
-        && (document.version() > 1 || document.externalVersion() >= 0);
-  }
-
   private void confirmPairs(
-      List<ShardId> shards, Map<String, List<Located>> pairs, Callback<Set<String>> callback) {
-    readDocuments(
+      Map<String, List<Header>> pairs, Callback<Map<String, Set<Integer>>> callback) {
+    ShardCalls.readHeaders(
+        context,
         shards,
         pairs.keySet(),
         JobContext.continueWith(
             callback,
             current -> {
-              Map<String, Long> liveCounts =
-                  current.stream()
-                      .filter(
-                          later ->
-                              pairs.getOrDefault(later.document().id(), List.of()).stream()
-                                  .anyMatch(earlier -> earlier.isContinuedBy(later)))
-                      .collect(
-                          Collectors.groupingBy(
-                              later -> later.document().id(), Collectors.counting()));
-              liveCounts.values().removeIf(count -> count < 2);
-              callback.onSuccess(liveCounts.keySet());
+              Map<String, Set<Integer>> shardsById = new HashMap<>();
+              pairs.forEach(
+                  (id, earlier) -> {
+                    List<Header> lasting = new ArrayList<>(current.getOrDefault(id, List.of()));
+                    lasting.removeIf(later -> !continuesDocument(later, earlier));
+                    shardsById.put(id, findSharedShards(lasting));
+                  });
+              callback.onSuccess(shardsById);
             }));
   }
 
-  /** Reads the live documents of {@code ids}, without their sources. */
-  private void readDocuments(
-      List<ShardId> shards, Set<String> ids, Callback<List<Located>> callback) {
-    ScanRequest.Records selection =
-        new ScanRequest.Records(
-            List.copyOf(ids), null, SourceFilter.NONE, Integer.MAX_VALUE, false);
-    ShardCalls.<ScanResponse>callShards(
-        ids.isEmpty() ? List.of() : shards,
-        (shardId, reply) -> ShardCalls.scanShard(context, shardId, selection, ids.size(), reply),
-        JobContext.continueWith(
-            callback,
-            responses -> {
-              List<Located> documents = new ArrayList<>();
-              responses.forEach(
-                  (shardId, response) ->
-                      response.operations().stream()
-                          .filter(operation -> !operation.isDelete())
-                          .forEach(operation -> documents.add(new Located(shardId, operation))));
-              callback.onSuccess(documents);
-            }));
+  /** Returns whether {@code later} is one of {@code earlier}, and was not deleted in between. */
+  private static boolean continuesDocument(Header later, List<Header> earlier) {
+    return earlier.stream()
+        .anyMatch(
+            header ->
+                header.shardId().equals(later.shardId())
+                    && !later.operation().isRecreatedAfter(header.operation().seqNo()));
   }
 
-  private int computeShardNumber(Operation document) {
-    String routing = job.parameters().action().convertRouting(document.routing());
-    return DocumentRouting.computeShardNumber(
-        destination, requireNonNullElse(routing, document.id()));
+  /** Returns the destination's shards that several live documents of {@code headers} belong to. */
+  private Set<Integer> findSharedShards(List<Header> headers) {
+    Map<Integer, List<Header>> documentsByShard =
+        headers.stream()
+            .filter(header -> !header.operation().isDelete())
+            .collect(
+                groupingBy(
+                    header ->
+                        copyItems.computeShardNumber(
+                            header.operation().id(), header.operation().routing())));
+    documentsByShard.values().removeIf(documents -> documents.size() < 2);
+    return documentsByShard.keySet();
   }
 }

@@ -10,7 +10,6 @@ import wulan.api.query.Query;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
 import wulan.api.write.WriteFilter;
-import wulan.coordinator.document.JobWrite;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
 import wulan.engineapi.store.Operation;
@@ -111,8 +110,7 @@ final class SecondPassReader {
             indexStreams,
             filter == null || filter.query() instanceof Query.MatchAll ? null : filter,
             action.sourceFilter(),
-            JobContext.continueWith(
-                callback, located -> callback.onSuccess(createBatch(scan, located))))
+            JobContext.continueWith(callback, located -> buildBatch(scan, located)))
         .locateRecords(
             scan.operations().stream()
                 .filter(this::needsLookup)
@@ -133,25 +131,31 @@ final class SecondPassReader {
   }
 
   /** The batch ends before an ID that was not located, or that exceeds {@code copyLimit}. */
-  private ItemBatch createBatch(ScanResponse scan, Map<String, List<SourceRecord>> located) {
-    List<JobWrite.Item> items = new ArrayList<>();
-    int recordCount = 0;
+  private void buildBatch(ScanResponse scan, Map<String, List<SourceRecord>> located) {
+    List<CopyBatchBuilder.Entry> entries = new ArrayList<>();
+    JobPosition end = scan.end();
+    boolean complete = scan.complete();
     long documentCount = 0;
     for (Operation operation : scan.operations()) {
       List<SourceRecord> records = List.of(new SourceRecord(stream, operation));
+      List<SourceRecord> changes = List.of();
       if (needsLookup(operation)) {
         List<SourceRecord> found = located.get(operation.id());
         if (found == null || documentCount == request.copyLimit()) {
-          return new ItemBatch(
-              items, recordCount, JobPosition.ofSeqNo(operation.seqNo() - 1), false);
+          end = JobPosition.ofSeqNo(operation.seqNo() - 1);
+          complete = false;
+          break;
         }
         records = selectRecords(records.getFirst(), found, request.copyLimit() - documentCount);
         documentCount += records.stream().filter(SourceRecord::isDocument).count();
+        if (found.stream().noneMatch(SourceRecord::isDocument)) {
+          changes = found.stream().filter(SourceRecord::isChanged).toList();
+        }
       }
-      CopyItems copyItems = new CopyItems(action, job.selectRules(operation.id()), destination);
-      recordCount += items.addAll(copyItems.createItems(records, operation.seqNo())) ? 1 : 0;
+      entries.add(new CopyBatchBuilder.Entry(records, operation.seqNo(), changes));
     }
-    return new ItemBatch(items, recordCount, scan.end(), scan.complete());
+    new CopyBatchBuilder(context, job, request, destination, entries)
+        .buildBatch(end, complete, callback);
   }
 
   /**

@@ -1,10 +1,14 @@
 package wulan.jobs;
 
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import wulan.api.document.SourceFilter;
+import wulan.engineapi.store.Operation;
 import wulan.replication.protocol.ScanRequest;
 import wulan.replication.protocol.ScanResponse;
 import wulan.replication.protocol.SummaryRequest;
@@ -94,6 +98,35 @@ final class ShardCalls<R> {
             (version, timeoutNanos) ->
                 new ScanRequest(version, timeoutNanos, shardId, selection, maxCount),
             callback);
+  }
+
+  /** A document, whose source is not meaningful, or a tombstone. */
+  record Header(ShardId shardId, Operation operation) {}
+
+  /** Passes on the records that {@code shards} have of {@code ids}, by ID. */
+  static void readHeaders(
+      JobContext context,
+      List<ShardId> shards,
+      Collection<String> ids,
+      Callback<Map<String, List<Header>>> callback) {
+    ScanRequest.Records selection =
+        new ScanRequest.Records(List.copyOf(ids), null, SourceFilter.NONE, Integer.MAX_VALUE, true);
+    ShardCalls.<ScanResponse>callShards(
+        ids.isEmpty() ? List.of() : shards,
+        (shardId, reply) -> scanShard(context, shardId, selection, ids.size(), reply),
+        callback.onResult(
+            responses -> {
+              Map<String, List<Header>> headers = new LinkedHashMap<>();
+              responses.forEach(
+                  (shardId, response) -> {
+                    for (Operation operation : response.operations()) {
+                      headers
+                          .computeIfAbsent(operation.id(), _ -> new ArrayList<>())
+                          .add(new Header(shardId, operation));
+                    }
+                  });
+              callback.onSuccess(headers);
+            }));
   }
 
   /** Runs {@code call} for each of the distinct {@code shards}. Fails with the first that fails. */

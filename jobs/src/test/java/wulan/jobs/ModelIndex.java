@@ -108,7 +108,7 @@ record ModelIndex(
     ModelIndex merged = this;
     for (JobWrite.Item item :
         new CopyItems(reindex.action, reindex.rules, metadata)
-            .createItems(List.of(new SourceRecord(stream, record)), -1)) {
+            .createItems(List.of(new SourceRecord(stream, record)), -1, CopyItems.Findings.NONE)) {
       if (ReindexConflictPolicy.mergeItem(batch, item.write(), findReplaced(item.shardNumber()))
           instanceof CopyDecision.Write write) {
         merged =

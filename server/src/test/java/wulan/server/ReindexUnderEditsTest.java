@@ -186,6 +186,52 @@ class ReindexUnderEditsTest {
     assertThat(listCopiedIds()).containsExactlyInAnyOrder("0", "1", "9");
   }
 
+  /**
+   * The job has copied a listing of shard 0, and has not listed shard 1, when that gets the second
+   * document. A recreated document is reported by the second pass.
+   */
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void reportsAListingThatIsCreatedWithTheIdOfAnother(boolean versioned, boolean recreated)
+      throws Exception {
+    writeListing("0", 0, versioned);
+    writeListing("9", 0, versioned);
+    if (recreated) {
+      writeListing("9", 1, versioned);
+      cluster.sendOk("DELETE", createPath("9", 1, versioned), null);
+    }
+    String task = startPausedJob("&conflicts=proceed", "", "");
+    writeListing("9", 1, versioned);
+
+    JsonNode response = finishJob(task);
+
+    assertThat(response.path("version_conflicts").asInt()).isOne();
+    assertThat(listCopiedIds()).containsExactlyInAnyOrder("0", "9");
+  }
+
+  /** The job copies listing 0 from both shards in the middle of its move, and before the others. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void keepsOneCopyOfAListingThatIsMovedAndThenDeleted(boolean versioned, boolean ignoresDeletes)
+      throws Exception {
+    createIndex(copy, 2);
+    IDS.forEach(id -> writeListing(id, id.equals("0") ? 0 : 1, versioned));
+    String task =
+        startPausedJob("&conflicts=proceed", "", ignoresDeletes ? ",'deletes':'ignore'" : "");
+    writeListing("0", 1, versioned);
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=1", null);
+    String movedPath = "/" + copy + "/_doc/0?routing=" + LiveReindexTest.findRouting(1);
+    TestCluster.waitUntil(() -> cluster.sendRequest("GET", movedPath, null).status() == 200);
+    cluster.sendOk("DELETE", createPath("0", 0, versioned), null);
+    cluster.sendOk("DELETE", createPath("0", 1, versioned), null);
+
+    JsonNode response = finishJob(task);
+
+    assertThat(listCopiedIds()).containsExactlyInAnyOrderElementsOf(IDS);
+    assertThat(response.path("created").asInt()).isEqualTo(LISTING_COUNT);
+    cluster.sendOk("GET", movedPath, null);
+  }
+
   /** Moves each listing to the other shard after the job has copied its first. */
   private JsonNode copyDuringMoves(
       boolean versioned, String parameters, String selection, String options) throws Exception {

@@ -8,7 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.server.formats.FixtureCluster;
 
 /**
@@ -21,6 +22,9 @@ class ReindexUpgradeTest {
   private static final String ROUTING = "?routing=b";
   private static final String COPY =
       "{'conflicts':'proceed','source':{'index':'earlier-source'},'dest':{'index':'earlier-copy'%s}}";
+  private static final String COPY_CARS =
+      "{'source':{'index':'cars'},'dest':{'index':'cars-copy'%s}}";
+  private static final String APPLY_DELETES = COPY_CARS.formatted(",'deletes':'apply'");
 
   /** Returns one node whose cluster has format version 3. */
   static TestCluster startUnfinalizedCluster(Path directory) throws IOException {
@@ -82,10 +86,6 @@ class ReindexUpgradeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A tombstone of format version 3 names no former routing, so it misses the copy's shard.",
-      withExceptions = AssertionError.class)
   void deletesACopyThatHasMovedToAnotherShardBeforeTheFinalization(@TempDir Path directory)
       throws IOException {
     try (TestCluster cluster = startUnfinalizedCluster(directory)) {
@@ -103,6 +103,101 @@ class ReindexUpgradeTest {
 
       assertThat(cluster.sendOk("GET", "/cars-copy/_count", null).path("count").asInt()).isZero();
     }
+  }
+
+  @Test
+  void deletesTheFormerCopyOfALiveDocumentThatMovedBeforeTheFinalization(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = startUnfinalizedCluster(directory)) {
+      copyAndMove(cluster, true);
+
+      JsonNode response = cluster.sendExpecting(200, "POST", "/_reindex", APPLY_DELETES);
+
+      assertThat(response.path("deleted").asInt()).isOne();
+      assertThat(listCopiedRoutings(cluster)).containsExactly(LiveReindexTest.findRouting(1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"unversioned", "source replaced", "destination replaced"})
+  void reportsAMovedDocumentWhoseCopyNamesNoSource(String cause, @TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = startUnfinalizedCluster(directory)) {
+      copyAndMove(cluster, !cause.equals("unversioned"));
+      if (!cause.equals("unversioned")) {
+        String alias = cause.equals("source replaced") ? "cars" : "cars-copy";
+        cluster.sendOk("PUT", "/" + alias + "-2", "{\"settings\":{\"number_of_shards\":2}}");
+        cluster.sendExpecting(
+            200,
+            "POST",
+            "/_reindex",
+            "{'source':{'index':'%1$s'},'dest':{'index':'%1$s-2'},'swap_alias':'%1$s'}"
+                .formatted(alias));
+      }
+      cluster.sendOk("DELETE", "/cars/_doc/1?routing=" + LiveReindexTest.findRouting(1), null);
+
+      JsonNode response = cluster.sendExpecting(409, "POST", "/_reindex", APPLY_DELETES);
+
+      assertThat(response.at("/failures/0/cause/reason").asText()).contains("a new index");
+      assertThat(listCopiedRoutings(cluster)).containsExactly(LiveReindexTest.findRouting(0));
+      cluster.sendOk("DELETE", "/cars-copy/_doc/1?routing=" + LiveReindexTest.findRouting(0), null);
+      cluster.sendExpecting(200, "POST", "/_reindex", APPLY_DELETES);
+    }
+  }
+
+  @Test
+  void reportsADeletedDocumentWhoseCopyHasNoExternalVersion(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = startUnfinalizedCluster(directory)) {
+      cluster.sendOk("PUT", "/cars/_doc/1?refresh", "{}");
+      cluster.sendExpecting(200, "POST", "/_reindex", COPY_CARS.formatted(""));
+      cluster.sendOk("POST", "/_cluster/upgrade/_finalize", null);
+      cluster.sendOk("DELETE", "/cars/_doc/1", null);
+
+      JsonNode response = cluster.sendExpecting(409, "POST", "/_reindex", APPLY_DELETES);
+
+      assertThat(response.at("/failures/0/cause/reason").asText()).contains("a new index");
+      cluster.sendOk("GET", "/cars-copy/_doc/1", null);
+      String overwrite = COPY_CARS.formatted(",'deletes':'apply','version_type':'internal'");
+      assertThat(cluster.sendExpecting(200, "POST", "/_reindex", overwrite).path("deleted").asInt())
+          .isOne();
+    }
+  }
+
+  /** The source has version 3, so only the client's version 9 is known to be newer. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 9})
+  void keepsAClientsWriteUnderAFormerRouting(int version, @TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = startUnfinalizedCluster(directory)) {
+      copyAndMove(cluster, true);
+      String path = "/cars-copy/_doc/1?version_type=external&version=%d&routing=%s";
+      cluster.sendOk("PUT", path.formatted(version, LiveReindexTest.findRouting(0)), "{}");
+
+      cluster.sendExpecting(version == 9 ? 200 : 409, "POST", "/_reindex", APPLY_DELETES);
+
+      assertThat(listCopiedRoutings(cluster)).contains(LiveReindexTest.findRouting(0));
+    }
+  }
+
+  /** Copies a document, moves it to the copy's other shard, and finalizes the upgrade. */
+  private static void copyAndMove(TestCluster cluster, boolean versioned) {
+    cluster.sendExpecting(200, "PUT", "/cars-1", "{'aliases':{'cars':{}}}");
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/cars-copy-1",
+        "{'settings':{'number_of_shards':2},'aliases':{'cars-copy':{}}}");
+    String path =
+        "/cars/_doc/1?routing=%s" + (versioned ? "&version_type=external&version=%d" : "");
+    cluster.sendOk("PUT", path.formatted(LiveReindexTest.findRouting(0), 1), "{}");
+    cluster.sendExpecting(200, "POST", "/_reindex", COPY_CARS.formatted(""));
+    cluster.sendOk("PUT", path.formatted(LiveReindexTest.findRouting(1), 3), "{}");
+    cluster.sendOk("POST", "/_cluster/upgrade/_finalize", null);
+  }
+
+  private static List<String> listCopiedRoutings(TestCluster cluster) {
+    return cluster.sendOk("GET", "/cars-copy/_search", null).findValuesAsText("_routing");
   }
 
   @Test

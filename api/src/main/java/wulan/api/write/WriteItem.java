@@ -155,6 +155,8 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    * @param moved whether the job copies a live document with this ID, possibly to another shard
    * @param omittedValues the large values for which the source has placeholders, and which the
    *     shard takes from its live document
+   * @param duplicate whether the source has a second document with this ID for the same shard
+   * @param orphan null unless the job has found one with this ID in the shard
    */
   @TypeId(6)
   @Since(4)
@@ -168,8 +170,18 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       @Nullable VersionMarker marker,
       @Nullable VersionStamp clientStamp,
       boolean moved,
-      List<Placeholder> omittedValues)
+      List<Placeholder> omittedValues,
+      boolean duplicate,
+      @Nullable Orphan orphan)
       implements Condition {}
+
+  /**
+   * A live document of a reindex's destination that can be a copy of format version 3, and whose
+   * routing has no live document in the source.
+   *
+   * @param sourceStamp the highest stamp of the ID in the source
+   */
+  public record Orphan(@Nullable String routing, VersionStamp stamp, VersionStamp sourceStamp) {}
 
   /** The position of an omitted value in a source, and the length and digest of that value. */
   public record Placeholder(int offset, int length, long highBits, long lowBits) {}

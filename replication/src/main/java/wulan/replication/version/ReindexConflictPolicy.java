@@ -28,6 +28,9 @@ import wulan.runtime.ShardId;
  * the newer one stays.
  */
 public final class ReindexConflictPolicy {
+  private static final String DUPLICATE_REASON =
+      "the source has two documents with this ID, which belong to one shard of the destination";
+
   private final long jobId;
   private final WriteItem item;
   private final WriteItem.Merged copy;
@@ -41,9 +44,6 @@ public final class ReindexConflictPolicy {
 
   /** Null unless format version 3 has copied {@link #latest} from this job's source index. */
   private final VersionMarker.@Nullable Origin origin;
-
-  /** Whether {@link #origin} is the shard that the item comes from. */
-  private final boolean readsOriginShard;
 
   private ReindexConflictPolicy(
       WriteItem.AdvanceCursor batch, WriteItem item, ReplacedRecord replaced) {
@@ -63,7 +63,6 @@ public final class ReindexConflictPolicy {
         lastOrigin != null && source != null && lastOrigin.shardId().index().equals(source.index())
             ? lastOrigin
             : null;
-    readsOriginShard = origin != null && origin.shardId().equals(source);
   }
 
   /**
@@ -84,13 +83,17 @@ public final class ReindexConflictPolicy {
   private CopyDecision mergeDocument(boolean secondPass) {
     StoredDocument live = replaced.findLive();
     boolean counted = ownCopy != null && live != null && (secondPass || rules.readsOneIndex());
-    if (ownCopy != null && latest != null) {
+    if (secondPass && copy.duplicate()) {
+      return new CopyDecision.Conflict(DUPLICATE_REASON + "; at most one of them was copied");
+    } else if (ownCopy != null && latest != null) {
       if (secondPass && hasSourceRouting(latest) && ownCopy.sourceSeqNo() >= copy.sourceSeqNo()) {
         return CopyDecision.SKIP;
       }
-      // The source had this document when the job started, so the other one is of another shard.
+      // Without a sourceSeqNo, the document is no result of a move, so the copy is another one.
       if (!secondPass && counted && copy.sourceSeqNo() < 0) {
-        return ownCopy.sourceSeqNo() < 0 ? refuseDuplicate(latest) : CopyDecision.SKIP;
+        return ownCopy.sourceSeqNo() < 0 || copy.duplicate()
+            ? refuseDuplicate(latest)
+            : CopyDecision.SKIP;
       }
     }
     String conflict = latest == null ? null : findDocumentConflict(latest, counted);
@@ -107,8 +110,8 @@ public final class ReindexConflictPolicy {
       throw CopyDecision.createDuplicateFailure(item, other.routing());
     }
     return new CopyDecision.Conflict(
-        "the source has two documents with this ID, which belong to one shard of the destination; the one with the routing [%s] was not copied"
-            .formatted(copy.sourceRouting()));
+        "%s; the one with the routing [%s] was not copied"
+            .formatted(DUPLICATE_REASON, copy.sourceRouting()));
   }
 
   private @Nullable String findDocumentConflict(StoredDocument stored, boolean counted) {
@@ -218,7 +221,8 @@ public final class ReindexConflictPolicy {
 
   private CopyDecision mergeDeletesInto(StoredDocument live) {
     RoutingDelete covering = findCoveringDelete(live);
-    RoutingDelete delete = covering == null ? findDeleteOfOrigin(live) : covering;
+    WriteItem.Orphan orphan = findOrphan(live);
+    RoutingDelete delete = covering == null && orphan != null ? inferDelete(orphan) : covering;
     if (delete != null) {
       if (!mirrors && copy.moved() && ownCopy != null && ownCopy.created()) {
         return writeDelete(delete, Counting.RETRACTION);
@@ -231,6 +235,11 @@ public final class ReindexConflictPolicy {
             "the source has deleted this document with version [%d]; set [dest.deletes] to [apply] to delete it in the destination too, or to [ignore] to keep it"
                 .formatted(delete.stamp().externalVersion()));
       }
+    } else if (orphan != null && rules.deletes() == CopyRules.Deletes.APPLY && !isNewest(orphan)) {
+      return new CopyDecision.Conflict(
+          "the source no longer has this document%s, but a copy from before format version 4 cannot be told from a client's write; delete the document in the destination, or reindex into a new index"
+              .formatted(
+                  live.routing() == null ? "" : " with the routing [" + live.routing() + "]"));
     }
     return rules.comparison() == Comparison.CREATE ? CopyDecision.SKIP : extendHistory(live);
   }
@@ -253,18 +262,33 @@ public final class ReindexConflictPolicy {
     return covers ? delete : null;
   }
 
-  /**
-   * Format version 3 has kept no former routings. But a shard has one record of an ID, so a newer
-   * delete in the shard that {@code live} was copied from follows it under any routing.
-   */
-  private @Nullable RoutingDelete findDeleteOfOrigin(StoredDocument live) {
-    RoutingDelete delete =
-        readsOriginShard && !rules.reroutes() && !copy.moved()
-            ? findDelete(copy.sourceRouting())
-            : null;
-    return delete != null && delete.stamp().externalVersion() > live.externalVersion()
-        ? delete
+  /** Returns null unless {@code live} is still the document that the job has found. */
+  private WriteItem.@Nullable Orphan findOrphan(StoredDocument live) {
+    WriteItem.Orphan orphan = copy.orphan();
+    return orphan != null
+            && ownCopy == null
+            && Objects.equals(orphan.routing(), live.routing())
+            && orphan.stamp().equals(live.getStamp())
+        ? orphan
         : null;
+  }
+
+  /**
+   * Format version 3 has kept no former routings. But a client's write removes {@link #origin}, so
+   * an orphan that has one was deleted in the source.
+   */
+  private @Nullable RoutingDelete inferDelete(WriteItem.Orphan orphan) {
+    return origin != null && findDelete(orphan.routing()) == null
+        ? new RoutingDelete(orphan.routing(), orphan.sourceStamp().selectNewer(orphan.stamp()), -1)
+        : null;
+  }
+
+  /** Returns whether external versions show that {@code orphan} follows the source's delete. */
+  private boolean isNewest(WriteItem.Orphan orphan) {
+    RoutingDelete listed = findDelete(orphan.routing());
+    VersionStamp sourceStamp = listed == null ? orphan.sourceStamp() : listed.stamp();
+    return sourceStamp.hasExternalVersion()
+        && orphan.stamp().compareTo(sourceStamp) >= (listed == null ? 1 : 0);
   }
 
   private CopyDecision mergeIntoTombstone() {
