@@ -36,10 +36,10 @@ ID is a 409 once its page has been delivered, or may have been. The scroll does 
 | option | verdict |
 |---|---|
 | Return the second page again | A would receive it forever, without an error. |
-| Refuse at once in an unfinalized upgrade | A would fail on upgraded nodes while a master of 0.3.0 still refuses the setting that helps it. |
 | Accept `search.scroll.allow_first_id_reuse` only after the finalization | A would fail between the two requests of the operator. |
-| **Refuse from the finalization on, and accept the setting before it** | Chosen. After a rollback the key stays in the state, where 0.3.0 ignores it. |
+| Refuse from the finalization on | It was chosen first, because a master of 0.3.0 refuses the setting that helps A. But B then skipped pages silently for as long as an operator kept the option of a rollback. |
+| **Refuse on every upgraded node, and accept the setting before the finalization** | Chosen. A needs the masters to be upgraded first. After a rollback the key stays in the state, where 0.3.0 ignores it. |
 
 **Wrong guess.** I expected only outside scripts to keep the first ID. `HitScroller`, which lists the matches of jobs, did so too, and so did two tests.
 
-**Tests.** `ScrollRetryTest.refusesTheFirstIdAfterItsPageWasDelivered`, and `SearchApiTest.refusesARepeatedFirstScrollIdUnlessTheClusterSettingAllowsIt` and `readsManyScrollPagesInAJob`.
+**Tests.** `ScrollUpgradeTest`, `ScrollRetryTest.refusesTheFirstIdAfterItsPageWasDelivered`, and `SearchApiTest.refusesARepeatedFirstScrollIdUnlessTheClusterSettingAllowsIt` and `readsManyScrollPagesInAJob`.

@@ -10,11 +10,6 @@ public enum Feature {
 
   /** A segment stores the exact length of each field in each document. */
   STORED_FIELD_LENGTHS(4),
-  /**
-   * A first scroll ID is refused after its page was delivered. Until the upgrade is finalized, an
-   * operator can still set {@code search.scroll.allow_first_id_reuse} without a failed request.
-   */
-  SINGLE_USE_FIRST_SCROLL_ID(4),
   /** A node sends a small result of a search as a part of its response. */
   SMALL_QUERY_RESULTS(4),
   /** A node ends an idle connection with a frame of length 0. */

@@ -45,7 +45,6 @@ import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
-import wulan.runtime.codec.Feature;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
@@ -307,7 +306,9 @@ public final class SearchContexts {
             _ -> {
               try {
                 ScrollPosition.Page page =
-                    position.findPageForFirstId(arrivalPageNumber, allowsFirstIdReuse());
+                    position.findPageForFirstId(
+                        arrivalPageNumber,
+                        ClusterSettings.ALLOW_FIRST_SCROLL_ID_REUSE.getValue(view.getState()));
                 if (page == null) {
                   // Either page could be wrong.
                   closeContext(getContext(request.id(), true));
@@ -318,12 +319,6 @@ public final class SearchContexts {
                 reply.onFailure(failure);
               }
             }));
-  }
-
-  private boolean allowsFirstIdReuse() {
-    ClusterState state = view.getState();
-    return ClusterSettings.ALLOW_FIRST_SCROLL_ID_REUSE.getValue(state)
-        || !Feature.SINGLE_USE_FIRST_SCROLL_ID.isEnabled(state.formatVersion());
   }
 
   /** Asks the node of each of {@code recipients} whether it has delivered its page. */
