@@ -3,6 +3,7 @@ package wulan.api.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 
@@ -36,6 +37,11 @@ public record SourceFilter(boolean enabled, List<String> includes, List<String> 
       }
     }
     return new SourceFilter(true, includes, excludes);
+  }
+
+  /** Returns the filter that a mapping puts on every returned source; {@code json} null is none. */
+  public static SourceFilter parseMappingFilter(@Nullable JsonNode json) {
+    return json == null ? ALL : parseFilter(json);
   }
 
   /** Returns the selected parts of a stored source. The caller checks {@link #enabled} first. */

@@ -231,6 +231,27 @@ public sealed interface Query {
   record DistanceFeature(String field, JsonNode origin, String pivot) implements Query {}
 
   /**
+   * Scores by a function of a {@code rank_feature} field.
+   *
+   * @param parameter the pivot, which is 0 for the default, or the scaling factor of the logarithm
+   */
+  @TypeId(40)
+  @Since(4)
+  record RankFeature(String field, Function function, float parameter, float exponent)
+      implements Query {
+    public enum Function {
+      @TypeId(0)
+      SATURATION,
+      @TypeId(1)
+      LOG,
+      @TypeId(2)
+      SIGMOID,
+      @TypeId(3)
+      LINEAR
+    }
+  }
+
+  /**
    * Searches for the most significant terms of some texts and documents.
    *
    * @param fields empty for the index's default fields

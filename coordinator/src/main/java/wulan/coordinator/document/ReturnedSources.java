@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentRead;
+import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.WriteResult;
 import wulan.coordinator.admission.Permit;
@@ -16,6 +17,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.ResponseBudget;
+import wulan.state.index.IndexMetadata;
 
 /**
  * The sources that the updates of one client request return. It bounds their memory, replaces those
@@ -38,7 +40,7 @@ final class ReturnedSources {
     return memory.getHeldBytes();
   }
 
-  void addSource(byte[] source) {
+  private void addSource(byte[] source) {
     hasSource = true;
     memory.adjustBytes(source.length);
   }
@@ -99,6 +101,20 @@ final class ReturnedSources {
         .startReads(List.copyOf(readsByItemIndex.values()));
   }
 
+  /**
+   * Returns {@code outcome}, whose result has {@code source}, with the parts that {@code index}
+   * shows.
+   */
+  WriteOutcome acceptSource(WriteOutcome outcome, IndexMetadata index, byte[] source) {
+    byte[] shownSource = applyMappingFilter(index, source);
+    addSource(shownSource);
+    return replaceSource(outcome, shownSource, null);
+  }
+
+  private static byte[] applyMappingFilter(IndexMetadata index, byte[] source) {
+    return SourceFilter.parseMappingFilter(index.mapping().findSourceFilter()).filterSource(source);
+  }
+
   private WriteOutcome.SourceSubstitute createSubstitute(DocumentRead read, ReadOutcome outcome) {
     StoredDocument document = outcome.document();
     if (outcome.failure() != null) {
@@ -106,7 +122,11 @@ final class ReturnedSources {
     } else if (document == null) {
       return new WriteOutcome.DeletedDocument();
     }
-    byte[] source = read.sourceFilter().filterSource(requireNonNull(document.source()));
+    byte[] source =
+        read.sourceFilter()
+            .filterSource(
+                applyMappingFilter(
+                    requireNonNull(outcome.index()), requireNonNull(document.source())));
     addSource(source);
     return new WriteOutcome.CurrentDocument(document.seqNo(), document.primaryTerm(), source);
   }
@@ -160,6 +180,13 @@ final class ReturnedSources {
 
   private static WriteOutcome replaceSource(
       WriteOutcome outcome, WriteOutcome.SourceSubstitute substitute) {
+    return replaceSource(outcome, null, substitute);
+  }
+
+  private static WriteOutcome replaceSource(
+      WriteOutcome outcome,
+      byte @Nullable [] source,
+      WriteOutcome.@Nullable SourceSubstitute substitute) {
     WriteResult.Success success = (WriteResult.Success) outcome.result();
     return new WriteOutcome(
         outcome.index(),
@@ -171,7 +198,7 @@ final class ReturnedSources {
             success.primaryTerm(),
             success.totalCopyCount(),
             success.successfulCopyCount(),
-            null),
+            source),
         substitute);
   }
 }

@@ -406,7 +406,8 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
     outcomes[itemIndex] = new WriteOutcome(batch.index.name(), item.id(), result);
     if (result instanceof WriteResult.Success success && sourceItems.get(itemIndex)) {
       if (success.source() != null) {
-        sources.addSource(success.source());
+        outcomes[itemIndex] =
+            sources.acceptSource(outcomes[itemIndex], batch.index, success.source());
       } else {
         SourceFilter filter = ((WriteItem.Update) item.action()).returnedSource();
         substituteReads.put(

@@ -25,6 +25,7 @@ import wulan.state.index.IndexSettings;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
+import wulan.state.mapping.TypeVariant;
 import wulan.state.settings.Settings;
 
 /** One version of an index's mapping and settings, compiled for Lucene. Thread-safe. */
@@ -44,6 +45,8 @@ public final class IndexSchema {
   private final Similarities similarities;
   private final SchemaField root;
   private final Map<String, SchemaField> fields = new HashMap<>();
+  private final List<SchemaField> constantFields = new ArrayList<>();
+  private final List<String> leafPaths;
   private final boolean nestedFields;
   private final int maxNestedObjectCount;
   private final int maxFieldCount;
@@ -65,7 +68,17 @@ public final class IndexSchema {
       SchemaField field = new SchemaField(definition, parent, settings, analyzers);
       parent.addChild(field);
       fields.put(definition.path(), field);
+      // Until its declared multi-fields are added, a field has only its implicit ones.
+      field.multiFields.forEach(implicit -> fields.put(implicit.getPath(), implicit));
+      if (definition.findVariant() == TypeVariant.CONSTANT_KEYWORD) {
+        constantFields.add(field);
+      }
     }
+    leafPaths =
+        fields.keySet().stream()
+            .filter(path -> !requireNonNull(fields.get(path)).getType().isContainer())
+            .sorted()
+            .toList();
     nestedFields = mapping.hasNestedFields();
     maxNestedObjectCount = IndexSettings.MAX_NESTED_OBJECT_COUNT.getValue(settings);
     maxFieldCount = Math.max(fields.size(), IndexSettings.MAX_FIELD_COUNT.getValue(settings));
@@ -93,9 +106,28 @@ public final class IndexSchema {
   /** Returns the field or object at {@code path}, or the target of an alias; null if unmapped. */
   public @Nullable SchemaField findField(String path) {
     SchemaField field = fields.get(path);
-    return field != null && field.getType() == FieldType.ALIAS
+    if (field == null) {
+      return findKeyOfFlatObject(path);
+    }
+    return field.getType() == FieldType.ALIAS
         ? fields.get(field.getMapping().findString("path"))
         : field;
+  }
+
+  private @Nullable SchemaField findKeyOfFlatObject(String path) {
+    for (int end = path.indexOf('.'); end > 0; end = path.indexOf('.', end + 1)) {
+      String parentPath = path.substring(0, end);
+      SchemaField parent = fields.containsKey(parentPath) ? findField(parentPath) : null;
+      if (parent == null) {
+        return null;
+      }
+      SchemaField keyedField = parent.findKeyedField();
+      if (keyedField != null) {
+        return new SchemaField(
+            keyedField.getMapping(), parent, settings, analyzers, path.substring(end + 1));
+      }
+    }
+    return null;
   }
 
   /**
@@ -113,8 +145,12 @@ public final class IndexSchema {
   }
 
   private static List<String> listSourcePaths(Mapping mapping, SchemaField field) {
-    String sourcePath =
-        field.getMapping().multiField() ? field.getMapping().getParentPath() : field.getPath();
+    String sourcePath = field.getSourcePath();
+    // The shingles of a multi-field have the source of that field's parent.
+    FieldMapping source = mapping.getField(sourcePath);
+    if (source != null && source.multiField()) {
+      sourcePath = source.getParentPath();
+    }
     List<String> paths = new ArrayList<>(List.of(sourcePath));
     for (FieldMapping other : mapping.fields().values()) {
       if (other.getList("copy_to").contains(sourcePath)) {
@@ -183,10 +219,16 @@ public final class IndexSchema {
    */
   public Map<String, SchemaField> findFieldsByName(String pattern) {
     Map<String, SchemaField> matches = new LinkedHashMap<>();
-    for (FieldMapping definition : mapping.fields().values()) {
-      if (!definition.type().isContainer()
-          && Wildcards.matchesPattern(pattern, definition.path())) {
-        matches.put(definition.path(), requireNonNull(findField(definition.path())));
+    if (!Wildcards.isPattern(pattern)) {
+      SchemaField field = findField(pattern);
+      if (field != null && !field.getType().isContainer()) {
+        matches.put(pattern, field);
+      }
+      return matches;
+    }
+    for (String path : leafPaths) {
+      if (Wildcards.matchesPattern(pattern, path)) {
+        matches.put(path, requireNonNull(findField(path)));
       }
     }
     return matches;
@@ -255,6 +297,10 @@ public final class IndexSchema {
       earlierSchema = schema;
     }
     return schema;
+  }
+
+  List<SchemaField> getConstantFields() {
+    return constantFields;
   }
 
   SchemaField getRoot() {

@@ -8,15 +8,20 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.Term;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.FieldExistsQuery;
+import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.analysis.NamedAnalyzer;
+import wulan.engine.analysis.ShingleAnalyzer;
 import wulan.engine.field.FieldHandler;
+import wulan.engine.field.FlatObjectHandler;
 import wulan.engine.field.NumberEncoding;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
@@ -25,6 +30,7 @@ import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.MappingErrors;
+import wulan.state.mapping.TypeVariant;
 import wulan.state.settings.Settings;
 
 /**
@@ -46,12 +52,16 @@ public final class SchemaField {
   private final DateFormat dateFormat;
   private final boolean indexed;
   private final boolean docValues;
+  private final @Nullable String key;
+  private final @Nullable SchemaField keyedField;
 
   // Read by the parser for every value.
   final Map<String, SchemaField> properties = new LinkedHashMap<>();
   final List<SchemaField> multiFields = new ArrayList<>();
   final List<String> copyToPaths;
   final String dynamic;
+  final boolean includedInParent;
+  final boolean includedInRoot;
   final boolean enabled;
   final boolean coerce;
   final boolean ignoreMalformed;
@@ -76,8 +86,19 @@ public final class SchemaField {
       @Nullable SchemaField parent,
       Settings settings,
       IndexAnalyzers analyzers) {
+    this(mapping, parent, settings, analyzers, null);
+  }
+
+  /** With a {@code key}, the field is that key's view of the keyed field of {@code parent}. */
+  SchemaField(
+      FieldMapping mapping,
+      @Nullable SchemaField parent,
+      Settings settings,
+      IndexAnalyzers analyzers,
+      @Nullable String key) {
+    this.key = key;
     this.mapping = mapping;
-    handler = FieldHandler.getHandler(mapping.type());
+    handler = FieldHandler.getHandler(mapping);
     encoding = Objects.requireNonNullElse(handler.findEncoding(), NumberEncoding.LONG);
     nestedPath =
         parent == null
@@ -92,6 +113,8 @@ public final class SchemaField {
     dynamic =
         Objects.requireNonNullElse(
             mapping.findString("dynamic"), parent == null ? "true" : parent.dynamic);
+    includedInParent = mapping.getBoolean("include_in_parent", false);
+    includedInRoot = mapping.getBoolean("include_in_root", false);
     enabled = mapping.getBoolean("enabled", true);
     coerce = mapping.getBoolean("coerce", IndexSettings.COERCE.getValue(settings));
     boolean text = getType() == FieldType.TEXT;
@@ -114,18 +137,21 @@ public final class SchemaField {
     try {
       if (text || parent == null) {
         String name = mapping.findString("analyzer");
-        indexAnalyzer = analyzers.getAnalyzer(name == null ? "default" : name);
+        NamedAnalyzer index = analyzers.getAnalyzer(name == null ? "default" : name);
         boolean useIndexDefaults = name == null || analysisVersion >= 3;
-        searchAnalyzer =
-            selectAnalyzer(
-                analyzers, "search_analyzer", useIndexDefaults, "default_search", indexAnalyzer);
-        searchQuoteAnalyzer =
+        NamedAnalyzer search =
+            selectAnalyzer(analyzers, "search_analyzer", useIndexDefaults, "default_search", index);
+        NamedAnalyzer quote =
             selectAnalyzer(
                 analyzers,
                 "search_quote_analyzer",
                 useIndexDefaults,
                 "default_search_quoted",
-                searchAnalyzer);
+                search);
+        int shingleSize = mapping.getInt(ImplicitFields.SHINGLE_SIZE, 1);
+        indexAnalyzer = ShingleAnalyzer.addShingles(index, shingleSize);
+        searchAnalyzer = ShingleAnalyzer.addShingles(search, shingleSize);
+        searchQuoteAnalyzer = ShingleAnalyzer.addShingles(quote, shingleSize);
       } else {
         indexAnalyzer =
             normalizerName == null
@@ -150,6 +176,13 @@ public final class SchemaField {
                 ? IndexOptions.DOCS_AND_FREQS
                 : IndexOptions.DOCS);
     postingsType.freeze();
+    for (FieldMapping shingleField : ImplicitFields.listShingleFields(mapping)) {
+      multiFields.add(new SchemaField(shingleField, this, settings, analyzers));
+    }
+    keyedField =
+        mapping.findVariant() == TypeVariant.FLAT_OBJECT
+            ? new SchemaField(ImplicitFields.createKeyedField(mapping), this, settings, analyzers)
+            : null;
   }
 
   private NamedAnalyzer selectAnalyzer(
@@ -186,6 +219,32 @@ public final class SchemaField {
 
   public FieldHandler getHandler() {
     return handler;
+  }
+
+  /** Returns the field with the keys and values of this {@code flat_object}, or null. */
+  public @Nullable SchemaField findKeyedField() {
+    return keyedField;
+  }
+
+  /**
+   * Returns what precedes each value among the terms. It is empty except for a {@code
+   * flat_object}'s key.
+   */
+  public String getTermPrefix() {
+    return key == null ? "" : key + FlatObjectHandler.KEY_END;
+  }
+
+  /** Returns {@code term} as the postings have it: after {@link #getTermPrefix}. */
+  public BytesRef addKey(BytesRef term) {
+    return key == null ? term : new BytesRef(getTermPrefix() + term.utf8ToString());
+  }
+
+  /** Returns the path of the field's values in a source. */
+  String getSourcePath() {
+    if (!mapping.multiField()) {
+      return getPath();
+    }
+    return key == null ? mapping.getParentPath() : mapping.getParentPath() + "." + key;
   }
 
   public boolean isCoerced() {
@@ -292,7 +351,13 @@ public final class SchemaField {
 
   /** Returns a query for the documents that have a value in this leaf field. */
   public Query createExistsQuery() {
-    if (listedInFieldNames) {
+    if (key != null) {
+      BooleanQuery.Builder anyValue = new BooleanQuery.Builder();
+      for (String prefix : List.of(getTermPrefix(), key + ".")) {
+        anyValue.add(new PrefixQuery(new Term(getPath(), prefix)), BooleanClause.Occur.SHOULD);
+      }
+      return anyValue.build();
+    } else if (listedInFieldNames) {
       return new ConstantScoreQuery(
           new TermQuery(new Term(IndexSchema.FIELD_NAMES_FIELD, getPath())));
     }

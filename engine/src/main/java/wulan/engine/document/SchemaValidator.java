@@ -2,8 +2,10 @@ package wulan.engine.document;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.engine.analysis.AnalysisSettings;
@@ -16,10 +18,14 @@ import wulan.runtime.regex.StepBudget;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexValidator;
+import wulan.state.mapping.Mapping;
 import wulan.state.mapping.MappingErrors;
 
 /** Refuses index metadata whose mapping, analysis or index sort cannot be compiled. Thread-safe. */
 public final class SchemaValidator implements IndexValidator {
+  private static final List<String> VERSION_4_PARAMETERS =
+      List.of("type", "_source", "index_prefixes", "include_in_parent", "include_in_root");
+
   private final IndexSchemas schemas;
   private final Function<JsonNode, Query> filterParser;
 
@@ -55,6 +61,9 @@ public final class SchemaValidator implements IndexValidator {
           "a similarity other than the default BM25 needs analysis version 4, but the index has version "
               + index.analysisVersion()
               + "; finalize any upgrade, and then create a new index");
+    }
+    if (index.analysisVersion() < 4) {
+      checkVersion3Mapping(index);
     }
     schema.findFields("*").forEach(SchemaValidator::checkField);
   }
@@ -95,7 +104,33 @@ public final class SchemaValidator implements IndexValidator {
     return newAnalysis ? () -> StepBudget.runInRequestScope(build) : build;
   }
 
+  /**
+   * Refuses what a node of format version 3, which can hold a copy of {@code index}, would ignore.
+   */
+  private static void checkVersion3Mapping(IndexMetadata index) {
+    Mapping mapping = index.mapping();
+    Stream.concat(Stream.of(mapping.root()), mapping.fields().values().stream())
+        .forEach(
+            field ->
+                VERSION_4_PARAMETERS.stream()
+                    .filter(name -> field.findParameter(name) != null)
+                    .forEach(
+                        name -> {
+                          throw WulanException.createIllegalArgument(
+                              "[%s: %s] on field [%s] needs analysis version 4, but the index has version %d; finalize any upgrade, and then create a new index"
+                                  .formatted(
+                                      name,
+                                      field.findParameter(name),
+                                      field.path(),
+                                      index.analysisVersion()));
+                        }));
+  }
+
   private static void checkField(SchemaField field) {
+    String constant = field.getMapping().findString("value");
+    if (constant != null) {
+      TokenChecker.checkTermLength(field, field.toTerm(constant));
+    }
     if (field.getHandler().isStructured()
         && !(field.multiFields.isEmpty() && field.copyToPaths.isEmpty())) {
       throw MappingErrors.createParsingError(

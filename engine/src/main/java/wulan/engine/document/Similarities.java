@@ -45,6 +45,8 @@ public final class Similarities extends PerFieldSimilarityWrapper {
               "Unknown Similarity type [" + name + "] for field [" + field.path() + "]");
         }
         similaritiesByField.put(field.path(), similarity);
+        ImplicitFields.listShingleFields(field)
+            .forEach(shingles -> similaritiesByField.put(shingles.path(), similarity));
       }
     }
   }

@@ -96,6 +96,7 @@ final class SourceCostTable {
       for (SchemaField property : field.properties.values()) {
         factor = Math.max(factor, addField(property));
       }
+      factor *= 1 + (field.includedInParent ? 1 : 0) + (field.includedInRoot ? 1 : 0);
     }
     factors.put(field, field.enabled ? factor : 0);
     return field.enabled ? factor : 0;

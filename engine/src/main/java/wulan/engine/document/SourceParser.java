@@ -27,9 +27,37 @@ final class SourceParser {
   private static final int MAX_PREVIEW_LENGTH = 200;
   private static final long NO_CONTAINER = -1;
 
-  /** The Lucene document of the root or of one nested object; null while validating. */
+  /**
+   * The root or one nested object.
+   *
+   * @param document null while validating
+   * @param includingScopes the enclosing scopes that index the values of this one too
+   */
   private record Scope(
-      @Nullable String nestedPath, @Nullable Document document, @Nullable Scope parent) {}
+      @Nullable String nestedPath,
+      @Nullable Document document,
+      @Nullable Scope parent,
+      List<Scope> includingScopes) {
+    static Scope createRoot(@Nullable Document document) {
+      return new Scope(null, document, null, List.of());
+    }
+
+    Scope createChild(SchemaField field, @Nullable Document childDocument) {
+      List<Scope> including = new ArrayList<>(0);
+      if (field.includedInParent) {
+        including.add(this);
+        including.addAll(includingScopes);
+      }
+      if (field.includedInRoot && including.stream().allMatch(scope -> scope.parent() != null)) {
+        including.add(getRoot());
+      }
+      return new Scope(field.getPath(), childDocument, this, including);
+    }
+
+    private Scope getRoot() {
+      return parent == null ? this : parent.getRoot();
+    }
+  }
 
   private final IndexSchema schema;
   private final String id;
@@ -80,7 +108,7 @@ final class SourceParser {
         source,
         parser ->
             new SourceParser(schema, id, parser, valueParser, refusalPolicy, dynamicFields, null)
-                .parseObject(schema.getRoot(), new Scope(null, null, null)));
+                .parseObject(schema.getRoot(), Scope.createRoot(null)));
   }
 
   /**
@@ -104,9 +132,12 @@ final class SourceParser {
           SourceParser walk =
               new SourceParser(
                   schema, id, parser, valueParser, RefusalPolicy.SKIP_ALL, null, budgets);
-          walk.parseObject(schema.getRoot(), new Scope(null, root, null));
+          walk.parseObject(schema.getRoot(), Scope.createRoot(root));
           documents.addAll(walk.nestedDocuments);
         });
+    for (SchemaField field : schema.getConstantFields()) {
+      valueParser.addKeyword(requireNonNull(field.getMapping().findString("value")), field, root);
+    }
     documents.add(root);
     return documents;
   }
@@ -290,7 +321,7 @@ final class SourceParser {
     }
     valueParser.countNestedObject(field);
     Document document = parentScope.document() == null ? null : new Document();
-    parseObject(field, new Scope(field.getPath(), document, parentScope));
+    parseObject(field, parentScope.createChild(field, document));
     if (document != null) {
       LuceneFields.addMarker(document, IndexSchema.NESTED_PATH_FIELD, field.getPath());
       nestedDocuments.add(document);
@@ -333,16 +364,36 @@ final class SourceParser {
   }
 
   private void parseValue(SchemaField field, Scope scope) throws IOException {
+    if (scope.includingScopes().isEmpty()) {
+      parseValue(field, scope.document());
+      return;
+    }
+    Document values = scope.document() == null ? null : new Document();
+    valueParser.setCopyCount(1 + scope.includingScopes().size());
+    try {
+      parseValue(field, values);
+    } finally {
+      valueParser.setCopyCount(1);
+    }
+    if (values != null) {
+      values.forEach(requireNonNull(scope.document())::add);
+      scope
+          .includingScopes()
+          .forEach(including -> values.forEach(requireNonNull(including.document())::add));
+    }
+  }
+
+  private void parseValue(SchemaField field, @Nullable Document document) throws IOException {
     StepBudget separateBudget =
         (field.isAnalyzed() || field.normalized) && parser.currentToken().isScalarValue()
             ? refusalPolicy.findSeparateBudget(parser, field)
             : null;
     if (separateBudget == null) {
-      valueParser.parseValue(parser, field, scope.document());
+      valueParser.parseValue(parser, field, document);
     } else {
       separateBudget.runInSharedScope(
           () -> {
-            valueParser.parseValue(parser, field, scope.document());
+            valueParser.parseValue(parser, field, document);
             return true;
           });
     }

@@ -39,6 +39,9 @@ public final class ValueParser {
 
   private boolean hasStructuredValue;
 
+  /** The number of Lucene documents that get the current value. */
+  private int copyCount = 1;
+
   /** Whether the current source field has a {@code copy_to} that can be newer than its value. */
   private boolean copiedByLaterMapping;
 
@@ -86,9 +89,13 @@ public final class ValueParser {
   }
 
   public void countValue(SchemaField field, int characterCount) {
-    if (cost != null) {
+    for (int i = 0; cost != null && i < copyCount; i++) {
       cost.addValue(field, characterCount);
     }
+  }
+
+  void setCopyCount(int count) {
+    copyCount = count;
   }
 
   /**
@@ -134,7 +141,9 @@ public final class ValueParser {
       }
       LuceneFields.addText(document, field, text);
     } else if (cost != null && field.isAnalyzed()) {
-      checkTokens(text, field, cost);
+      for (int i = 0; i < copyCount; i++) {
+        checkTokens(text, field, cost);
+      }
     }
     return true;
   }

@@ -17,6 +17,7 @@ import wulan.engine.document.ValueParser;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
+import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
 
 /**
@@ -53,6 +54,16 @@ public abstract sealed class FieldHandler
   FieldHandler(@Nullable NumberEncoding encoding, ValueFormat.@Nullable Kind keyKind) {
     this.encoding = encoding;
     this.keyKind = keyKind;
+  }
+
+  public static FieldHandler getHandler(FieldMapping field) {
+    return switch (field.findVariant()) {
+      case null -> getHandler(field.type());
+      case SEARCH_AS_YOU_TYPE -> getHandler(field.type());
+      case CONSTANT_KEYWORD -> new ConstantKeywordHandler();
+      case FLAT_OBJECT -> new FlatObjectHandler();
+      case RANK_FEATURE -> new RankFeatureHandler();
+    };
   }
 
   public static FieldHandler getHandler(FieldType type) {

@@ -27,7 +27,7 @@ import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
 
 /** Handles the integer and floating-point types, which have only doc values. */
-public final class NumberHandler extends FieldHandler {
+public sealed class NumberHandler extends FieldHandler permits RankFeatureHandler {
   private final FieldType type;
 
   NumberHandler(FieldType type) {

@@ -21,7 +21,7 @@ import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldType;
 
 /** Handles {@code text} and {@code keyword}, which have terms. */
-final class StringHandler extends FieldHandler {
+sealed class StringHandler extends FieldHandler permits ConstantKeywordHandler, FlatObjectHandler {
   StringHandler() {
     super(null, ValueFormat.Kind.STRING);
   }
@@ -52,7 +52,8 @@ final class StringHandler extends FieldHandler {
 
   @Override
   public Query createTermsQuery(SchemaField field, List<?> values, QueryCompiler compiler) {
-    List<BytesRef> terms = values.stream().map(value -> toTerm(field, value.toString())).toList();
+    List<BytesRef> terms =
+        values.stream().map(value -> field.addKey(toTerm(field, value.toString()))).toList();
     return field.isIndexed()
         ? TermUnionQuery.createSetQuery(field.getPath(), terms)
         : SortedSetDocValuesField.newSlowSetQuery(field.getPath(), terms);

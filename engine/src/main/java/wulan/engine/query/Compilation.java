@@ -43,6 +43,7 @@ import wulan.api.query.Query.Nested;
 import wulan.api.query.Query.Prefix;
 import wulan.api.query.Query.QueryString;
 import wulan.api.query.Query.Range;
+import wulan.api.query.Query.RankFeature;
 import wulan.api.query.Query.Regexp;
 import wulan.api.query.Query.SimpleQueryString;
 import wulan.api.query.Query.Slice;
@@ -63,6 +64,8 @@ import wulan.state.mapping.FieldType;
 final class Compilation {
   /** A pattern can take milliseconds to compile. */
   private static final int STEPS_PER_CLAUSE = 256;
+
+  private static final String PREFIX_FIELD_SUFFIX = "._index_prefix";
 
   static final Query MATCH_ALL = MatchAllDocsQuery.INSTANCE;
   static final Query MATCH_NONE = MatchNoDocsQuery.INSTANCE;
@@ -184,6 +187,8 @@ final class Compilation {
           compileLeaf(
               feature.field(),
               field -> ScoreFunctions.compileDistanceFeature(this, field, feature));
+      case RankFeature feature ->
+          compileLeaf(feature.field(), field -> RankFeatureQuery.compileQuery(field, feature));
       case MoreLikeThis like -> new SimilarTextQuery(this, like);
     };
   }
@@ -194,6 +199,14 @@ final class Compilation {
     if (field == null && MetaFieldQueries.isMetaField(path)) {
       throw WulanException.createIllegalArgument(
           "this query is not supported on field [" + path + "]");
+    } else if (field == null
+        && path.endsWith(PREFIX_FIELD_SUFFIX)
+        && schema.findField(path.substring(0, path.length() - PREFIX_FIELD_SUFFIX.length()))
+            != null) {
+      throw WulanException.createIllegalArgument(
+          "the field ["
+              + path
+              + "] is not indexed; use a [prefix], [match_bool_prefix] or [match_phrase_prefix] query on its parent");
     }
     return field == null || field.getType().isContainer() ? null : field;
   }

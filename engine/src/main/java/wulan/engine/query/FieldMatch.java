@@ -125,7 +125,7 @@ class FieldMatch {
   Query createSynonymQuery(List<BytesRef> terms) {
     ValueQueries.checkSearchable(field);
     SynonymQuery.Builder synonyms = new SynonymQuery.Builder(field.getPath());
-    terms.forEach(term -> synonyms.addTerm(new Term(field.getPath(), term)));
+    terms.forEach(term -> synonyms.addTerm(new Term(field.getPath(), field.addKey(term))));
     return synonyms.build();
   }
 

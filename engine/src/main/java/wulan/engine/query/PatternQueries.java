@@ -68,6 +68,7 @@ final class PatternQueries {
 
   Query createFuzzyQuery(SchemaField field, String value, Fuzziness fuzziness) {
     checkType(field, "fuzzy");
+    checkNotKeyed(field, "fuzzy");
     if (value.length() > MAX_FUZZY_LENGTH) {
       throw new PatternLimitException(
           "a fuzzy term must have at most "
@@ -112,7 +113,8 @@ final class PatternQueries {
           field, escapeWildcard(term.utf8ToString()) + "*", prefix.rewrite());
     }
     return countBytes(
-        new PrefixQuery(new Term(field.getPath(), term), parseRewrite(field, prefix.rewrite())));
+        new PrefixQuery(
+            new Term(field.getPath(), field.addKey(term)), parseRewrite(field, prefix.rewrite())));
   }
 
   Query createCaseInsensitiveTermQuery(SchemaField field, String value) {
@@ -132,6 +134,7 @@ final class PatternQueries {
     if (wildcard.caseInsensitive()) {
       return createCaseInsensitiveQuery(field, pattern, wildcard.rewrite());
     }
+    pattern = escapeWildcard(field.getTermPrefix()) + pattern;
     Term term = new Term(field.getPath(), pattern);
     RewriteMethod rewrite = parseRewrite(field, wildcard.rewrite());
     return countBytes(
@@ -171,9 +174,18 @@ final class PatternQueries {
 
   private Query createAutomatonQuery(
       SchemaField field, String pattern, Automaton automaton, @Nullable String rewrite) {
+    Automaton keyed =
+        field.getTermPrefix().isEmpty()
+            ? automaton
+            : Regexps.determinizeAutomaton(
+                Operations.concatenate(
+                    List.of(Automata.makeString(field.getTermPrefix()), automaton)),
+                Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
     return countBytes(
         new LabelledAutomatonQuery(
-            new Term(field.getPath(), pattern), automaton, parseRewrite(field, rewrite)));
+            new Term(field.getPath(), field.getTermPrefix() + pattern),
+            keyed,
+            parseRewrite(field, rewrite)));
   }
 
   private Query countBytes(AutomatonQuery query) {
@@ -188,6 +200,14 @@ final class PatternQueries {
 
   private static String escapeWildcard(String literal) {
     return literal.replaceAll("[\\\\?*]", "\\\\$0");
+  }
+
+  static void checkNotKeyed(SchemaField field, String queryType) {
+    if (!field.getTermPrefix().isEmpty()) {
+      throw WulanException.createIllegalArgument(
+          "a [%s] query cannot name a key of the [flat_object] field [%s]"
+              .formatted(queryType, field.getMapping().getParentPath()));
+    }
   }
 
   private static void checkType(SchemaField field, String queryType) {

@@ -156,9 +156,18 @@ final class ScoreFunctions {
             return pivot / (pivot + nearest);
           };
         };
-    ScoreFunction weight = new ScoreFunction(null, 1, new ScoreFunction.Constant(), null);
     Supplier<String> description =
         () -> "pivot / (pivot + distance), for field " + path + " and pivot " + pivot;
+    return scoreValues(feature, path, description, proximity);
+  }
+
+  /** Matches the documents with a number at {@code path}, and scores them by {@code function}. */
+  static Query scoreValues(
+      wulan.api.query.Query request,
+      String path,
+      Supplier<String> description,
+      SegmentFunction function) {
+    ScoreFunction weight = new ScoreFunction(null, 1, new ScoreFunction.Constant(), null);
     return new CombinedScoreQuery(
         new ColumnQuery(
             path,
@@ -166,9 +175,8 @@ final class ScoreFunctions {
             () -> new FieldExistsQuery(path)),
         new ScoreCombination(
             List.of(
-                new CombinedScoreQuery.WeightedFunction(
-                    null, weight, description, proximity, null)),
-            multiplyScores(feature, weight)));
+                new CombinedScoreQuery.WeightedFunction(null, weight, description, function, null)),
+            multiplyScores(request, weight)));
   }
 
   /** Describes a function's value for {@code explain}, in the words of OpenSearch. */

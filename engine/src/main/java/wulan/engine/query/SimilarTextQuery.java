@@ -66,6 +66,7 @@ final class SimilarTextQuery extends Query {
             ? IndexSettings.DEFAULT_FIELD.getValue(schema.getSettings())
             : request.fields()) {
       for (SchemaField field : schema.findFields(pattern)) {
+        PatternQueries.checkNotKeyed(field, "more_like_this");
         if (!PatternQueries.supportsPatterns(field)
             && !Wildcards.isPattern(pattern)
             && !request.skipsUnsupportedFields()) {

@@ -1,6 +1,7 @@
 package wulan.engine.query;
 
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -54,7 +55,7 @@ public final class ValueQueries {
     if (!field.isIndexed()) {
       return SortedSetDocValuesField.newSlowExactQuery(field.getPath(), BytesRef.deepCopyOf(term));
     }
-    Query query = new TermQuery(new Term(field.getPath(), term));
+    Query query = new TermQuery(new Term(field.getPath(), field.addKey(term)));
     boolean isScored =
         field.getType() == FieldType.TEXT || field.getMapping().getBoolean("use_similarity", false);
     return isScored ? query : new ConstantScoreQuery(query);
@@ -88,6 +89,17 @@ public final class ValueQueries {
   }
 
   public static ColumnQuery.TermRange createTermRange(SchemaField field, Range range) {
+    String prefix = field.getTermPrefix();
+    if (!prefix.isEmpty()) {
+      // U+0001 is the successor of the last character of the prefix.
+      return new ColumnQuery.TermRange(
+          field.addKey(createTerm(field, Objects.toString(range.lower(), ""))),
+          range.upper() == null
+              ? new BytesRef(prefix.substring(0, prefix.length() - 1) + '\1')
+              : field.addKey(createTerm(field, range.upper().toString())),
+          range.lower() == null || range.includeLower(),
+          range.upper() != null && range.includeUpper());
+    }
     return new ColumnQuery.TermRange(
         range.lower() == null ? null : createTerm(field, range.lower().toString()),
         range.upper() == null ? null : createTerm(field, range.upper().toString()),

@@ -38,6 +38,7 @@ import wulan.engineapi.store.Operation;
 import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 
 /** Reads the content of hits in one index. Not thread-safe. */
@@ -50,6 +51,10 @@ public final class HitFetcher {
   private final Mapping mapping;
   private final boolean listsIgnoredFields;
   private final FetchOptions options;
+
+  /** What the mapping allows a hit to show of its source. Stored fields are exempt. */
+  private final SourceFilter mappingFilter;
+
   private final List<SortColumn> columns;
   private final Map<String, DocValueReader> docValueReaders = new LinkedHashMap<>();
   private final @Nullable Highlighter highlighter;
@@ -79,6 +84,7 @@ public final class HitFetcher {
     this.indexName = compiler.getIndexName();
     this.nestedPath = nestedPath;
     this.mapping = schema.getMapping();
+    this.mappingFilter = SourceFilter.parseMappingFilter(mapping.findSourceFilter());
     this.options = ranker.getRequest().fetch();
     this.columns = ranker.getColumns();
     this.listsIgnoredFields = nestedPath == null && options.includeId();
@@ -156,7 +162,7 @@ public final class HitFetcher {
     return addContent(
         hit,
         document.header(),
-        source == null ? null : options.source().filterSource(source),
+        source == null ? null : options.source().filterSource(mappingFilter.filterSource(source)),
         null);
   }
 
@@ -213,17 +219,21 @@ public final class HitFetcher {
           NestedObject.findObject(
               mapping, nestedPath, leaf, doc, Json.parseJson(requireNonNull(document.source())));
       extras.set("_nested", object.identity());
-      addSourceExtras(object.source(), extras);
+      byte[] objectSource = Json.toBytes(object.source());
+      addSourceExtras(objectSource, extras);
       if (options.source().enabled()) {
         JsonNode filtered =
-            Json.parseJson(options.source().filterSource(Json.toBytes(object.source())));
+            Json.parseJson(options.source().filterSource(mappingFilter.filterSource(objectSource)));
         source = Json.toBytes(filtered.has(nestedPath) ? filtered.get(nestedPath) : filtered);
       }
     } else if (options.source().enabled() || parsesSource()) {
       byte[] storedSource = requireNonNull(document.source());
-      source = options.source().enabled() ? options.source().filterSource(storedSource) : null;
+      source =
+          options.source().enabled()
+              ? options.source().filterSource(mappingFilter.filterSource(storedSource))
+              : null;
       if (parsesSource()) {
-        addSourceExtras(Json.parseJson(storedSource), extras);
+        addSourceExtras(storedSource, extras);
       }
     }
     return addContent(hit, document.header(), source, extras.isEmpty() ? null : extras);
@@ -259,7 +269,11 @@ public final class HitFetcher {
     return highlighter != null || !sourceFieldReaders.isEmpty();
   }
 
-  private void addSourceExtras(JsonNode source, ObjectNode extras) {
+  private void addSourceExtras(byte[] storedSource, ObjectNode extras) {
+    if (!parsesSource()) {
+      return;
+    }
+    JsonNode source = Json.parseJson(mappingFilter.filterSource(storedSource));
     sourceFieldReaders.forEach(
         (name, reader) -> {
           ArrayNode values = reader.readValues(source);
@@ -269,6 +283,16 @@ public final class HitFetcher {
         });
     Map<String, List<String>> fragments =
         highlighter == null ? Map.of() : highlighter.highlightFields(source);
+    if (highlighter != null && !mappingFilter.equals(SourceFilter.ALL)) {
+      fragments = new LinkedHashMap<>(fragments);
+      for (Map.Entry<String, List<String>> entry :
+          highlighter.highlightFields(Json.parseJson(storedSource)).entrySet()) {
+        FieldMapping field = mapping.getField(entry.getKey());
+        if (field != null && field.getBoolean("store", false)) {
+          fragments.put(entry.getKey(), entry.getValue());
+        }
+      }
+    }
     if (!fragments.isEmpty()) {
       extras.set("highlight", Json.MAPPER.valueToTree(fragments));
     }

@@ -86,6 +86,7 @@ public final class QueryParser {
                       options.getString("field"),
                       options.getNode("origin"),
                       options.getString("pivot")));
+      case "rank_feature" -> parseOptions(type, body, RankFeatureParser::parseRankFeature);
       case "more_like_this" -> parseOptions(type, body, MoreLikeThisParser::parseMoreLikeThis);
       default ->
           throw UnknownNames.addUnknownName(

@@ -66,6 +66,6 @@ record GetHandler(DocumentReader reader, StoredFieldExtractor extractor, boolean
         200,
         generator ->
             RawJson.writeValue(
-                generator, get.sourceFilter().filterSource(requireNonNull(document.source()))));
+                generator, get.selectSource(requireNonNull(outcome.index()), document)));
   }
 }

@@ -94,6 +94,13 @@ record GetSpec(
     generator.writeEndObject();
   }
 
+  /** Returns the parts of the source that both the mapping and this get select. */
+  byte[] selectSource(IndexMetadata index, StoredDocument document) {
+    return sourceFilter.filterSource(
+        SourceFilter.parseMappingFilter(index.mapping().findSourceFilter())
+            .filterSource(requireNonNull(document.source())));
+  }
+
   private void writeDocument(
       JsonGenerator generator,
       IndexMetadata index,
@@ -108,7 +115,7 @@ record GetSpec(
     generator.writeBooleanField("found", true);
     if (sourceFilter.enabled()) {
       generator.writeFieldName("_source");
-      RawJson.writeValue(generator, sourceFilter.filterSource(requireNonNull(document.source())));
+      RawJson.writeValue(generator, selectSource(index, document));
     }
     if (!storedFields.isEmpty()) {
       ObjectNode fields =

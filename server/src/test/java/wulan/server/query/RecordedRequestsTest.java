@@ -1,5 +1,6 @@
 package wulan.server.query;
 
+import org.assertj.core.api.AutoCloseableSoftAssertions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -29,10 +30,11 @@ class RecordedRequestsTest {
         "values",
         "edge-cases",
         "definitions",
-        "diagnosis"
+        "diagnosis",
+        "field-types"
       })
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, 2)) {
+    try (TestCluster cluster = new TestCluster(directory, 2); AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
       for (JsonNode step : readSteps(name)) {
         JsonNode body = step.path("body");
         TestCluster.Response response =
@@ -40,11 +42,10 @@ class RecordedRequestsTest {
                 step.get("method").asText(),
                 step.get("path").asText(),
                 body.isObject() ? body.toString() : body.asText());
-        assertThat(response.status())
+softly.assertThat(response.status())
             .as("%s: %s", step, response.body())
             .isEqualTo(step.get("status").asInt());
-        assertThat(
-                JsonComparison.findDifference("", step.get("expected"), response.parseJson(), true))
+softly.assertThat(JsonComparison.findDifference("", step.get("expected"), response.parseJson(), true))
             .as("%s", step)
             .isNull();
       }

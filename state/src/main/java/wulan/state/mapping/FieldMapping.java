@@ -2,6 +2,7 @@ package wulan.state.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,13 @@ public record FieldMapping(
 
   /** Returns the type as the mapping declares it. */
   public String getTypeName() {
-    return findParameter("scaling_factor") == null ? type.getTypeName() : FieldType.SCALED_FLOAT;
+    return findParameter("scaling_factor") == null
+        ? Objects.requireNonNullElse(findString("type"), type.getTypeName())
+        : FieldType.SCALED_FLOAT;
+  }
+
+  public @Nullable TypeVariant findVariant() {
+    return TypeVariant.findByName(findString("type"));
   }
 
   public SortedMap<String, JsonNode> getParameters() {
@@ -70,7 +77,9 @@ public record FieldMapping(
   public boolean hasDocValues() {
     return type == FieldType.TEXT
         ? getBoolean("fielddata", false)
-        : type.isIndexable() && getBoolean("doc_values", true);
+        : type.isIndexable()
+            && getBoolean("doc_values", true)
+            && findVariant() != TypeVariant.FLAT_OBJECT;
   }
 
   public boolean hasNorms() {

@@ -95,7 +95,8 @@ public enum FieldType {
         return type;
       }
     }
-    return typeName.equals(SCALED_FLOAT) ? DOUBLE : null;
+    TypeVariant variant = TypeVariant.findByName(typeName);
+    return variant != null ? variant.getBaseType() : typeName.equals(SCALED_FLOAT) ? DOUBLE : null;
   }
 
   public String getTypeName() {

@@ -116,6 +116,11 @@ public record Mapping(long version, FieldMapping root, SortedMap<String, FieldMa
     return fields.values().stream().anyMatch(field -> field.type() == FieldType.NESTED);
   }
 
+  /** Returns the {@code includes} and {@code excludes} of {@code _source}, or null. */
+  public @Nullable JsonNode findSourceFilter() {
+    return root.findParameter("_source");
+  }
+
   public boolean isRoutingRequired() {
     return root.findParameter("_routing") != null;
   }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
 import wulan.runtime.Problems;
@@ -121,14 +122,18 @@ final class MappingMerger {
       throw createParsingError(
           "Type [" + type.getTypeName() + "] cannot be used in multi field [" + path + "]");
     }
-    if (existing != null && existing.type() != type) {
+    TypeVariant variant = TypeVariant.findByName(definition.path("type").textValue());
+    if (variant != null) {
+      checkVariant(path, variant, definition, multiField);
+    }
+    if (existing != null && (existing.type() != type || existing.findVariant() != variant)) {
       throw WulanException.createIllegalArgument(
           "mapper ["
               + path
               + "] cannot be changed from type ["
-              + existing.type().getTypeName()
+              + existing.getTypeName()
               + "] to ["
-              + type.getTypeName()
+              + definition.path("type").asText(type.getTypeName())
               + "]");
     }
     if (!dynamic || base.getField(path) == null) {
@@ -142,6 +147,29 @@ final class MappingMerger {
     }
     mergeChildren(
         path, definition.path(type.isContainer() ? "properties" : "fields"), !type.isContainer());
+  }
+
+  private void checkVariant(
+      String path, TypeVariant variant, JsonNode definition, boolean multiField) {
+    String problem = null;
+    if (variant == TypeVariant.SEARCH_AS_YOU_TYPE) {
+      if (Stream.of("_2gram", "_3gram", "_4gram").anyMatch(definition.path("fields")::has)) {
+        problem = "cannot declare its shingle subfields";
+      }
+    } else if (variant != TypeVariant.RANK_FEATURE && (multiField || definition.has("fields"))) {
+      problem = "can neither be nor have a multi-field";
+    } else if (variant == TypeVariant.CONSTANT_KEYWORD && !definition.has("value")) {
+      problem = "is missing the required parameter [value]";
+    } else if (variant == TypeVariant.CONSTANT_KEYWORD
+        && base.version() > 0
+        && base.getField(path) == null) {
+      problem =
+          "must be in the first mapping of its index, because stored documents would lack the value; reindex into a new index";
+    }
+    if (problem != null) {
+      throw createParsingError(
+          "Field [" + path + "] of type [" + variant.getTypeName() + "] " + problem);
+    }
   }
 
   /** Throws a 400 if the parent of {@code field} is in {@link #base} and maps no dynamic field. */
@@ -203,7 +231,9 @@ final class MappingMerger {
       boolean multiField,
       @Nullable FieldMapping existing,
       JsonNode definition) {
-    List<MappingParameter> supported = MappingParameter.listParameters(path, type);
+    List<MappingParameter> supported =
+        MappingParameter.listParameters(
+            path, type, TypeVariant.findByName(definition.path("type").textValue()));
     checkKeys(path, type, definition, supported);
     SortedMap<String, JsonNode> parameters =
         existing != null && type.isContainer()
@@ -284,7 +314,7 @@ final class MappingMerger {
                     + "] on mapper ["
                     + path
                     + "] of type ["
-                    + type.getTypeName()
+                    + definition.path("type").asText(type.getTypeName())
                     + "]");
       }
     }
@@ -312,6 +342,10 @@ final class MappingMerger {
 
   private static void checkReferences(Mapping mapping, FieldMapping field) {
     String nestedPath = mapping.findNestedParent(field.path());
+    if (nestedPath != null && field.findVariant() == TypeVariant.CONSTANT_KEYWORD) {
+      throw createParsingError(
+          "Field [" + field.path() + "] of type [constant_keyword] cannot be in a nested object");
+    }
     if (field.type() == FieldType.ALIAS) {
       String targetPath = Objects.requireNonNullElse(field.findString("path"), "");
       FieldMapping target = mapping.getField(targetPath);

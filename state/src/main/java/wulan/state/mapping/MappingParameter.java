@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -105,8 +106,34 @@ record MappingParameter(String name, Update update, Parser parser) {
     }
   }
 
-  static List<MappingParameter> listParameters(String path, FieldType type) {
-    return path.isEmpty() ? ROOT_PARAMETERS : requireNonNull(FIELD_PARAMETERS.get(type));
+  static List<MappingParameter> listParameters(
+      String path, FieldType type, @Nullable TypeVariant variant) {
+    if (variant == null) {
+      return path.isEmpty() ? ROOT_PARAMETERS : requireNonNull(FIELD_PARAMETERS.get(type));
+    }
+    List<MappingParameter> parameters = new ArrayList<>(listParameters(path, type, null));
+    parameters.removeIf(
+        parameter ->
+            variant == TypeVariant.SEARCH_AS_YOU_TYPE
+                ? List.of("fielddata", "index_prefixes").contains(parameter.name())
+                : !parameter.name().equals("meta"));
+    parameters.add(new MappingParameter("type", Update.FIXED, MappingParameter::parseString));
+    parameters.addAll(listVariantParameters(variant));
+    return parameters;
+  }
+
+  private static List<MappingParameter> listVariantParameters(TypeVariant variant) {
+    return switch (variant) {
+      case CONSTANT_KEYWORD ->
+          List.of(new MappingParameter("value", Update.FIXED, MappingParameter::parseString));
+      case FLAT_OBJECT -> List.of();
+      case RANK_FEATURE ->
+          List.of(new MappingParameter("positive_score_impact", Update.FIXED, parseFlag(true)));
+      case SEARCH_AS_YOU_TYPE ->
+          List.of(
+              new MappingParameter(
+                  "max_shingle_size", Update.FIXED, MappingParameter::parseShingleSize));
+    };
   }
 
   /** Returns whether a field of {@code type} can have the key {@code name} with {@code value}. */
@@ -129,7 +156,13 @@ record MappingParameter(String name, Update update, Parser parser) {
 
   private static List<MappingParameter> listTypeParameters(FieldType type) {
     return switch (type) {
-      case OBJECT, NESTED -> List.of(DYNAMIC, ENABLED);
+      case OBJECT -> List.of(DYNAMIC, ENABLED);
+      case NESTED ->
+          List.of(
+              DYNAMIC,
+              ENABLED,
+              new MappingParameter("include_in_parent", Update.FIXED, parseFlag(false)),
+              new MappingParameter("include_in_root", Update.FIXED, parseFlag(false)));
       case ALIAS ->
           List.of(new MappingParameter("path", Update.UNVERSIONED, MappingParameter::parseString));
       case TEXT ->
@@ -154,6 +187,8 @@ record MappingParameter(String name, Update update, Parser parser) {
                   "search_quote_analyzer", Update.UNVERSIONED, MappingParameter::parseString),
               new MappingParameter("norms", Update.FIXED, parseFlag(true)),
               new MappingParameter("fielddata", Update.FIXED, parseFlag(false)),
+              new MappingParameter(
+                  "index_prefixes", Update.UNVERSIONED, MappingParameter::parseObject),
               new MappingParameter(
                   "index_options",
                   Update.FIXED,
@@ -230,10 +265,29 @@ record MappingParameter(String name, Update update, Parser parser) {
   }
 
   private static @Nullable JsonNode parseSource(JsonNode value) {
-    if (parseSingleFlag("enabled", true).parseValue(value) != null) {
-      throw WulanException.createIllegalArgument("disabling [_source] is not supported");
+    ObjectNode filter = Json.createObject();
+    for (Map.Entry<String, JsonNode> entry : parseObject(value).properties()) {
+      switch (entry.getKey()) {
+        case "enabled" -> {
+          if (!parseBoolean(entry.getValue()).asBoolean()) {
+            throw WulanException.createIllegalArgument("disabling [_source] is not supported");
+          }
+        }
+        case "includes", "excludes" -> {
+          JsonNode patterns = parseStrings(entry.getValue());
+          if (patterns != null) {
+            filter.set(entry.getKey(), patterns);
+          }
+        }
+        default ->
+            throw createMismatch("an object with [enabled], [includes] or [excludes]", value);
+      }
     }
-    return null;
+    return filter.isEmpty() ? null : filter;
+  }
+
+  private static @Nullable JsonNode parseShingleSize(JsonNode value) {
+    return parseChoice("3", "2", "4").parseValue(value) == null ? null : parseCount(value);
   }
 
   /** Accepts {@code defaultChoice}, unless it is empty, and {@code otherChoices}. */
