@@ -6,7 +6,7 @@
 
 **Cause.** The route `/{index}` matched every path of one segment, and names in a body are not split.
 
-**Fix.** Except for `PUT` and `_all`, such a segment with an underscore has no handler. A comma in an alias action's name is a 400 that names the array to use.
+**Fix.** Except for `PUT` and `_all`, such a segment with an underscore has no handler. A comma in an alias action's name separates names, as in a URL. In `remove_index` it is a 400 that names the array to use.
 
 **Cost.** None.
 

@@ -100,6 +100,23 @@ class DestructiveRequestTest {
   }
 
   @Test
+  void takesListsAndExclusionsInTheNamesOfAnAction() {
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/_aliases",
+        "{'actions':[{'add':{'index':'cars-1, cars-2','alias':'both,pair'}}]}");
+    cluster.sendExpecting(
+        200,
+        "POST",
+        "/_aliases",
+        "{'actions':[{'remove':{'index':'cars-*,-cars-2','alias':'pair'}}]}");
+
+    assertThat(listAliasedIndices("both")).containsExactlyInAnyOrder("cars-1", "cars-2");
+    assertThat(listAliasedIndices("pair")).containsExactly("cars-2");
+  }
+
+  @Test
   void keepsAnExcludedAlias() {
     cluster.sendExpecting(200, "DELETE", "/cars-2/_alias/cars*,-cars", null);
 

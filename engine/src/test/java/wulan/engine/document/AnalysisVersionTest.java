@@ -55,7 +55,21 @@ class AnalysisVersionTest {
         "'similarity.default.type':'boolean'"
       })
   void refusesALaterComponentInAnIndexOfVersion3(String settings) {
-    IndexMetadata index = createIndex("{}", "{" + settings + "}");
+    assertNeedsVersion4(createIndex("{}", "{" + settings + "}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'_source':{'excludes':['a']}}",
+        "{'properties':{'a':{'type':'flat_object'}}}",
+        "{'properties':{'a':{'type':'nested','include_in_root':true}}}"
+      })
+  void refusesALaterMappingOptionInAnIndexOfVersion3(String mapping) {
+    assertNeedsVersion4(createIndex(mapping, "{}"));
+  }
+
+  private static void assertNeedsVersion4(IndexMetadata index) {
     IndexMetadata earlier =
         new IndexMetadata(
             index.uuid(),

@@ -66,6 +66,12 @@ final class AliasParser {
       }
       case "remove_index" -> {
         JsonFields.checkKeys(fields, type, List.of("index", "indices"));
+        // OpenSearch finds no index for such a list, so no client relies on its deletion.
+        if (indices.size() > Math.max(1, fields.elements().next().size())) {
+          throw WulanException.createIllegalArgument(
+              "[remove_index] does not support a comma-separated list, but was %s; send an array as [indices]"
+                  .formatted(indices));
+        }
         return List.of(new AliasAction.RemoveIndex(indices));
       }
       default ->
@@ -74,20 +80,20 @@ final class AliasParser {
     }
   }
 
+  /** No name contains a comma, so each string is a list. */
   private static List<String> parseNames(ObjectNode fields, String singular, String plural) {
     if (fields.has(singular) == fields.has(plural)) {
       throw WulanException.createIllegalArgument(
           "exactly one of [" + singular + "] and [" + plural + "] is required");
     }
     String key = fields.has(singular) ? singular : plural;
-    List<String> names = JsonFields.parseStrings(fields.path(key), key);
+    List<String> names =
+        JsonFields.parseStrings(fields.path(key), key).stream()
+            .flatMap(list -> Stream.of(list.split(",", -1)))
+            .map(String::strip)
+            .toList();
     if (names.isEmpty() || names.contains("")) {
       throw WulanException.createIllegalArgument("[" + key + "] can't be empty");
-    }
-    if (names.stream().anyMatch(name -> name.contains(","))) {
-      throw WulanException.createIllegalArgument(
-          "[%s] does not support a comma-separated list, but was %s; send an array as [%s]"
-              .formatted(key, names, plural));
     }
     return names;
   }

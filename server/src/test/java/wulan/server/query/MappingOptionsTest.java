@@ -37,7 +37,9 @@ class MappingOptionsTest {
     createFilteredIndex("hidden");
     JsonNode shownSource = parseJson("{'title': 'red bike', 'offers': [{'price': 5}]}");
     JsonNode response =
-        sendOk("POST", "/hidden/_search",
+        sendOk(
+            "POST",
+            "/hidden/_search",
             """
             {'query': {'bool': {'must': {'multi_match': {'query': 'red'}},
                        'filter': {'nested': {'path': 'offers', 'query': {'match_all': {}}, 'inner_hits': {}}}}},
@@ -46,15 +48,24 @@ class MappingOptionsTest {
     JsonNode hit = response.at("/hits/hits/0");
 
     assertThat(hit.get("_source")).isEqualTo(shownSource);
-    assertThat(hit.get("fields")).isEqualTo(parseJson("{'title': ['red bike'], 'note': ['red bell']}"));
-    assertThat(hit.get("highlight").fieldNames()).toIterable().containsExactlyInAnyOrder("title", "note");
-    assertThat(hit.at("/inner_hits/offers/hits/hits/0/_source")).isEqualTo(parseJson("{'price': 5}"));
+    assertThat(hit.get("fields"))
+        .isEqualTo(parseJson("{'title': ['red bike'], 'note': ['red bell']}"));
+    assertThat(hit.get("highlight").fieldNames())
+        .toIterable()
+        .containsExactlyInAnyOrder("title", "note");
+    assertThat(hit.at("/inner_hits/offers/hits/hits/0/_source"))
+        .isEqualTo(parseJson("{'price': 5}"));
     assertThat(response.at("/aggregations/top/hits/hits/0/_source")).isEqualTo(shownSource);
     assertThat(sendOk("GET", "/hidden/_doc/1", "").get("_source")).isEqualTo(shownSource);
-    assertThat(sendOk("GET", "/hidden/_doc/1?realtime=false", "").get("_source")).isEqualTo(shownSource);
+    assertThat(sendOk("GET", "/hidden/_doc/1?realtime=false", "").get("_source"))
+        .isEqualTo(shownSource);
     assertThat(sendOk("GET", "/hidden/_source/1?_source_includes=phone", "")).isEmpty();
-    assertThat(sendOk("POST", "/hidden/_mget", "{'ids': ['1']}").at("/docs/0/_source")).isEqualTo(shownSource);
-    assertThat(sendOk("POST", "/hidden/_update/1?_source=true", "{'doc': {'phone': '0813'}}").at("/get/_source")).isEqualTo(shownSource);
+    assertThat(sendOk("POST", "/hidden/_mget", "{'ids': ['1']}").at("/docs/0/_source"))
+        .isEqualTo(shownSource);
+    assertThat(
+            sendOk("POST", "/hidden/_update/1?_source=true", "{'doc': {'phone': '0813'}}")
+                .at("/get/_source"))
+        .isEqualTo(shownSource);
   }
 
   @Test
@@ -65,74 +76,140 @@ class MappingOptionsTest {
     sendOk("POST", "/_reindex", "{'source': {'index': 'kept'}, 'dest': {'index': 'kept-copy'}}");
 
     assertThat(findIds("kept", "{'term': {'phone': '0812'}}")).containsExactly("1");
-    assertThat(sendOk("GET", "/kept-copy/_source/1", "")).isEqualTo(parseJson(LISTING.replace("red bike", "blue bike")));
+    assertThat(sendOk("GET", "/kept-copy/_source/1", ""))
+        .isEqualTo(parseJson(LISTING.replace("red bike", "blue bike")));
   }
 
   @Test
   void groupsEveryDocumentUnderAConstantKeyword() {
-    createIndex("constant", "{'properties': {'market': {'type': 'constant_keyword', 'value': 'bali'}}}", "{}", "{'market': 'bali'}");
+    createIndex(
+        "constant",
+        "{'properties': {'market': {'type': 'constant_keyword', 'value': 'bali'}}}",
+        "{}",
+        "{'market': 'bali'}");
 
-    assertThat(sendOk("POST", "/constant/_search", "{'aggs': {'markets': {'terms': {'field': 'market'}}}}").at("/aggregations/markets/buckets"))
+    assertThat(
+            sendOk(
+                    "POST",
+                    "/constant/_search",
+                    "{'aggs': {'markets': {'terms': {'field': 'market'}}}}")
+                .at("/aggregations/markets/buckets"))
         .isEqualTo(parseJson("[{'key': 'bali', 'doc_count': 2}]"));
-    assertRefused("PUT", "/constant/_mapping", "{'properties': {'region': {'type': 'constant_keyword', 'value': 'java'}}}", "first mapping");
+    assertRefused(
+        "PUT",
+        "/constant/_mapping",
+        "{'properties': {'region': {'type': 'constant_keyword', 'value': 'java'}}}",
+        "first mapping");
   }
 
   @Test
   void keepsTheKeysOfAFlatObjectApart() {
-    createIndex("flat", "{'properties': {'a': {'type': 'flat_object'}, 'b': {'type': 'alias', 'path': 'a'}}}",
-        "{'a': {'k': 'Red'}}", "{'a': {'K': 'red', 'k*': 'zinc', 'j': 'amber'}}", "{'a': {'k': {'x': 'red'}}}", "{'a': {}}");
+    createIndex(
+        "flat",
+        "{'properties': {'a': {'type': 'flat_object'}, 'b': {'type': 'alias', 'path': 'a'}}}",
+        "{'a': {'k': 'Red'}}",
+        "{'a': {'K': 'red', 'k*': 'zinc', 'j': 'amber'}}",
+        "{'a': {'k': {'x': 'red'}}}",
+        "{'a': {}}");
 
-    assertThat(findIds("flat", "{'term': {'a.k': {'value': 'RED', 'case_insensitive': true}}}")).containsExactly("0");
+    assertThat(findIds("flat", "{'term': {'a.k': {'value': 'RED', 'case_insensitive': true}}}"))
+        .containsExactly("0");
     assertThat(findIds("flat", "{'range': {'a.k': {'gt': 'A'}}}")).containsExactly("0");
     assertThat(findIds("flat", "{'range': {'a.k': {'lt': 'z'}}}")).containsExactly("0");
     assertThat(findIds("flat", "{'wildcard': {'a.k*': '*'}}")).containsExactly("1");
     assertThat(findIds("flat", "{'exists': {'field': 'a.k'}}")).containsExactly("0", "2");
     assertThat(findIds("flat", "{'exists': {'field': 'a'}}")).containsExactly("0", "1", "2");
     assertThat(findIds("flat", "{'term': {'b.k.x': 'red'}}")).containsExactly("2");
-    assertThat(findIds("flat", "{'multi_match': {'query': 'red', 'type': 'cross_fields', 'fields': ['a.K', 'a.j']}}")).containsExactly("1");
-    assertThat(sendOk("POST", "/flat/_search", "{'query': {'term': {'a.j': 'amber'}}, 'fields': ['a.j'], 'highlight': {'fields': {'*': {}}}}").at("/hits/hits/0/fields"))
+    assertThat(
+            findIds(
+                "flat",
+                "{'multi_match': {'query': 'red', 'type': 'cross_fields', 'fields': ['a.K', 'a.j']}}"))
+        .containsExactly("1");
+    assertThat(
+            sendOk(
+                    "POST",
+                    "/flat/_search",
+                    "{'query': {'term': {'a.j': 'amber'}}, 'fields': ['a.j'], 'highlight': {'fields': {'*': {}}}}")
+                .at("/hits/hits/0/fields"))
         .isEqualTo(parseJson("{'a.j': ['amber']}"));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'sort': ['a.k']", "'sort': ['a']", "'aggs': {'x': {'terms': {'field': 'a.k'}}}", "'query': {'fuzzy': {'a.k': 'red'}}", "'query': {'match': {'t._index_prefix': 'r'}}"})
+  @ValueSource(
+      strings = {
+        "'sort': ['a.k']",
+        "'sort': ['a']",
+        "'aggs': {'x': {'terms': {'field': 'a.k'}}}",
+        "'query': {'fuzzy': {'a.k': 'red'}}",
+        "'query': {'match': {'t._index_prefix': 'r'}}"
+      })
   void refusesWhatAVariantCannotAnswer(String option) {
     String index = "refusing-" + Integer.toHexString(option.hashCode());
-    createIndex(index, "{'properties': {'a': {'type': 'flat_object'}, 't': {'type': 'search_as_you_type'}}}", "{'a': {'k': 'red'}, 't': 'red'}");
-    assertRefused("POST", "/" + index + "/_search", "{" + option + "}", option.contains("t._") ? "_index_prefix" : "[a");
+    createIndex(
+        index,
+        "{'properties': {'a': {'type': 'flat_object'}, 't': {'type': 'search_as_you_type'}}}",
+        "{'a': {'k': 'red'}, 't': 'red'}");
+    assertRefused(
+        "POST",
+        "/" + index + "/_search",
+        "{" + option + "}",
+        option.contains("t._") ? "_index_prefix" : "[a");
   }
 
   @Test
   void refusesAnOversizedLeafWithoutWritingItsDocument() {
     createIndex("oversized", "{'properties': {'a': {'type': 'flat_object'}}}");
-    assertRefused("PUT", "/oversized/_doc/1", "{'a': {'k': 'red', 'l': '%s'}}".formatted("x".repeat(32_765)), "at most 32765 bytes");
-    sendOk("PUT", "/oversized/_doc/2", "{'a': {'k': 'red', 'l': '%s'}}".formatted("x".repeat(32_764)));
+    assertRefused(
+        "PUT",
+        "/oversized/_doc/1",
+        "{'a': {'k': 'red', 'l': '%s'}}".formatted("x".repeat(32_765)),
+        "at most 32765 bytes");
+    sendOk(
+        "PUT", "/oversized/_doc/2", "{'a': {'k': 'red', 'l': '%s'}}".formatted("x".repeat(32_764)));
     assertThat(findIds("oversized", "{'term': {'a.k': 'red'}}")).containsExactly("2");
   }
 
   @Test
   void derivesTheShinglesOfDynamicFieldsAndMultiFields() {
-    createIndex("typing",
+    createIndex(
+        "typing",
         """
         {'dynamic_templates': [{'names': {'match': 'name', 'mapping': {'type': 'search_as_you_type'}}}],
          'properties': {'title': {'type': 'text', 'fields': {'typed': {'type': 'search_as_you_type'}}}}}""",
-        "{'name': 'red city bike', 'title': 'old steel frame'}", "{'name': 'city red bike', 'title': 'steel old frame'}");
+        "{'name': 'red city bike', 'title': 'old steel frame'}",
+        "{'name': 'city red bike', 'title': 'steel old frame'}");
 
     assertThat(findIds("typing", "{'match': {'name._2gram': 'red city'}}")).containsExactly("0");
-    assertThat(findIds("typing", "{'match_bool_prefix': {'title.typed._3gram': 'steel old f'}}")).containsExactly("1");
-    assertThat(sendOk("POST", "/typing/_search", "{'query': {'match': {'title.typed._2gram': 'old steel'}}, 'highlight': {'fields': {'title.typed._2gram': {}}}}").at("/hits/hits/0/highlight/title.typed._2gram/0").asText())
+    assertThat(findIds("typing", "{'match_bool_prefix': {'title.typed._3gram': 'steel old f'}}"))
+        .containsExactly("1");
+    assertThat(
+            sendOk(
+                    "POST",
+                    "/typing/_search",
+                    "{'query': {'match': {'title.typed._2gram': 'old steel'}}, 'highlight': {'fields': {'title.typed._2gram': {}}}}")
+                .at("/hits/hits/0/highlight/title.typed._2gram/0")
+                .asText())
         .isEqualTo("<em>old steel</em> frame");
   }
 
   @Test
   void derivesTheDefaultPivotFromLiveDocuments() {
-    createIndex("pivot", "{'properties': {'clicks': {'type': 'rank_feature'}}}", "{'clicks': 8}", "{'clicks': 8000}");
+    createIndex(
+        "pivot",
+        "{'properties': {'clicks': {'type': 'rank_feature'}}}",
+        "{'clicks': 8}",
+        "{'clicks': 8000}");
     sendOk("DELETE", "/pivot/_doc/1", "");
-    assertThat(sendOk("POST", "/pivot/_search", "{'query': {'rank_feature': {'field': 'clicks'}}}").at("/hits/hits/0/_score").asDouble()).isEqualTo(0.5);
+    assertThat(
+            sendOk("POST", "/pivot/_search", "{'query': {'rank_feature': {'field': 'clicks'}}}")
+                .at("/hits/hits/0/_score")
+                .asDouble())
+        .isEqualTo(0.5);
   }
 
   private static void createFilteredIndex(String name) {
-    createIndex(name,
+    createIndex(
+        name,
         """
         {'_source': {'includes': ['title', 'offers'], 'excludes': ['*.cost']},
          'properties': {'title': {'type': 'text'}, 'body': {'type': 'text'}, 'note': {'type': 'text', 'store': true},
@@ -141,14 +218,20 @@ class MappingOptionsTest {
   }
 
   private static void createIndex(String name, String mapping, String... sources) {
-    sendOk("PUT", "/" + name, "{'settings': {'number_of_shards': 1, 'number_of_replicas': 0}, 'mappings': %s}".formatted(mapping));
+    sendOk(
+        "PUT",
+        "/" + name,
+        "{'settings': {'number_of_shards': 1, 'number_of_replicas': 0}, 'mappings': %s}"
+            .formatted(mapping));
     for (int id = 0; id < sources.length; id++) {
       sendOk("PUT", "/" + name + "/_doc/" + id, sources[id]);
     }
   }
 
   private static List<String> findIds(String index, String query) {
-    return sendOk("POST", "/" + index + "/_search", "{'query': %s, 'sort': ['_id']}".formatted(query)).findValuesAsText("_id");
+    return sendOk(
+            "POST", "/" + index + "/_search", "{'query': %s, 'sort': ['_id']}".formatted(query))
+        .findValuesAsText("_id");
   }
 
   private static void assertRefused(String method, String path, String body, String reason) {

@@ -1,6 +1,5 @@
 package wulan.server.query;
 
-import org.assertj.core.api.AutoCloseableSoftAssertions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +8,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +34,8 @@ class RecordedRequestsTest {
         "field-types"
       })
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
-    try (TestCluster cluster = new TestCluster(directory, 2); AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
+    try (TestCluster cluster = new TestCluster(directory, 2);
+        AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
       for (JsonNode step : readSteps(name)) {
         JsonNode body = step.path("body");
         TestCluster.Response response =
@@ -42,10 +43,13 @@ class RecordedRequestsTest {
                 step.get("method").asText(),
                 step.get("path").asText(),
                 body.isObject() ? body.toString() : body.asText());
-softly.assertThat(response.status())
+        softly
+            .assertThat(response.status())
             .as("%s: %s", step, response.body())
             .isEqualTo(step.get("status").asInt());
-softly.assertThat(JsonComparison.findDifference("", step.get("expected"), response.parseJson(), true))
+        softly
+            .assertThat(
+                JsonComparison.findDifference("", step.get("expected"), response.parseJson(), true))
             .as("%s", step)
             .isNull();
       }
