@@ -125,11 +125,9 @@ public final class ReplicationService {
         context.peerProber.listUnreachablePeers());
   }
 
-  /**
-   * Tells the recovery throttle how long a search took that this node served or sent. Thread-safe.
-   */
+  /** Records how long a search took that this node served or sent. Thread-safe. */
   public void recordSearchLatency(long nanos) {
-    context.throttle.recordSearchLatency(nanos);
+    context.trafficMonitor.recordSearchLatency(nanos);
   }
 
   /**

@@ -21,9 +21,6 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.simulation.SimulatedDisk;
-import wulan.state.StateChange;
-import wulan.state.shard.ShardCopy;
-import wulan.state.shard.ShardRouting;
 
 /** File copies of stores that have a size and a read rate, onto disks that have a capacity. */
 final class FileCopyTest {
@@ -125,13 +122,13 @@ final class FileCopyTest {
     List<ShardId> shardIds = createShards(List.of(first, first, first, first));
     recovery.putClusterSetting(RATE_CEILING, "5kb");
     for (int i = 0; i < shardIds.size(); i++) {
-      addCopy(shardIds.get(i), i % 2 == 0 ? second : third);
+      recovery.addCopy(shardIds.get(i), i % 2 == 0 ? second : third);
     }
 
     fixture.runForMillis(300_000);
 
     for (int i = 0; i < shardIds.size(); i++) {
-      assertThat(isActive(shardIds.get(i), i % 2 == 0 ? second : third)).isTrue();
+      assertThat(recovery.isActive(shardIds.get(i), i % 2 == 0 ? second : third)).isTrue();
     }
   }
 
@@ -179,10 +176,10 @@ final class FileCopyTest {
     recovery.putClusterSetting(RATE_CEILING, "1mb");
     third.machine.getDisk().setCapacity(STORE_BYTES * 3 / 2);
 
-    shardIds.forEach(shardId -> addCopy(shardId, third));
+    shardIds.forEach(shardId -> recovery.addCopy(shardId, third));
     fixture.runForMillis(30_000);
 
-    assertThat(shardIds).filteredOn(shardId -> isActive(shardId, third)).hasSize(1);
+    assertThat(shardIds).filteredOn(shardId -> recovery.isActive(shardId, third)).hasSize(1);
     assertThat(recovery.countFileBytes()).isLessThan(STORE_BYTES + 100_000L);
   }
 
@@ -232,14 +229,14 @@ final class FileCopyTest {
     recovery.setStoreModel(new StoreModel(STORE_BYTES, 100_000));
 
     for (int i = 0; i < shardIds.size(); i++) {
-      addCopy(shardIds.get(i), targets.get(i));
+      recovery.addCopy(shardIds.get(i), targets.get(i));
     }
     fixture.runForMillis(3000);
 
     assertThat(recovery.listMessages(RecoveryMessages.FileList.class)).hasSize(2);
     for (int i = 0; i < shardIds.size(); i++) {
       int index = i;
-      fixture.waitUntil(() -> isActive(shardIds.get(index), targets.get(index)));
+      fixture.waitUntil(() -> recovery.isActive(shardIds.get(index), targets.get(index)));
     }
   }
 
@@ -254,19 +251,5 @@ final class FileCopyTest {
     }
     recovery.rollOverWal(SHARD);
     return shardIds;
-  }
-
-  private void addCopy(ShardId shardId, DataNode node) {
-    ShardRouting routing = fixture.master.getState().getShard(shardId);
-    List<ShardCopy> copies = new ArrayList<>(routing.copies());
-    copies.add(new ShardCopy(fixture.createRequestId(), node.getId(), 0, 0));
-    fixture.master.commitBatch(
-        builder ->
-            builder.applyChange(new StateChange.PutShard(shardId, routing.withCopies(copies))));
-  }
-
-  private boolean isActive(ShardId shardId, DataNode node) {
-    ShardCopy copy = fixture.master.getState().getShard(shardId).findCopy(node.getId());
-    return copy != null && copy.isActive(fixture.master.getState());
   }
 }

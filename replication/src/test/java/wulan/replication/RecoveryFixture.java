@@ -30,6 +30,8 @@ import wulan.runtime.network.Message;
 import wulan.runtime.network.Rpc;
 import wulan.state.StateChange;
 import wulan.state.settings.Settings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** Steps and measurements that the tests of recoveries and of retained files share. */
 final class RecoveryFixture {
@@ -89,10 +91,16 @@ final class RecoveryFixture {
   }
 
   void putClusterSetting(String key, String value) {
+    putClusterSettings(Map.of(key, value));
+  }
+
+  /** Replaces all cluster settings. */
+  void putClusterSettings(Map<String, String> values) {
+    TreeMap<String, JsonNode> nodes = new TreeMap<>();
+    values.forEach((key, value) -> nodes.put(key, TextNode.valueOf(value)));
     fixture.master.commitBatch(
         builder ->
-            builder.applyChange(
-                new StateChange.PutSettings(createSettings(key, value), Settings.EMPTY)));
+            builder.applyChange(new StateChange.PutSettings(new Settings(nodes), Settings.EMPTY)));
   }
 
   void putIndexSetting(String key, String value) {
@@ -146,6 +154,20 @@ final class RecoveryFixture {
         .isNull();
   }
 
+  void addCopy(ShardId shardId, DataNode node) {
+    ShardRouting routing = fixture.master.getState().getShard(shardId);
+    List<ShardCopy> copies = new ArrayList<>(routing.copies());
+    copies.add(new ShardCopy(fixture.createRequestId(), node.getId(), 0, 0));
+    fixture.master.commitBatch(
+        builder ->
+            builder.applyChange(new StateChange.PutShard(shardId, routing.withCopies(copies))));
+  }
+
+  boolean isActive(ShardId shardId, DataNode node) {
+    ShardCopy copy = fixture.master.getState().getShard(shardId).findCopy(node.getId());
+    return copy != null && copy.isActive(fixture.master.getState());
+  }
+
   /** Takes the copy on {@code node} out of the routing, as the allocator does. */
   void retireCopy(DataNode node) {
     long allocationId = fixture.getCopy(node).allocationId();
@@ -173,9 +195,5 @@ final class RecoveryFixture {
 
   private void writeLoadDocument() {
     fixture.putDocument("load-" + loadWriteCount++ % LOAD_ID_COUNT, "x".repeat(LOAD_VALUE_BYTES));
-  }
-
-  private static Settings createSettings(String key, String value) {
-    return new Settings(new TreeMap<String, JsonNode>(Map.of(key, TextNode.valueOf(value))));
   }
 }

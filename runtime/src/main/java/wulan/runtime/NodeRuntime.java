@@ -1,6 +1,7 @@
 package wulan.runtime;
 
 import java.io.UncheckedIOException;
+import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.memory.MemoryBudgets;
@@ -60,6 +61,9 @@ public interface NodeRuntime {
 
   /** Returns the executor of {@link Pool#SEARCH}, with callbacks on the loop of the search lane. */
   PriorityExecutor getSearchExecutor();
+
+  /** Returns the budget that all background work of this node shares. */
+  BackgroundBudget getBackgroundBudget();
 
   /**
    * Stops the node as a crash would, for example after a failed fsync. Callable from any thread.

@@ -76,7 +76,8 @@ final class NodeAssembly implements Closeable {
                 FileDisk.createDisk(runtime.getDisk().directory().resolve("shards")).directory(),
                 schemas,
                 memory,
-                runtime.getFormat()::getVersion)
+                runtime.getFormat()::getVersion,
+                runtime.getBackgroundBudget())
             : null;
     NodeServices.Storage storage =
         stores == null

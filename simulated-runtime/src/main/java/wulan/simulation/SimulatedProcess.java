@@ -14,6 +14,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
+import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.memory.MemoryBudgets;
@@ -42,6 +43,7 @@ final class SimulatedProcess implements NodeRuntime {
   /** Runs the tasks of all pools, so that a pause holds them as it holds the loops. */
   private final SimulatedLoop poolThread;
 
+  private final BackgroundBudget backgroundBudget;
   private boolean paused;
 
   SimulatedProcess(
@@ -57,6 +59,7 @@ final class SimulatedProcess implements NodeRuntime {
         new NodeIdentity(
             format.getBootRecord().nodeId(), Ids.generateId(random), machine.getAddress());
     this.poolThread = new SimulatedLoop(simulation, this);
+    this.backgroundBudget = new BackgroundBudget(poolThread::getNanos);
     for (Lane.Kind kind : Lane.Kind.values()) {
       SimulatedLoop loop =
           loops.computeIfAbsent(
@@ -71,6 +74,11 @@ final class SimulatedProcess implements NodeRuntime {
   @Override
   public NodeIdentity getIdentity() {
     return identity;
+  }
+
+  @Override
+  public BackgroundBudget getBackgroundBudget() {
+    return backgroundBudget;
   }
 
   @Override

@@ -3,6 +3,7 @@ package wulan.engineapi.store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.source.ValueSelector;
@@ -261,8 +262,16 @@ public interface ShardStore extends Closeable {
   /** Starts that conversion in the background, unless it is running or not needed. Never blocks. */
   void startConversion();
 
-  /** Merges down to at most {@code maxSegmentCount} segments and drops deleted documents. */
-  void forceMerge(int maxSegmentCount) throws IOException;
+  /**
+   * Merges down to at most {@code maxSegmentCount} segments and drops deleted documents, within the
+   * node's background budget. Throws a {@link StoreRefusedException} soon after {@code
+   * isCancelled}.
+   */
+  void forceMerge(int maxSegmentCount, BooleanSupplier isCancelled) throws IOException;
+
+  default void forceMerge(int maxSegmentCount) throws IOException {
+    forceMerge(maxSegmentCount, () -> false);
+  }
 
   Stats getStats() throws IOException;
 

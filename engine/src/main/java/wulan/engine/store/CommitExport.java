@@ -26,6 +26,7 @@ import wulan.engineapi.store.StoreExport;
 import wulan.engineapi.store.StoreFile;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.Unit;
+import wulan.runtime.budget.WorkClass;
 import wulan.runtime.network.ByteChunk;
 
 /** Reads a pinned commit for a snapshot. It opens the files anew, apart from the live store. */
@@ -161,7 +162,7 @@ final class CommitExport implements StoreExport {
     } catch (StoreRefusedException | LostDocumentException refusal) {
       throw refusal;
     } catch (IOException exception) {
-      verifier.verifyFile(name, _ -> {});
+      verifier.verifyFile(name, WorkClass.URGENT);
       throw exception;
     }
   }

@@ -3,10 +3,12 @@ package wulan.engine.store;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
@@ -18,6 +20,7 @@ import wulan.engine.legacy.StoreMigrator;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
 import wulan.engine.store.SegmentCompactor.FlushedFiles;
+import wulan.engine.store.file.Pacer;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.file.SyncSchedule;
 import wulan.engine.store.segment.CorruptTombstones;
@@ -38,6 +41,7 @@ import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.StoreExport;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.engineapi.store.StoredDocument;
+import wulan.runtime.budget.WorkClass;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.FieldType;
 
@@ -125,10 +129,16 @@ public final class LuceneShardStore implements ShardStore {
             this::createOrderGoal,
             dictionaries,
             this::isSearched);
-    collector = new ValueCollector(state, files, limits);
+    collector = new ValueCollector(state, files, limits, this::recommitIdleStore);
     verifier =
         new StoreVerifier(
-            files.getDirectory(), state, commits, compactor, collector, this::recommitIdleStore);
+            files.getDirectory(),
+            state,
+            commits,
+            compactor,
+            collector,
+            nodeMaintenance.getBudget(),
+            this::recommitIdleStore);
     maintenance =
         nodeMaintenance.registerShard(
             files.getDirectory(),
@@ -381,7 +391,7 @@ public final class LuceneShardStore implements ShardStore {
 
   @Override
   public void verifyFile(String name) throws IOException {
-    verifier.verifyFile(name, _ -> {});
+    verifier.verifyFile(name, state.isSoleCopy() ? WorkClass.SOLE_COPY_REBUILD : WorkClass.REBUILD);
   }
 
   @Override
@@ -409,17 +419,27 @@ public final class LuceneShardStore implements ShardStore {
   }
 
   @Override
-  public void forceMerge(int maxSegmentCount) throws IOException {
+  public void forceMerge(int maxSegmentCount, BooleanSupplier isCancelled) throws IOException {
+    IORunnable abortCheck =
+        () -> {
+          health.ensureOpen();
+          if (isCancelled.getAsBoolean()) {
+            throw new StoreRefusedException("the force merge is cancelled");
+          }
+        };
     compactor.flushTail(Goal.FEW_MERGES, () -> true);
+    Pacer pacer = maintenance.createPacer(WorkClass.MERGE, abortCheck);
     int lastIndex = Math.max(maxSegmentCount, 1) - 1;
     LossPolicy lossPolicy = limitLosses(LossPolicy.TOMBSTONES);
     compactor.mergeSegments(
+        pacer,
         lossPolicy,
         views -> views.size() > lastIndex + 1 ? new Range(lastIndex, views.size()) : null);
     // Each segment is visited once, newest first, so that concurrent deletions cannot prolong this.
     AtomicInteger remainingCount = new AtomicInteger(Integer.MAX_VALUE);
     while (remainingCount.get() > 0) {
       compactor.mergeSegments(
+          pacer,
           lossPolicy,
           views -> {
             int position = remainingCount.updateAndGet(count -> Math.min(count, views.size()) - 1);
@@ -428,7 +448,7 @@ public final class LuceneShardStore implements ShardStore {
                 : null;
           });
     }
-    collector.forceCollection();
+    collector.forceCollection(maintenance.createCollectionPacer(abortCheck));
     maintenance.scheduleMerge();
   }
 

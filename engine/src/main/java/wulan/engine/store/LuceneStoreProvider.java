@@ -36,6 +36,7 @@ import wulan.engineapi.store.StoreImport;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Invariants;
 import wulan.runtime.ShardId;
+import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.disk.CorruptDataException;
 import wulan.runtime.memory.NodeMemory;
@@ -64,7 +65,12 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
 
   /** Uses the memory budgets of this process, and the latest format version. */
   public LuceneStoreProvider(Path directory, IndexSchemas schemas) throws IOException {
-    this(directory, schemas, NodeMemory.measureProcess(), FormatVersions::getLatest);
+    this(
+        directory,
+        schemas,
+        NodeMemory.measureProcess(),
+        FormatVersions::getLatest,
+        new BackgroundBudget(System::nanoTime));
   }
 
   /**
@@ -72,12 +78,16 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
    * formatVersion}.
    */
   public LuceneStoreProvider(
-      Path directory, IndexSchemas schemas, NodeMemory memory, IntSupplier formatVersion)
+      Path directory,
+      IndexSchemas schemas,
+      NodeMemory memory,
+      IntSupplier formatVersion,
+      BackgroundBudget budget)
       throws IOException {
     this(
         directory,
         schemas,
-        new StoreMaintenance(StoreLimits.createDefault(memory), formatVersion),
+        new StoreMaintenance(StoreLimits.createDefault(memory), formatVersion, budget),
         StoreDirectory::new);
   }
 

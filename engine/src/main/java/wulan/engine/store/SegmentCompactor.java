@@ -11,11 +11,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.Manifest.SegmentEntry;
 import wulan.engine.store.MergePlanner.Goal;
 import wulan.engine.store.MergePlanner.Range;
+import wulan.engine.store.file.Pacer;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.DiskSegment;
@@ -165,13 +167,24 @@ final class SegmentCompactor {
   }
 
   boolean mergeSegments(LossPolicy lossPolicy, RangeSelector selector) throws IOException {
+    return mergeSegments(null, lossPolicy, selector);
+  }
+
+  /** {@code pacer} is null for a merge that is outside the background budget. */
+  boolean mergeSegments(@Nullable Pacer pacer, LossPolicy lossPolicy, RangeSelector selector)
+      throws IOException {
     return rewriteSegments(
         selector,
         (checkpoint, range) -> {
           List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
           checkFreeSpace(inputs);
           planner.checkHeap(inputs);
-          mergeRange(checkpoint, range, lossPolicy).close();
+          if (pacer == null) {
+            mergeRange(checkpoint, range, lossPolicy).close();
+          } else {
+            mergeRange(checkpoint, range, lossPolicy, pacer::paceWork).close();
+            pacer.chargeBytes(SegmentView.sumFileBytes(inputs));
+          }
         });
   }
 
@@ -225,8 +238,8 @@ final class SegmentCompactor {
   }
 
   /** Runs the merge that {@code goal} makes due; returns false if there is none. */
-  boolean mergeDueSegments(Goal goal) throws IOException {
-    return mergeSegments(views -> planner.selectMerge(views, goal));
+  boolean mergeDueSegments(Goal goal, Pacer pacer) throws IOException {
+    return mergeSegments(pacer, LossPolicy.NONE, views -> planner.selectMerge(views, goal));
   }
 
   /** Loads the segment files into the block cache, as far as it has room. */
@@ -237,6 +250,15 @@ final class SegmentCompactor {
         segment.preloadBlocks();
       }
     }
+  }
+
+  int getSegmentCount() {
+    return state.peekSegments().getSegments().size();
+  }
+
+  /** Returns whether a file of the store is known to fail a checksum. */
+  boolean hasDamage() {
+    return state.peekSegments().findDamage() != null;
   }
 
   /** Returns whether a merge is running, so that another one would wait. */
@@ -336,8 +358,14 @@ final class SegmentCompactor {
         inputs.stream().mapToLong(MergePlanner::estimateLiveBytes).sum() / 4 * 5, "a merge");
   }
 
-  /** Returns the installed result, which the caller closes. */
   private MergeResult mergeRange(Checkpoint checkpoint, Range range, LossPolicy lossPolicy)
+      throws IOException {
+    return mergeRange(checkpoint, range, lossPolicy, state.getHealth()::ensureOpen);
+  }
+
+  /** Returns the installed result, which the caller closes. */
+  private MergeResult mergeRange(
+      Checkpoint checkpoint, Range range, LossPolicy lossPolicy, IORunnable abortCheck)
       throws IOException {
     List<SegmentView> inputs = checkpoint.views().subList(range.from(), range.to());
     SegmentWriter.Task task =
@@ -352,8 +380,7 @@ final class SegmentCompactor {
     try (ValueAppender appender =
         ValueAppender.createCollecting(
             files, state.getNextOrigin(), limits.getMaxValueFileBytes(), valueFiles)) {
-      SegmentWriter writer =
-          new SegmentWriter(task, lossPolicy, appender, state.getHealth()::ensureOpen);
+      SegmentWriter writer = new SegmentWriter(task, lossPolicy, appender, abortCheck);
       merged = writer.writeSegment(files);
       appender.sealFile();
       if (merged != null && isSearched.getAsBoolean()) {

@@ -25,11 +25,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.MergePlanner.Goal;
+import wulan.engine.store.file.Pacer;
 import wulan.engine.store.file.SectionReaderPool;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.segment.DictionarySelector;
+import wulan.engine.store.segment.LossPolicy;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.budget.BackgroundBudget;
+import wulan.runtime.budget.WorkClass;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.memory.MemoryBudgets;
 
@@ -53,9 +57,19 @@ final class StoreMaintenance implements Closeable {
   private static final int READ_RETRY_TICK_COUNT = 4;
   private static final int SEARCH_IDLE_TICK_COUNT = 20;
 
+  /** Searches depend on the short merges of new segments, so a merge is urgent for this long. */
+  private static final int URGENT_MERGE_TICK_COUNT = 2;
+
+  /** A store with more segments shows that the node's merges have fallen behind its writes. */
+  private static final int MAX_SEGMENT_COUNT = 32;
+
+  /** Garbage is urgent once its part above the limit is more than the free space over this. */
+  private static final int FREE_SPACE_DIVISOR = 4;
+
   private final MemoryBudgets memory = MemoryBudgets.getCurrent();
   private final StoreLimits limits;
   private final IntSupplier formatVersion;
+  private final BackgroundBudget budget;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong pinnedBytes = new AtomicLong();
   private final Semaphore largeWritePermits;
@@ -70,18 +84,22 @@ final class StoreMaintenance implements Closeable {
   // A shard has at most one task in the queue of each pool.
   private final ExecutorService flushPool;
   private final ExecutorService mergePool;
+  private final ExecutorService collectionPool = createPool("store-collect-", 1);
   private final ExecutorService preloadPool = createPool("store-preload-", 1);
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(createThreadFactory("store-timer"));
   private volatile long tick = SEARCH_IDLE_TICK_COUNT;
+  private volatile boolean mergeBacklog;
+  private volatile long excessGarbageBytes;
 
   StoreMaintenance(StoreLimits limits) {
-    this(limits, FormatVersions::getLatest);
+    this(limits, FormatVersions::getLatest, new BackgroundBudget(System::nanoTime));
   }
 
   /** {@code formatVersion} returns the version in which new segments are written. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the timer thread writes the tick.
-  StoreMaintenance(StoreLimits limits, IntSupplier formatVersion) {
+  StoreMaintenance(StoreLimits limits, IntSupplier formatVersion, BackgroundBudget budget) {
+    this.budget = budget;
     this.formatVersion = formatVersion;
     this.limits = limits;
     largeWritePermits =
@@ -92,6 +110,11 @@ final class StoreMaintenance implements Closeable {
     timer.scheduleWithFixedDelay(
         () -> {
           tick++;
+          mergeBacklog =
+              shards.stream()
+                  .anyMatch(shard -> shard.compactor.getSegmentCount() > MAX_SEGMENT_COUNT);
+          excessGarbageBytes =
+              shards.stream().mapToLong(shard -> shard.collector.computeExcessBytes()).sum();
           shards.forEach(Shard::handleTick);
         },
         TICK_MILLIS,
@@ -101,6 +124,10 @@ final class StoreMaintenance implements Closeable {
 
   IntSupplier getFormatVersion() {
     return formatVersion;
+  }
+
+  BackgroundBudget getBudget() {
+    return budget;
   }
 
   StoreLimits getLimits() {
@@ -116,7 +143,7 @@ final class StoreMaintenance implements Closeable {
     return new TailUsage(memory.heap, usedBytes, pinnedBytes);
   }
 
-  /** {@code mergeListener} runs on the merge thread after each merge or garbage collection. */
+  /** {@code mergeListener} runs on the merge thread after each merge. */
   Shard registerShard(
       StoreDirectory directory,
       StoreHealth health,
@@ -157,7 +184,8 @@ final class StoreMaintenance implements Closeable {
 
   @Override
   public void close() {
-    List.of(timer, flushPool, mergePool, preloadPool).forEach(ExecutorService::shutdown);
+    List.of(timer, flushPool, mergePool, collectionPool, preloadPool)
+        .forEach(ExecutorService::shutdown);
   }
 
   private void scheduleLargestFlush() {
@@ -205,9 +233,11 @@ final class StoreMaintenance implements Closeable {
     private final TrafficMix traffic = new TrafficMix();
     private final AtomicBoolean flushScheduled = new AtomicBoolean();
     private final AtomicBoolean mergeScheduled = new AtomicBoolean();
+    private final AtomicBoolean collectionScheduled = new AtomicBoolean();
     private final AtomicBoolean preloadScheduled = new AtomicBoolean();
     private final AtomicBoolean readRetryScheduled = new AtomicBoolean();
     private volatile boolean mergeRequested;
+    private volatile boolean garbageBacklog;
     private volatile long mergeRetryTick;
     private volatile long collectionRetryTick;
     private volatile long flushRetryTick;
@@ -288,10 +318,38 @@ final class StoreMaintenance implements Closeable {
 
     void scheduleMerge() {
       mergeRequested = true;
-      if ((tick >= mergeRetryTick || isCollectionDue())
-          && mergeScheduled.compareAndSet(false, true)) {
+      if (tick >= mergeRetryTick && mergeScheduled.compareAndSet(false, true)) {
         mergePool.execute(this::runMerge);
       }
+      scheduleCollection();
+    }
+
+    /**
+     * Returns the pacer of a task that rewrites segments, on its thread. The task becomes urgent
+     * while the node's merges are behind, because it occupies a merge thread or a merge lock.
+     */
+    Pacer createPacer(WorkClass workClass, IORunnable abortCheck) {
+      long urgentUntilTick = workClass == WorkClass.MERGE ? tick + URGENT_MERGE_TICK_COUNT : 0;
+      return new Pacer(
+          budget,
+          () ->
+              tick < urgentUntilTick || mergeBacklog || needsRepair()
+                  ? WorkClass.URGENT
+                  : workClass,
+          abortCheck);
+    }
+
+    /** Like {@link #createPacer}, for a garbage collection. It is urgent before the disk fills. */
+    Pacer createCollectionPacer(IORunnable abortCheck) {
+      return new Pacer(
+          budget,
+          () -> garbageBacklog || needsRepair() ? WorkClass.URGENT : WorkClass.MERGE,
+          abortCheck);
+    }
+
+    /** A repair waits for the store's running rewrite, and a recovery waits for the repair. */
+    private boolean needsRepair() {
+      return compactor.hasDamage() || directory.getUnreadableRanges().findDescription() != null;
     }
 
     /** Called by a search when the segments' order may be outdated. It never flushes the tail. */
@@ -335,14 +393,16 @@ final class StoreMaintenance implements Closeable {
 
     private void handleTick() {
       scheduleReadRetry();
+      garbageBacklog =
+          excessGarbageBytes > 0
+              && excessGarbageBytes > directory.getUsableBytes() / FREE_SPACE_DIVISOR;
+      scheduleCollection();
       if (traffic.endPeriod() && isSearched() && !isIdle()) {
         scheduleCompaction(getMaxTailDocCount());
       } else if (idleCheckPending && isIdle()) {
         idleCheckPending = false;
         scheduleCompaction(limits.idleDocCount());
-      } else if (mergeRequested
-          || tick == collectionRetryTick
-          || (!isIdle() && isCollectionDue())) {
+      } else if (mergeRequested) {
         scheduleMerge();
       }
     }
@@ -393,25 +453,38 @@ final class StoreMaintenance implements Closeable {
       }
     }
 
-    private boolean isCollectionDue() {
-      return tick >= collectionRetryTick && collector.isCollectionDue();
+    private void scheduleCollection() {
+      if (tick >= collectionRetryTick
+          && collector.isCollectionDue()
+          && collectionScheduled.compareAndSet(false, true)) {
+        collectionPool.execute(this::runCollection);
+      }
     }
 
-    /**
-     * Runs one garbage collection and one merge. Each has its own retry time, so that one that
-     * keeps failing does not stop the other. Never waits for another thread's merge, which could
-     * occupy every thread of the pool.
-     */
+    /** A collection can wait for the budget for minutes, so it does not use a merge thread. */
+    private void runCollection() {
+      boolean replacedFiles;
+      try {
+        replacedFiles =
+            collector.isCollectionDue()
+                && tryRewrite(
+                    () -> collector.collectGarbage(createCollectionPacer(health::ensureOpen)),
+                    () -> collectionRetryTick = computeRetryTick());
+      } finally {
+        collectionScheduled.set(false);
+      }
+      if (replacedFiles) {
+        scheduleCollection();
+      }
+    }
+
+    /** Never waits for another thread's merge, which could occupy every thread of the pool. */
     private void runMerge() {
       boolean replacedFiles = false;
       try {
-        if (isCollectionDue()) {
-          replacedFiles =
-              tryRewrite(collector::collectGarbage, () -> collectionRetryTick = computeRetryTick());
-        }
         if (isMergePossible()) {
           mergeRequested = false;
-          replacedFiles |= tryRewrite(this::mergeSegments, this::postponeMerge);
+          replacedFiles = tryRewrite(this::mergeSegments, this::postponeMerge);
         }
       } finally {
         mergeScheduled.set(false);
@@ -426,9 +499,16 @@ final class StoreMaintenance implements Closeable {
     }
 
     private boolean mergeSegments() throws IOException {
-      return compactor.mergeDueSegments(getGoal())
-          || compactor.mergeSegments(
-              views -> MergePlanner.selectReordering(views, filterStatistics));
+      boolean merged =
+          compactor.mergeDueSegments(getGoal(), createPacer(WorkClass.MERGE, health::ensureOpen))
+              || compactor.mergeSegments(
+                  createPacer(WorkClass.OPTIMIZATION, health::ensureOpen),
+                  LossPolicy.NONE,
+                  views -> MergePlanner.selectReordering(views, filterStatistics));
+      if (merged) {
+        mergeListener.run();
+      }
+      return merged;
     }
 
     private void postponeMerge() {
@@ -443,11 +523,7 @@ final class StoreMaintenance implements Closeable {
     /** Returns whether {@code rewrite} has replaced files. */
     private boolean tryRewrite(IOBooleanSupplier rewrite, Runnable failureListener) {
       try {
-        if (!rewrite.get()) {
-          return false;
-        }
-        mergeListener.run();
-        return true;
+        return rewrite.get();
       } catch (IOException | RuntimeException exception) {
         failureListener.run();
         if (health.isOpen()) {

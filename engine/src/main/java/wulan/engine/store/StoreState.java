@@ -290,11 +290,9 @@ final class StoreState {
     recordReplacement(inputs.stream().mapToLong(ValueFile::getSizeBytes).sum());
   }
 
-  /**
-   * Corrects the estimate of garbage, which was really {@code exactBytes} at {@code checkpoint}.
-   */
-  synchronized void correctGarbageBytes(Checkpoint checkpoint, long exactBytes) {
-    garbageBytes = exactBytes + garbageBytes - checkpoint.garbageBytes();
+  /** Corrects the estimate of garbage, after a collection has measured or dropped some. */
+  synchronized void addGarbageBytes(long byteCount) {
+    garbageBytes += byteCount;
   }
 
   synchronized void close() {

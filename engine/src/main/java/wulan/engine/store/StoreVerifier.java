@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.MergePlanner.Range;
+import wulan.engine.store.file.Pacer;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.LossPolicy;
@@ -20,6 +21,8 @@ import wulan.engine.store.transfer.VerifiedFiles;
 import wulan.engine.store.value.ValueFile;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.StoreFile;
+import wulan.runtime.budget.BackgroundBudget;
+import wulan.runtime.budget.WorkClass;
 import wulan.runtime.disk.CorruptDataException;
 
 /**
@@ -34,15 +37,13 @@ record StoreVerifier(
     CommitFiles commits,
     SegmentCompactor compactor,
     ValueCollector collector,
+    BackgroundBudget budget,
     IORunnable recommit) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreVerifier.class);
 
-  /**
-   * A file that cannot be opened or read does not count as damaged. {@code throttle} receives the
-   * length of each chunk that is read.
-   */
-  void verifyFile(String name, IOConsumer<Integer> throttle) throws IOException {
-    boolean corrupt = failsChecksum(name, throttle);
+  /** A file that cannot be opened or read does not count as damaged. */
+  void verifyFile(String name, WorkClass workClass) throws IOException {
+    boolean corrupt = failsChecksum(name, createPacer(workClass));
     state.getHealth().ensureOpen();
     if (!corrupt || !commits.getLastFileNames().contains(name)) {
       return;
@@ -52,7 +53,7 @@ record StoreVerifier(
     String commitName = commits.getLastFileNames().getFirst();
     if (!name.equals(commitName)) {
       // A corrupt section fails the store, which can then no longer replace a corrupt commit file.
-      verifyFile(commitName, throttle);
+      verifyFile(commitName, workClass);
     }
     try (SegmentList segments = state.acquireSegments()) {
       for (DiskSegment segment : segments.listDiskSegments()) {
@@ -82,25 +83,25 @@ record StoreVerifier(
       while (rewriteSegment(lossPolicy, DiskSegment::hasUnreadableRange)) {
         recommit.run();
       }
-      collector.rewriteUnreadableFiles();
+      collector.rewriteUnreadableFiles(createPacer(WorkClass.URGENT));
       recommit.run();
     }
     for (String damage; (damage = state.peekSegments().findDamage()) != null; recommit.run()) {
       if (!(recordsLosses && compactor.copyDamagedSegment())
           && !rewriteSegment(lossPolicy, segment -> segment.getDamage() != null)
-          && !collector.rewriteDamagedFiles(recordsLosses)
+          && !collector.rewriteDamagedFiles(recordsLosses, createPacer(WorkClass.URGENT))
           && state.peekSegments().findDamage() != null) {
         throw new CorruptRecordException(damage);
       }
     }
   }
 
-  private boolean failsChecksum(String name, IOConsumer<Integer> throttle) {
-    IOConsumer<Integer> listener =
-        length -> {
-          state.getHealth().ensureOpen();
-          throttle.accept(length);
-        };
+  private Pacer createPacer(WorkClass workClass) {
+    return new Pacer(budget, () -> workClass, state.getHealth()::ensureOpen);
+  }
+
+  private boolean failsChecksum(String name, Pacer pacer) {
+    IOConsumer<Integer> listener = pacer::paceBytes;
     try {
       StoreFile file = commits.describeFile(name, listener);
       return VerifiedFiles.measureIntactLength(directory, file, listener) != file.length();

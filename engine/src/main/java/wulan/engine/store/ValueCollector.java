@@ -1,5 +1,7 @@
 package wulan.engine.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.IORunnable;
+import wulan.engine.store.file.Pacer;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.value.ValueCompaction;
 import wulan.engine.store.value.ValueFile;
+import wulan.engine.store.value.ValueFileSet;
 import wulan.engine.store.value.ValueReference;
 
 /**
@@ -69,9 +73,13 @@ final class ValueCollector {
   private final StoreState state;
   private final StoreFiles files;
   private final StoreLimits limits;
+  private final IORunnable replacementListener;
   private final ReentrantLock lock = new ReentrantLock();
 
-  ValueCollector(StoreState state, StoreFiles files, StoreLimits limits) {
+  /** {@code replacementListener} runs after each replacement of files, and can commit the store. */
+  ValueCollector(
+      StoreState state, StoreFiles files, StoreLimits limits, IORunnable replacementListener) {
+    this.replacementListener = replacementListener;
     this.state = state;
     this.files = files;
     this.limits = limits;
@@ -87,21 +95,28 @@ final class ValueCollector {
             || hasManySmallFiles(segments));
   }
 
+  /** Returns the estimate of the garbage above the share at which a collection is due. */
+  long computeExcessBytes() {
+    long allowedBytes = (long) (MAX_GARBAGE_SHARE * state.peekSegments().computeSizeBytes());
+    return Math.max(0, state.getGarbageBytes() - allowedBytes);
+  }
+
   /** Rewrites the files with the most garbage. Returns whether it has replaced any. */
-  boolean collectGarbage() throws IOException {
+  boolean collectGarbage(Pacer pacer) throws IOException {
     boolean mergesSmallFiles = hasManySmallFiles(state.peekSegments());
-    return compactFiles(TARGET_GARBAGE_SHARE, usage -> mergesSmallFiles && isSmall(usage.file));
+    return compactFiles(
+        TARGET_GARBAGE_SHARE, usage -> mergesSmallFiles && isSmall(usage.file), false, pacer);
   }
 
   /** Rewrites each of the current files that has more than a little garbage. */
-  void forceCollection() throws IOException {
+  void forceCollection(Pacer pacer) throws IOException {
     List<ValueFile> initialFiles = state.peekSegments().getValues().getFiles();
     Predicate<FileUsage> isRequired =
         usage ->
             initialFiles.contains(usage.file) && usage.getGarbageShare() > MIN_FORCED_GARBAGE_SHARE;
     boolean replaced = !initialFiles.isEmpty();
     while (replaced) {
-      replaced = compactFiles(1, isRequired);
+      replaced = compactFiles(1, isRequired, false, pacer);
     }
   }
 
@@ -109,14 +124,14 @@ final class ValueCollector {
    * Rewrites damaged files; those with a corrupt live value only if it {@code recordsLosses}.
    * Returns whether it has replaced any.
    */
-  boolean rewriteDamagedFiles(boolean recordsLosses) throws IOException {
-    return compactFiles(1, usage -> usage.file.getDamage() != null, recordsLosses);
+  boolean rewriteDamagedFiles(boolean recordsLosses, Pacer pacer) throws IOException {
+    return compactFiles(1, usage -> usage.file.getDamage() != null, recordsLosses, pacer);
   }
 
   /** Rewrites the files that have an unreadable range, which fails if a live value is in it. */
-  void rewriteUnreadableFiles() throws IOException {
+  void rewriteUnreadableFiles(Pacer pacer) throws IOException {
     if (state.peekSegments().getValues().getFiles().stream().anyMatch(this::hasUnreadableRange)) {
-      compactFiles(1, usage -> hasUnreadableRange(usage.file));
+      compactFiles(1, usage -> hasUnreadableRange(usage.file), false, pacer);
     }
   }
 
@@ -132,19 +147,22 @@ final class ValueCollector {
   }
 
   /** Compacts the files that {@code isRequired}, and more until {@code targetShare} is reached. */
-  private boolean compactFiles(double targetShare, Predicate<FileUsage> isRequired)
-      throws IOException {
-    return compactFiles(targetShare, isRequired, false);
-  }
-
   private boolean compactFiles(
-      double targetShare, Predicate<FileUsage> isRequired, boolean recordsLosses)
+      double targetShare, Predicate<FileUsage> isRequired, boolean recordsLosses, Pacer pacer)
       throws IOException {
     lock.lock();
-    try (Checkpoint checkpoint = state.createCheckpoint()) {
-      List<FileUsage> candidates = measureFiles(checkpoint, recordsLosses);
+    try {
+      List<FileUsage> candidates;
+      long sizeBytes;
+      long estimatedBytes;
+      // The store's current list retains the candidates, because only a collection removes them.
+      try (Checkpoint checkpoint = state.createCheckpoint()) {
+        candidates = measureFiles(checkpoint, recordsLosses, pacer);
+        sizeBytes = checkpoint.segments().computeSizeBytes();
+        estimatedBytes = checkpoint.garbageBytes();
+      }
       long garbageBytes = candidates.stream().mapToLong(FileUsage::getGarbageBytes).sum();
-      long sizeBytes = checkpoint.segments().computeSizeBytes();
+      state.addGarbageBytes(garbageBytes - estimatedBytes);
       List<FileUsage> selected = new ArrayList<>();
       long valueCount = 0;
       for (FileUsage usage : candidates) {
@@ -158,9 +176,8 @@ final class ValueCollector {
         }
       }
       if (!selected.isEmpty()) {
-        rewriteFiles(selected, limits.computeValueFileBytes(sizeBytes), recordsLosses);
+        rewriteFiles(selected, limits.computeValueFileBytes(sizeBytes), recordsLosses, pacer);
       }
-      state.correctGarbageBytes(checkpoint, garbageBytes);
       return !selected.isEmpty();
     } catch (IOException | RuntimeException exception) {
       throw state.getHealth().classifyRewriteFailure(exception);
@@ -170,7 +187,7 @@ final class ValueCollector {
   }
 
   /** Returns the files that can be rewritten, in descending order of their share of garbage. */
-  private List<FileUsage> measureFiles(Checkpoint checkpoint, boolean recordsLosses)
+  private List<FileUsage> measureFiles(Checkpoint checkpoint, boolean recordsLosses, Pacer pacer)
       throws IOException {
     Map<ValueFile, FileUsage> usages = new HashMap<>();
     for (ValueFile file : checkpoint.segments().getValues().getFiles()) {
@@ -178,6 +195,7 @@ final class ValueCollector {
     }
     visitLiveValues(
         checkpoint,
+        pacer,
         (file, reference, _) -> {
           FileUsage usage = usages.computeIfAbsent(file, FileUsage::new);
           usage.liveBytes += reference.frameLength();
@@ -190,10 +208,12 @@ final class ValueCollector {
         .toList();
   }
 
-  private void rewriteFiles(List<FileUsage> selected, long maxFileBytes, boolean recordsLosses)
+  private void rewriteFiles(
+      List<FileUsage> selected, long maxFileBytes, boolean recordsLosses, Pacer pacer)
       throws IOException {
     List<ValueCompaction> compactions = new ArrayList<>();
     Map<ValueFile, ValueCompaction> compactionsByInput = new HashMap<>();
+    Map<ValueCompaction, Long> freedBytes = new HashMap<>();
     long liveBytes = 0;
     for (FileUsage usage : selected) {
       if (compactions.isEmpty() || liveBytes + usage.liveBytes > maxFileBytes) {
@@ -203,27 +223,34 @@ final class ValueCollector {
       liveBytes += usage.liveBytes;
       compactions.getLast().addInput(usage.file);
       compactionsByInput.put(usage.file, compactions.getLast());
+      freedBytes.merge(compactions.getLast(), usage.getGarbageBytes(), Long::sum);
     }
     // Another checkpoint, because the open file can have received values since the measurement.
+    // It retains every file, so it is closed before the first one is replaced.
     try (Checkpoint checkpoint = state.sealValueFiles(List.copyOf(compactionsByInput.keySet()))) {
       visitLiveValues(
           checkpoint,
+          pacer,
           (file, reference, documentId) -> {
             ValueCompaction compaction = compactionsByInput.get(file);
             if (compaction != null) {
               compaction.addValue(file, reference, documentId);
             }
           });
-      for (ValueCompaction compaction : compactions) {
-        installFile(compaction, compaction.writeFile(files, state.getHealth()::ensureOpen));
-      }
+    }
+    for (ValueCompaction compaction : compactions) {
+      replaceInputs(compaction, requireNonNull(freedBytes.get(compaction)), pacer);
+      replacementListener.run();
     }
   }
 
-  private void installFile(ValueCompaction compaction, @Nullable ValueFile compacted)
+  private void replaceInputs(ValueCompaction compaction, long freedBytes, Pacer pacer)
       throws IOException {
-    try {
+    ValueFile compacted = null;
+    try (ValueFileSet _ = retainInputs(compaction)) {
+      compacted = compaction.writeFile(files, pacer);
       state.installCompaction(compaction.getInputs(), compacted);
+      state.addGarbageBytes(-freedBytes);
     } finally {
       if (compacted != null) {
         compacted.releaseReference();
@@ -231,11 +258,19 @@ final class ValueCollector {
     }
   }
 
-  private void visitLiveValues(Checkpoint checkpoint, ValueVisitor visitor) throws IOException {
+  /** Keeps the inputs open, also if the store is closed meanwhile, and retains no other file. */
+  private ValueFileSet retainInputs(ValueCompaction compaction) throws IOException {
+    try (SegmentList _ = state.acquireSegments()) {
+      return new ValueFileSet(compaction.getInputs());
+    }
+  }
+
+  private void visitLiveValues(Checkpoint checkpoint, Pacer pacer, ValueVisitor visitor)
+      throws IOException {
     for (SegmentView view : checkpoint.views()) {
       view.visitLiveValues(
           (value, id) -> {
-            state.getHealth().ensureOpen();
+            pacer.paceWork();
             ValueReference reference = value.reference();
             visitor.visitValue(
                 checkpoint.segments().getValues().getFile(reference, id), reference, id);

@@ -22,6 +22,7 @@ import wulan.engineapi.store.ShardStore;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
 import wulan.runtime.ShardId;
+import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.memory.NodeMemory;
 import wulan.state.index.IndexMetadata;
@@ -55,7 +56,11 @@ final class SearchedShard implements AutoCloseable {
     id = new ShardId(index.uuid(), 0);
     provider =
         new LuceneStoreProvider(
-            directory, schemas, NodeMemory.measureProcess(), () -> formatVersion);
+            directory,
+            schemas,
+            NodeMemory.measureProcess(),
+            () -> formatVersion,
+            new BackgroundBudget(System::nanoTime));
     store = provider.openStore(id, index);
     searcher = new LuceneNodeSearcher(provider, schemas);
   }

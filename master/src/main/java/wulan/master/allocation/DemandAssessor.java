@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.master.shard.ShardDescriptions;
+import wulan.runtime.Nanos;
 import wulan.runtime.task.Scheduler;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexSettings;
@@ -18,6 +19,9 @@ final class DemandAssessor {
 
   /** A smaller copy starts again on another node instead of waiting for its target to return. */
   private static final long MIN_RESUMED_BYTES = 16 << 20;
+
+  /** A rebuild starts at most this early, so that a short outage of a node copies nothing. */
+  private static final long MAX_HEAD_START_NANOS = Nanos.ofSeconds(45);
 
   private final PlacementTracker tracker;
   private final PlacementRules rules;
@@ -64,7 +68,9 @@ final class DemandAssessor {
     ShardDemand demand = new ShardDemand.Satisfied();
     for (TrackedShard.Copy copy : shard.listStayingCopies()) {
       if (copy.node().hasFailed()) {
-        long dueNanos = computeRebuildNanos(copy.node(), index);
+        long dueNanos =
+            computeRebuildNanos(copy.node(), index)
+                - computeHeadStartNanos(shard, copy.node(), index);
         if (dueNanos <= scheduler.getNanos()) {
           return demandCopy(shard, copy, activeCount);
         }
@@ -143,6 +149,22 @@ final class DemandAssessor {
             .thenComparing(TrackedShard.Copy::primary)
             .thenComparing(copy -> rules.findEvictionReason(shard, copy) == null)
             .thenComparingInt(copy -> -copy.node().copyCount));
+  }
+
+  /**
+   * Returns how long before the end of the default delay the rebuild of {@code shard} starts: the
+   * time that its file copy takes within the budget. It then ends no sooner than the delay, so a
+   * node that returns in time still keeps its copy. A clean shutdown, and a delay that the index
+   * sets, announce a return, and are waited for in full.
+   */
+  private long computeHeadStartNanos(
+      TrackedShard shard, TrackedNode failedNode, IndexMetadata index) {
+    if (failedNode.info.hasStoppedCleanly()
+        || index.settings().values().containsKey(IndexSettings.NODE_LEFT_DELAY.key())) {
+      return 0;
+    }
+    long bytesPerSecond = ClusterSettings.BACKGROUND_BYTES_PER_SECOND.getValue(tracker.getState());
+    return Math.min(MAX_HEAD_START_NANOS, Nanos.ofSeconds(shard.sizeBytes / bytesPerSecond));
   }
 
   /** A node whose address now has another node ID has lost its disk, and is not waited for. */

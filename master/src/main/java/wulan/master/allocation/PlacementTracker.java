@@ -118,6 +118,8 @@ final class PlacementTracker {
   void setShardSize(TrackedShard shard, long sizeBytes) {
     if (sizeBytes < shard.sizeBytes && !shard.isRelocating()) {
       markDirty(shard.id); // It might fit where it did not.
+    } else if (shard.sizeBytes == 0 && shard.findCopy(copy -> copy.node().hasFailed()) != null) {
+      markDirty(shard.id); // The start of its rebuild depends on its size.
     }
     countRecoveries(shard, -1);
     shard.sizeBytes = sizeBytes;

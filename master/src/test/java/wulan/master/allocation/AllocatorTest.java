@@ -30,6 +30,7 @@ import wulan.state.admin.ExplainAllocationRequest;
 import wulan.state.admin.MetadataRequest;
 import wulan.state.admin.MoveCopyRequest;
 import wulan.state.index.IndexSettings;
+import wulan.state.node.BootSummary;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
 import wulan.state.settings.Settings;
@@ -122,6 +123,36 @@ class AllocatorTest {
     master.runSeconds(1);
     assertThat(isComplete(master.getState())).isTrue();
     assertThat(master.recoveryCount).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "25000, crash, 15",
+    "2000, crash, 43",
+    "100, crash, 60",
+    "25000, election, 15",
+    "25000, shutdown, 60",
+    "25000, setting, 60"
+  })
+  void startsALargeCopyEarlyUnlessItsNodeIsExpectedToReturn(
+      long megabytes, String scenario, int expectedSeconds) {
+    NodeInfo lost = master.addNodes(3, 1).getFirst();
+    IndexUuid index = master.createIndex("listings", 3, 1);
+    master.setShardBytes(megabytes * 1_000_000);
+    master.runSeconds(10);
+    int earlierCount = master.recoveryCount;
+    if (scenario.equals("setting")) {
+      master.putIndexSetting(index, IndexSettings.NODE_LEFT_DELAY.key(), "60s");
+    }
+    master.setOnline(List.of(scenario.equals("shutdown") ? shutDownCleanly(lost) : lost), false);
+    if (scenario.equals("election")) {
+      master.electMaster();
+    }
+
+    master.runSeconds(expectedSeconds - 1);
+    assertThat(master.recoveryCount).isEqualTo(earlierCount);
+    master.runSeconds(2);
+    assertThat(master.recoveryCount).isEqualTo(earlierCount + 2);
   }
 
   @Test
@@ -363,5 +394,27 @@ class AllocatorTest {
 
   private AllocationExplanation explainMissingCopy(IndexUuid index) {
     return master.queryMaster(new ExplainAllocationRequest(new ShardId(index, 0), null));
+  }
+
+  private static NodeInfo shutDownCleanly(NodeInfo node) {
+    return new NodeInfo(
+        node.identity(),
+        node.name(),
+        node.httpAddress(),
+        node.zone(),
+        node.masterEligible(),
+        node.dataNode(),
+        false,
+        false,
+        true,
+        node.registeredVersion(),
+        node.statusVersion(),
+        List.of(),
+        new BootSummary(node.identity().bootId(), 0, 1),
+        node.maxFormatVersion(),
+        false,
+        false,
+        List.of(),
+        node.problems());
   }
 }

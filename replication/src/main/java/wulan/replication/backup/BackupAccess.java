@@ -10,6 +10,7 @@ import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
+import wulan.runtime.budget.WorkClass;
 
 /** What snapshots and restores use of a node's shard copies. Data loop only, unless noted. */
 public interface BackupAccess {
@@ -53,6 +54,6 @@ public interface BackupAccess {
   /** Starts to replace a held store. Blocks, so it runs in a pool. */
   StoreImport openImport(ShardId shardId) throws IOException;
 
-  /** Counts {@code bytes} against the recovery throttle, and runs {@code action} when it allows. */
-  void awaitPermit(int bytes, Runnable action);
+  /** Runs {@code action} once the budget and the ceiling of transfers allow {@code bytes}. */
+  void awaitPermit(WorkClass workClass, int bytes, Runnable action);
 }

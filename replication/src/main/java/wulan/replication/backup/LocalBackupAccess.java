@@ -20,6 +20,7 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
+import wulan.runtime.budget.WorkClass;
 
 /** Gives snapshots and restores the stores of this node's copies. Data loop only, unless noted. */
 public record LocalBackupAccess(ReplicationContext context, LocalCopies copies)
@@ -104,7 +105,7 @@ public record LocalBackupAccess(ReplicationContext context, LocalCopies copies)
   }
 
   @Override
-  public void awaitPermit(int bytes, Runnable action) {
-    context.throttle.awaitSendPermit(0, bytes, action);
+  public void awaitPermit(WorkClass workClass, int bytes, Runnable action) {
+    context.throttle.awaitPermit(workClass, bytes, action);
   }
 }

@@ -142,6 +142,7 @@ final class CatchUpSource implements RecoverySource.Transfer {
     long bytes = operations.stream().mapToLong(Operation::estimateBytes).sum();
     ChangeBatch next = new ChangeBatch(operations, bytes, credit.computeThrottledBytes(bytes));
     context.throttle.awaitSendPermit(
+        shardId,
         bytes,
         next.throttledBytes(),
         () -> {

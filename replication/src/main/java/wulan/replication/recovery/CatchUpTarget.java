@@ -75,7 +75,8 @@ public final class CatchUpTarget extends RecoveryTarget {
           return Unit.INSTANCE;
         },
         _ -> copiedBytes += batch.bytes());
-    context.throttle.awaitReceivePermit(batch.bytes(), batch.throttledBytes(), this::requestBatch);
+    context.throttle.awaitReceivePermit(
+        header.shardId(), batch.bytes(), batch.throttledBytes(), this::requestBatch);
   }
 
   @Override

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.LostDocumentException;
 import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.ShardStore.PinnedCommit;
+import wulan.engineapi.store.StoreFile;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.replication.ReplicationContext;
 import wulan.replication.recovery.RecoveryMessages.FileList;
@@ -20,6 +22,7 @@ import wulan.runtime.network.ByteChunk;
 /** Serves one pinned commit of a primary to one copy, once it is admitted. Data loop only. */
 final class FileCopySource implements RecoverySource.Transfer {
   private final ReplicationContext context;
+  private final ShardId shardId;
   private final StoreDriver store;
   private final boolean replacesFiles;
   private final TransferResource<PinnedCommit> pin;
@@ -28,6 +31,9 @@ final class FileCopySource implements RecoverySource.Transfer {
 
   /** For each requested chunk that is not yet sent, whether the throttle has granted its permit. */
   private final Map<RecoveryMessages.ReadChunk, Boolean> permits = new HashMap<>();
+
+  /** Null before the first chunk. */
+  private RecoveryThrottle.@Nullable Deadline deadline;
 
   /**
    * @param replacesFiles whether the target can have documents, which the file copy would delete
@@ -42,6 +48,7 @@ final class FileCopySource implements RecoverySource.Transfer {
       Runnable beforeCommit,
       Consumer<String> onUnreadableFile) {
     this.context = context;
+    this.shardId = shardId;
     this.store = store;
     this.replacesFiles = replacesFiles;
     this.onUnreadableFile = onUnreadableFile;
@@ -66,6 +73,8 @@ final class FileCopySource implements RecoverySource.Transfer {
   void readChunk(RecoveryMessages.ReadChunk request, Callback<ByteChunk> reply) {
     if (permits.putIfAbsent(request, false) == null) {
       context.throttle.awaitSendPermit(
+          shardId,
+          request.length(),
           request.length(),
           () -> {
             permits.put(request, true);
@@ -77,6 +86,7 @@ final class FileCopySource implements RecoverySource.Transfer {
         reply.onResult(
             commit -> {
               permits.remove(request);
+              updateDeadline(commit, request);
               readFile(commit, request, reply);
             }));
   }
@@ -85,14 +95,35 @@ final class FileCopySource implements RecoverySource.Transfer {
   public void handleTick() {
     pin.handleTick();
     if (pin.isEnded()) {
-      slot.cancelTask();
+      releaseReservations();
     }
   }
 
   @Override
   public void close() {
-    slot.cancelTask();
+    releaseReservations();
     pin.close();
+  }
+
+  private void releaseReservations() {
+    slot.cancelTask();
+    if (deadline != null) {
+      deadline.cancelTask();
+    }
+  }
+
+  /** A target requests the files in the order of their list, so at most the later ones remain. */
+  private void updateDeadline(PinnedCommit commit, RecoveryMessages.ReadChunk request) {
+    long remainingBytes =
+        commit.listFiles().stream()
+                .dropWhile(file -> !file.name().equals(request.name()))
+                .mapToLong(StoreFile::length)
+                .sum()
+            - request.offset();
+    if (deadline == null) {
+      deadline = context.throttle.startDeadline(shardId, remainingBytes);
+    }
+    deadline.setRemainingBytes(remainingBytes - request.length());
   }
 
   private void pinCommit() {

@@ -67,8 +67,8 @@ public final class FileCopyTarget extends RecoveryTarget {
   /** Assigned by a disk task. Those run one at a time, and the loop reads it between them. */
   private @Nullable FileReceiver receiver;
 
-  /** Whether the disk space for the remainders is reserved. */
-  private boolean reserved;
+  /** Null until the disk space for the remainders is reserved. */
+  private RecoveryThrottle.@Nullable Deadline deadline;
 
   public FileCopyTarget(
       ReplicationContext context,
@@ -90,7 +90,7 @@ public final class FileCopyTarget extends RecoveryTarget {
 
   @Override
   void startNextTask() {
-    if (!reserved) {
+    if (deadline == null) {
       return;
     }
     if (transfers.isEmpty()) {
@@ -104,7 +104,10 @@ public final class FileCopyTarget extends RecoveryTarget {
   @Override
   void releaseReservations() {
     slot.cancelTask();
-    context.fileCopies.addReservedBytes(reserved ? copiedBytes - totalBytes : 0);
+    if (deadline != null) {
+      deadline.cancelTask();
+      context.fileCopies.addReservedBytes(copiedBytes - totalBytes);
+    }
     transfers.clear();
   }
 
@@ -140,7 +143,7 @@ public final class FileCopyTarget extends RecoveryTarget {
     long availableBytes = context.fileCopies.computeAvailableBytes(plan.usage);
     copiedBytes = totalBytes - missingBytes;
     if (missingBytes <= availableBytes) {
-      reserved = true;
+      deadline = context.throttle.startDeadline(header.shardId(), missingBytes);
       context.fileCopies.addReservedBytes(missingBytes);
       remainders.addAll(plan.remainders);
       requestChunks();
@@ -184,7 +187,8 @@ public final class FileCopyTarget extends RecoveryTarget {
       }
       Transfer transfer = new Transfer(rest.file, rest.offset, length);
       transfers.add(transfer);
-      context.throttle.awaitReceivePermit(length, () -> requestChunk(transfer));
+      context.throttle.awaitReceivePermit(
+          header.shardId(), length, length, () -> requestChunk(transfer));
     }
   }
 
@@ -220,6 +224,7 @@ public final class FileCopyTarget extends RecoveryTarget {
         intact -> {
           if (intact) {
             copiedBytes += transfer.length;
+            requireNonNull(deadline).setRemainingBytes(totalBytes - copiedBytes);
             context.fileCopies.addReservedBytes(-transfer.length);
           } else {
             // The source has verified the bytes, so the next attempt resumes at this chunk.

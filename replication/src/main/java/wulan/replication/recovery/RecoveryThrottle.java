@@ -1,82 +1,136 @@
 package wulan.replication.recovery;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import wulan.engineapi.store.StoreFile;
 import wulan.replication.ReplicationContext;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.runtime.budget.BackgroundBudget;
+import wulan.runtime.budget.BackgroundBudget.Traffic;
+import wulan.runtime.budget.PriorityBucket;
+import wulan.runtime.budget.WorkClass;
 import wulan.runtime.network.ByteChunk;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterState;
+import wulan.state.index.IndexState;
 import wulan.state.settings.ClusterSettings;
+import wulan.state.shard.ShardRouting;
 
-/** Limits the bytes per second of all recoveries from and to this node. Data loop only. */
+/**
+ * Sets the limits of the node's {@link BackgroundBudget}, and grants the bytes of recoveries,
+ * snapshots and restores from it. Data loop only.
+ */
 public final class RecoveryThrottle {
-  private static final long WINDOW_NANOS = Nanos.ofMillis(500);
-  private static final long MAX_WINDOW_NANOS = Nanos.ofSeconds(2);
-  private static final int TARGET_SAMPLE_COUNT = 100;
   private static final int CHUNKS_PER_SECOND = 16;
 
-  /**
-   * While latency holds the rate below the nominal one, copying pauses for {@link #PAUSE_MILLIS} of
-   * each period, to measure requests without it. The wall clock makes the nodes pause together;
-   * skew only blurs the measurement.
-   */
-  private static final long PAUSE_PERIOD_MILLIS = 3200;
-
-  private static final long PAUSE_MILLIS = 500;
-  private static final long MAX_PAUSING_BYTES_PER_SECOND =
-      RateController.NOMINAL_BYTES_PER_SECOND * 7 / 8;
-
-  /** Unused time up to this long is made up for, so that late timers do not lower the rate. */
-  private static final long MAX_BURST_NANOS = Nanos.ofMillis(10);
+  /** A late file copy runs at no more than this multiple of the rate that its size needs. */
+  private static final int MAX_CATCH_UP_FACTOR = 2;
 
   private record Permit(int bytes, Runnable action) {}
 
+  /** The progress of one file copy from or to this node. Cancelling it ends its demand. */
+  final class Deadline implements Cancellable {
+    private final ShardId shardId;
+    private final long totalBytes;
+    private final long startNanos = scheduler.getNanos();
+    private long remainingBytes;
+
+    private Deadline(ShardId shardId, long totalBytes) {
+      this.shardId = shardId;
+      this.totalBytes = totalBytes;
+      this.remainingBytes = totalBytes;
+    }
+
+    void setRemainingBytes(long bytes) {
+      remainingBytes = bytes;
+    }
+
+    @Override
+    public void cancelTask() {
+      deadlines.remove(this);
+    }
+
+    /** Returns 0 for a move, which has no deadline. */
+    private double computeBytesPerSecond() {
+      if (deadlineNanos <= 0 || classifyRecovery(shardId) == WorkClass.TRANSFER) {
+        return 0;
+      }
+      double remainingNanos = Math.max(1, deadlineNanos - (scheduler.getNanos() - startNanos));
+      return Nanos.ofSeconds(1)
+          * Math.min(
+              remainingBytes / remainingNanos,
+              (double) MAX_CATCH_UP_FACTOR * totalBytes / deadlineNanos);
+    }
+  }
+
   private final Scheduler scheduler;
-  private final RateController controller = new RateController();
-  private final Deque<Permit> waitingPermits = new ArrayDeque<>();
-  private String mode = "feedback";
+  private final BackgroundBudget budget;
+  private final int processorCount;
+  private final PriorityBucket ceilingBucket = new PriorityBucket();
+  private final Map<WorkClass, Deque<Permit>> waitingPermits = new EnumMap<>(WorkClass.class);
+  private final List<Deadline> deadlines = new ArrayList<>();
+  private ClusterState state;
+  private Traffic traffic = Traffic.NONE;
+  private boolean usesBudget;
   private long ceiling;
-
-  /** The granted bytes that the rate had not yet covered at {@link #lastGrantNanos}. */
-  private double debtBytes;
-
-  private long lastGrantNanos;
-  private boolean timerSet;
-  private boolean paused;
-  private boolean competesWithRequests;
-  private long windowStartNanos;
-  private long windowBytes;
+  private long deadlineNanos;
+  private long baseBytesPerSecond;
+  private double backgroundProcessorCount;
+  private long budgetBytesPerSecond;
+  private Cancellable timer = () -> {};
+  private boolean grantQueued;
   private long sentBytes;
   private long receivedBytes;
 
-  public RecoveryThrottle(Scheduler scheduler) {
+  public RecoveryThrottle(
+      Scheduler scheduler, BackgroundBudget budget, int processorCount, ClusterState state) {
     this.scheduler = scheduler;
+    this.budget = budget;
+    this.processorCount = processorCount;
+    applyState(state);
   }
 
-  public void applySettings(ClusterState state) {
-    mode = ClusterSettings.RECOVERY_THROTTLE.getValue(state);
-    ceiling = Math.max(0, ClusterSettings.RECOVERY_MAX_BYTES_PER_SECOND.getValue(state));
+  public void applyState(ClusterState newState) {
+    state = newState;
+    String mode = ClusterSettings.RECOVERY_THROTTLE.getValue(state);
+    usesBudget = mode.equals("feedback");
+    ceiling =
+        mode.equals("none")
+            ? 0
+            : Math.max(0, ClusterSettings.RECOVERY_MAX_BYTES_PER_SECOND.getValue(state));
+    deadlineNanos = usesBudget ? ClusterSettings.RECOVERY_DEADLINE.getValue(state) : -1;
+    baseBytesPerSecond = ClusterSettings.BACKGROUND_BYTES_PER_SECOND.getValue(state);
+    backgroundProcessorCount =
+        processorCount * ClusterSettings.BACKGROUND_CPU_PERCENT.getValue(state) / 100.0;
+    ceilingBucket.setRate(scheduler.getNanos(), ceiling);
+    updateLimits(traffic);
   }
 
-  /** Thread-safe. */
-  public void recordSearchLatency(long nanos) {
-    controller.searches.recordLatency(nanos);
+  /** Sets the budget from {@code newTraffic} and the deadlines. Called on each tick. */
+  public void updateLimits(Traffic newTraffic) {
+    traffic = newTraffic;
+    long requiredBytesPerSecond = 0;
+    for (Deadline deadline : deadlines) {
+      requiredBytesPerSecond += (long) deadline.computeBytesPerSecond();
+    }
+    if (ceiling > 0) {
+      requiredBytesPerSecond = Math.min(requiredBytesPerSecond, ceiling);
+    }
+    budgetBytesPerSecond = Math.max(baseBytesPerSecond, requiredBytesPerSecond);
+    budget.setLimits(traffic, budgetBytesPerSecond, backgroundProcessorCount);
   }
 
-  /** Thread-safe. */
-  public void recordWriteLatency(long nanos) {
-    controller.writes.recordLatency(nanos);
-  }
-
-  /** Returns the current limit, or 0 for none. */
+  /** Returns the current limit of all transfers together, or 0 for none. */
   public long getBytesPerSecond() {
-    return switch (mode) {
-      case "none" -> 0;
-      case "fixed" -> ceiling;
-      default -> Math.min(controller.getBytesPerSecond(), ceiling == 0 ? Long.MAX_VALUE : ceiling);
-    };
+    return !usesBudget || traffic == Traffic.NONE
+        ? ceiling
+        : Math.min(budgetBytesPerSecond, ceiling == 0 ? Long.MAX_VALUE : ceiling);
   }
 
   /**
@@ -94,11 +148,6 @@ public final class RecoveryThrottle {
                 ByteChunk.MAX_BYTES / StoreFile.BLOCK_BYTES);
   }
 
-  /** Returns the median latency of the recent searches, or 0 if there were few. */
-  public long getMedianSearchNanos() {
-    return controller.searches.getMedianNanos();
-  }
-
   public long getSentBytes() {
     return sentBytes;
   }
@@ -107,27 +156,25 @@ public final class RecoveryThrottle {
     return receivedBytes;
   }
 
+  /** Raises the budget, if the shard lacks a copy, so that {@code totalBytes} arrive in time. */
+  Deadline startDeadline(ShardId shardId, long totalBytes) {
+    deadlines.add(new Deadline(shardId, totalBytes));
+    return deadlines.getLast();
+  }
+
   /**
-   * Counts {@code bytes} as sent, and runs {@code action} once the rate allows {@code
-   * throttledBytes}.
+   * Counts {@code bytes} as sent to a recovering copy, and runs {@code action} once the limits
+   * allow {@code throttledBytes}.
    */
-  public void awaitSendPermit(long bytes, int throttledBytes, Runnable action) {
+  void awaitSendPermit(ShardId shardId, long bytes, int throttledBytes, Runnable action) {
     sentBytes += bytes;
-    awaitPermit(throttledBytes, action);
+    awaitPermit(classifyRecovery(shardId), throttledBytes, action);
   }
 
-  void awaitSendPermit(int bytes, Runnable action) {
-    awaitSendPermit(bytes, bytes, action);
-  }
-
-  /** Like {@link #awaitSendPermit(long, int, Runnable)}, for received bytes. */
-  void awaitReceivePermit(long bytes, int throttledBytes, Runnable action) {
+  /** Like {@link #awaitSendPermit}, for received bytes. */
+  void awaitReceivePermit(ShardId shardId, long bytes, int throttledBytes, Runnable action) {
     receivedBytes += bytes;
-    awaitPermit(throttledBytes, action);
-  }
-
-  public void awaitReceivePermit(int bytes, Runnable action) {
-    awaitReceivePermit(bytes, bytes, action);
+    awaitPermit(classifyRecovery(shardId), throttledBytes, action);
   }
 
   /** Counts bytes that only their sender throttles. */
@@ -135,85 +182,67 @@ public final class RecoveryThrottle {
     receivedBytes += bytes;
   }
 
-  public void handleTick() {
-    long elapsedNanos = scheduler.getNanos() - windowStartNanos;
-    int count = Math.max(controller.searches.getSampleCount(), controller.writes.getSampleCount());
-    boolean pauseDue =
-        mode.equals("feedback")
-            && competesWithRequests
-            && controller.getBytesPerSecond() < MAX_PAUSING_BYTES_PER_SECOND
-            && Math.floorMod(scheduler.getWallMillis(), PAUSE_PERIOD_MILLIS) < PAUSE_MILLIS;
-    if (paused != pauseDue) {
-      closeWindow();
-      if (paused) {
-        controller.addWindowToBaseline();
-      }
-      paused = pauseDue;
-      scheduleGrants();
-      return;
-    }
-    // A percentile of few requests is mostly noise, so a window stretches to collect more.
-    if (!paused
-        && elapsedNanos
-            >= (count > 0 && count < TARGET_SAMPLE_COUNT ? MAX_WINDOW_NANOS : WINDOW_NANOS)) {
-      long usedBytesPerSecond = windowBytes * 1000 / Nanos.toMillis(elapsedNanos);
-      competesWithRequests = usedBytesPerSecond > 0 && count >= TARGET_SAMPLE_COUNT;
-      closeWindow();
-      if (!competesWithRequests
-          && controller.getBytesPerSecond() == RateController.MIN_BYTES_PER_SECOND) {
-        // A pause would see too few requests, so latency at the floor counts as due to the load.
-        controller.addWindowToBaseline();
-      }
-      controller.updateRate(usedBytesPerSecond);
-    }
-  }
-
-  private void closeWindow() {
-    controller.closeWindow();
-    windowStartNanos = scheduler.getNanos();
-    windowBytes = 0;
-  }
-
-  private void awaitPermit(int bytes, Runnable action) {
+  /** Runs {@code action} once the limits allow {@code workClass} to transfer {@code bytes}. */
+  public void awaitPermit(WorkClass workClass, int bytes, Runnable action) {
     if (bytes == 0) {
       action.run();
       return;
     }
-    waitingPermits.add(new Permit(bytes, action));
-    scheduleGrants();
-  }
-
-  private void scheduleGrants() {
-    if (!timerSet) {
-      timerSet = true;
+    waitingPermits
+        .computeIfAbsent(workClass, _ -> new ArrayDeque<>())
+        .add(new Permit(bytes, action));
+    if (!grantQueued) {
+      grantQueued = true;
+      timer.cancelTask();
       scheduler.executeTask(this::grantPermits);
     }
   }
 
+  private WorkClass classifyRecovery(ShardId shardId) {
+    ShardRouting routing = state.getShard(shardId);
+    IndexState index = state.getIndex(shardId.index());
+    if (routing == null || index == null) {
+      return WorkClass.TRANSFER;
+    }
+    int activeCount = routing.listActiveCopies(state).size();
+    return activeCount > index.metadata().replicaCount()
+        ? WorkClass.TRANSFER
+        : activeCount <= 1 ? WorkClass.SOLE_COPY_REBUILD : WorkClass.REBUILD;
+  }
+
   private void grantPermits() {
-    if (paused) {
-      timerSet = false;
-      return;
+    grantQueued = false;
+    long minDelayNanos = Long.MAX_VALUE;
+    List<Permit> grantedPermits = new ArrayList<>();
+    for (Map.Entry<WorkClass, Deque<Permit>> entry : waitingPermits.entrySet()) {
+      minDelayNanos =
+          Math.min(minDelayNanos, takePermits(entry.getKey(), entry.getValue(), grantedPermits));
     }
+    if (minDelayNanos != Long.MAX_VALUE) {
+      // The timer is at most one tick away, so that a changed limit applies within that time.
+      timer =
+          scheduler.scheduleTask(
+              Math.min(ReplicationContext.TICK_NANOS, minDelayNanos), this::grantPermits);
+    }
+    grantedPermits.forEach(permit -> permit.action.run());
+  }
+
+  /** Returns the delay of the first permit that remains in {@code queue}, or the maximum long. */
+  private long takePermits(WorkClass workClass, Deque<Permit> queue, List<Permit> grantedPermits) {
     long nowNanos = scheduler.getNanos();
-    double bytesPerNano = getBytesPerSecond() / 1e9;
-    debtBytes =
-        Math.max(
-            debtBytes - bytesPerNano * (nowNanos - lastGrantNanos),
-            -bytesPerNano * MAX_BURST_NANOS);
-    lastGrantNanos = nowNanos;
-    while (!waitingPermits.isEmpty() && (bytesPerNano == 0 || debtBytes <= 0)) {
-      Permit permit = waitingPermits.removeFirst();
-      windowBytes += permit.bytes;
-      debtBytes = bytesPerNano == 0 ? 0 : debtBytes + permit.bytes;
-      permit.action.run();
+    while (!queue.isEmpty()) {
+      long delayNanos =
+          Math.max(
+              ceilingBucket.computeDelayNanos(nowNanos, workClass),
+              usesBudget ? budget.computeDelayNanos(workClass) : 0);
+      if (delayNanos > 0) {
+        return delayNanos;
+      }
+      Permit permit = queue.removeFirst();
+      ceilingBucket.chargeUnits(nowNanos, workClass, permit.bytes);
+      budget.chargeWork(usesBudget ? workClass : WorkClass.URGENT, permit.bytes, 0);
+      grantedPermits.add(permit);
     }
-    timerSet = !waitingPermits.isEmpty();
-    if (timerSet) {
-      // The debt is in bytes, so a changed limit applies from the next tick on.
-      scheduler.scheduleTask(
-          Math.min(ReplicationContext.TICK_NANOS, 1 + (long) (debtBytes / bytesPerNano)),
-          this::grantPermits);
-    }
+    return Long.MAX_VALUE;
   }
 }

@@ -121,7 +121,8 @@ public final class ReplicaRecovery {
       action.run();
     } else {
       long bytes = ShardLog.sumBytes(entries);
-      context.throttle.awaitSendPermit(bytes, credit.computeThrottledBytes(bytes), action);
+      context.throttle.awaitSendPermit(
+          term.shardId, bytes, credit.computeThrottledBytes(bytes), action);
     }
   }
 

@@ -61,7 +61,7 @@ final class CapacityReporter {
     context.masterClient.queryMaster(
         new CapacityReport(
             context.processorCount,
-            context.throttle.getMedianSearchNanos(),
+            context.trafficMonitor.getMedianSearchNanos(),
             new TreeMap<>(bytesByShard)),
         CapacityReport.INTERVAL_NANOS,
         Callback.createCallback(

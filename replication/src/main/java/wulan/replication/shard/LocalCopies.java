@@ -90,7 +90,7 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
         }
       }
     }
-    context.throttle.applySettings(state);
+    context.throttle.applyState(state);
     context.pacer.applySettings(state);
     context.diskMonitor.updateFloodStage();
     listCopies().forEach(LocalCopy::reconcileState);
@@ -107,7 +107,9 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
       sendReports();
     }
     walTrimmer.trimWal();
-    context.throttle.handleTick();
+    context.throttle.updateLimits(
+        context.trafficMonitor.updateTraffic(
+            context.scheduler.getNanos(), context.nodeLog.getWal().getDurablePosition()));
     context.fileCopies.admitWaiting();
     capacityReporter.handleTick();
   }

@@ -121,8 +121,6 @@ public final class ShardRequestHandlers {
             new AttemptTable.Origin(sender.bootId(), callId, request.stateVersion()),
             computeDeadline(request.timeoutNanos()),
             context.memory.createResponseBudget());
-    long startNanos = context.scheduler.getNanos();
-    boolean hasItems = request.shards().stream().anyMatch(shard -> !shard.items().isEmpty());
     gatherOutcomes(
         request.shards(),
         (WriteRequest.Shard shard, Consumer<WriteResponse.Outcome> done) -> {
@@ -150,9 +148,6 @@ public final class ShardRequestHandlers {
                   failure -> refuseWrite(request, shard, failure.getFailure(), done)));
         },
         outcomes -> {
-          if (hasItems) {
-            context.throttle.recordWriteLatency(context.scheduler.getNanos() - startNanos);
-          }
           call.responseBudget
               .closeAfterReply(context.dataLane, sender.address(), reply)
               .onSuccess(new WriteResponse(outcomes, call.latestRequestTime, call.queueNanos));

@@ -13,6 +13,7 @@ import wulan.replication.log.ShardLog;
 import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -71,7 +72,6 @@ public final class StoreDriver implements StoreApplier.Owner {
 
   private long unflushedSinceNanos;
   private boolean committing;
-  private boolean merging;
   private boolean commitDue;
 
   /** No commit starts before this time, after the store has refused one. */
@@ -81,7 +81,15 @@ public final class StoreDriver implements StoreApplier.Owner {
   private volatile TermHistory committedTerms = TermHistory.EMPTY;
 
   private int taskCount;
-  private boolean closing;
+
+  /** Null unless a force merge runs, or waits for one of the node's slots. */
+  private @Nullable Cancellable mergeSlot;
+
+  private boolean merging;
+
+  /** A force merge reads it on its own thread, and stops. */
+  private volatile boolean closing;
+
   private @Nullable Runnable onIdle;
 
   StoreDriver(
@@ -246,6 +254,9 @@ public final class StoreDriver implements StoreApplier.Owner {
     closing = true;
     applier.close();
     failFlushWaiters(createClosedFailure());
+    if (!merging) {
+      releaseMergeSlot();
+    }
     while (!queuedMerges.isEmpty()) {
       queuedMerges.remove().run();
     }
@@ -303,8 +314,9 @@ public final class StoreDriver implements StoreApplier.Owner {
     if (closing) {
       return;
     }
-    if (!merging && !queuedMerges.isEmpty()) {
-      queuedMerges.remove().run();
+    if (mergeSlot == null && !queuedMerges.isEmpty()) {
+      mergeSlot = context.forceMerges.requestSlot(() -> queuedMerges.remove().run());
+      context.forceMerges.admitWaiting();
     }
     boolean flushDue = flushTarget > log.getFlushedSeqNo() && getAppliedSeqNo() >= flushTarget;
     if (!committing
@@ -316,16 +328,20 @@ public final class StoreDriver implements StoreApplier.Owner {
 
   /** A merge that fails without a fatal failure leaves the store as it was. */
   private void mergeStore(int maxSegmentCount, Callback<Unit> callback) {
+    if (closing) {
+      callback.onFailure(createClosedFailure());
+      return;
+    }
     merging = true;
     runTask(
         context.backgroundExecutor,
         store -> {
-          store.forceMerge(maxSegmentCount);
+          store.forceMerge(maxSegmentCount, () -> closing);
           return Unit.INSTANCE;
         },
         Callback.createCallback(
             _ -> {
-              merging = false;
+              releaseMergeSlot();
               if (closing) {
                 callback.onFailure(createClosedFailure());
               } else {
@@ -334,10 +350,19 @@ public final class StoreDriver implements StoreApplier.Owner {
               }
             },
             failure -> {
-              merging = false;
+              releaseMergeSlot();
               callback.onFailure(failure);
               advanceStore();
             }));
+  }
+
+  private void releaseMergeSlot() {
+    merging = false;
+    if (mergeSlot != null) {
+      mergeSlot.cancelTask();
+      mergeSlot = null;
+      context.forceMerges.admitWaiting();
+    }
   }
 
   private List<Callback<Unit>> takeUncommittedMerges() {

@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -451,7 +452,7 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
-  public void forceMerge(int maxSegmentCount) throws IOException {
+  public void forceMerge(int maxSegmentCount, BooleanSupplier isCancelled) throws IOException {
     beginWrite();
     provider.checkFreeSpace("merge", provider.getPaddingBytes(committed));
     mergedSinceCommit = true;

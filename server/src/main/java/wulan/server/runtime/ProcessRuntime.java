@@ -23,6 +23,7 @@ import wulan.runtime.Ids;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.Unit;
+import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.disk.NodeFormat;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
@@ -57,6 +58,7 @@ public final class ProcessRuntime implements NodeRuntime {
   private final Map<Lane.Kind, LoopScheduler> schedulers = new EnumMap<>(Lane.Kind.class);
   private final Map<Lane.Kind, Lane> lanes = new EnumMap<>(Lane.Kind.class);
   private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
+  private final BackgroundBudget backgroundBudget = new BackgroundBudget(System::nanoTime);
   private final Transport transport;
   private final SearchPool searchPool;
 
@@ -140,6 +142,11 @@ public final class ProcessRuntime implements NodeRuntime {
   @Override
   public NodeIdentity getIdentity() {
     return identity;
+  }
+
+  @Override
+  public BackgroundBudget getBackgroundBudget() {
+    return backgroundBudget;
   }
 
   @Override

@@ -22,6 +22,7 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
+import wulan.runtime.budget.WorkClass;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
@@ -338,7 +339,10 @@ public final class ShardTransfers {
               outageStartNanos.remove(run.id());
             }
             setReservedBytes(Math.max(0, reservedBytes - bytes));
-            copies.awaitPermit(Math.clamp(bytes, 0, Integer.MAX_VALUE), () -> runStep(current));
+            copies.awaitPermit(
+                run instanceof BackupRun.Restore ? WorkClass.REBUILD : WorkClass.TRANSFER,
+                Math.clamp(bytes, 0, Integer.MAX_VALUE),
+                () -> runStep(current));
           });
     }
 

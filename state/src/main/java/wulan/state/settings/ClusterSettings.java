@@ -9,7 +9,7 @@ import static wulan.state.settings.Setting.ofList;
 import java.util.List;
 import wulan.runtime.Limit;
 import wulan.runtime.Units;
-import wulan.runtime.WulanException;
+import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.disk.Disk;
 import wulan.state.ClusterState;
 import wulan.state.encoding.MetadataSize;
@@ -27,12 +27,13 @@ public final class ClusterSettings {
   public static final Setting<Integer> MAX_SHARDS_PER_NODE =
       REGISTRY.registerSetting(ofInt("cluster.max_shards_per_node", 1000, 1));
 
-  private static final String MAX_METADATA_SIZE_KEY = "cluster.max_metadata_size";
-
-  /** Bounds {@link MetadataSize#estimateState}. It is absolute, because heaps can differ. */
+  /**
+   * Bounds {@link MetadataSize#estimateState}. It is absolute, because heaps can differ. The
+   * minimum leaves room for the request that restores the default.
+   */
   public static final Setting<Long> MAX_METADATA_SIZE =
       REGISTRY.registerSetting(
-          Setting.ofScalar(MAX_METADATA_SIZE_KEY, "64mb", ClusterSettings::parseMetadataSize));
+          defineSizeSetting("cluster.max_metadata_size", "64mb", "1mb", "2gb"));
 
   /**
    * {@code true}, {@code false}, or patterns with an optional sign of which the first match
@@ -129,15 +130,33 @@ public final class ClusterSettings {
   public static final Setting<Long> MAX_WRITE_QUEUE_DELAY =
       REGISTRY.registerSetting(Setting.ofNanos("cluster.write.max_queue_delay", "100ms"));
 
-  // Recovery.
-  /** The ceiling of the recovery throttle on each node; 0 is no ceiling. */
+  // Background work.
+  /** The bytes that all background work of a node shares while the node serves requests. */
+  public static final Setting<Long> BACKGROUND_BYTES_PER_SECOND =
+      REGISTRY.registerSetting(
+          defineSizeSetting(
+              "cluster.background.bytes_per_sec",
+              BackgroundBudget.DEFAULT_BYTES_PER_SECOND / (1 << 20) + "mb",
+              "1mb",
+              "1tb"));
+
+  /** The share of a node's processors for its background work while the node serves searches. */
+  public static final Setting<Integer> BACKGROUND_CPU_PERCENT =
+      REGISTRY.registerSetting(ofInt("cluster.background.cpu_percent", 25, 1, 100));
+
+  /** A node raises its budget so that the file copy of a rebuild ends in this time; -1 is none. */
+  public static final Setting<Long> RECOVERY_DEADLINE =
+      REGISTRY.registerSetting(Setting.ofNanos("cluster.routing.recovery.deadline", "240s"));
+
+  /** The ceiling of the recoveries, snapshots and restores of each node; 0 is no ceiling. */
   public static final Setting<Long> RECOVERY_MAX_BYTES_PER_SECOND =
       REGISTRY.registerSetting(ofBytes("indices.recovery.max_bytes_per_sec", "0b"));
 
   /**
-   * {@code feedback} follows search and write latency up to the ceiling. {@code fixed} (the
-   * ceiling) and {@code none} recover faster but slow searches down; see
-   * journal/decisions/recovery-throttle.md.
+   * With {@code feedback}, transfers use the background budget, which follows the node's traffic
+   * and the deadlines. With {@code fixed} they have only the ceiling, and with {@code none} no
+   * limit. That can end a recovery sooner but slows requests down, so use it while redundancy
+   * matters more than latency; see journal/decisions/recovery-throttle.md.
    */
   public static final Setting<String> RECOVERY_THROTTLE =
       REGISTRY.registerSetting(
@@ -165,18 +184,19 @@ public final class ClusterSettings {
     Limit.listLimits().forEach(limit -> limit.setValue(toSetting(limit).getValue(state)));
   }
 
-  /** The minimum leaves room for the request that restores the default. */
-  private static long parseMetadataSize(String text) {
-    long byteCount = Units.parseBytes(MAX_METADATA_SIZE_KEY, text);
-    if (byteCount < 1 << 20 || byteCount > 2L << 30) {
-      throw WulanException.createIllegalArgument(
-          "Failed to parse value ["
-              + text
-              + "] for setting ["
-              + MAX_METADATA_SIZE_KEY
-              + "] must be from 1mb to 2gb");
-    }
-    return byteCount;
+  private static Setting<Long> defineSizeSetting(
+      String key, String defaultText, String minText, String maxText) {
+    return Setting.ofScalar(
+        key,
+        defaultText,
+        text -> {
+          long byteCount = Units.parseBytes(key, text);
+          if (byteCount < Units.parseBytes(key, minText)
+              || byteCount > Units.parseBytes(key, maxText)) {
+            throw Setting.createParseFailure(key, text, "from " + minText + " to " + maxText);
+          }
+          return byteCount;
+        });
   }
 
   private static Setting<Long> toSetting(Limit limit) {

@@ -58,6 +58,19 @@ public final class SectionReader {
         });
   }
 
+  /**
+   * Releases the references of this thread's task, which must have no memory of a section in use. A
+   * long task calls it regularly, because it otherwise retains every section evicted since its
+   * start.
+   */
+  public static void restartTask() {
+    SectionReader reader = getCurrent();
+    if (reader.isRunning()) {
+      reader.finishTask();
+      reader.startTask();
+    }
+  }
+
   static SectionReader getCurrent() {
     return CURRENT.get();
   }
@@ -82,6 +95,10 @@ public final class SectionReader {
     SectionReader reader = new SectionReader();
     READERS.add(reader);
     return reader;
+  }
+
+  private synchronized boolean isRunning() {
+    return running;
   }
 
   synchronized void startTask() {

@@ -5,10 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.engine.store.file.Pacer;
+import wulan.engine.store.file.SectionReader;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.LostDocumentException;
@@ -20,6 +21,9 @@ public final class ValueCompaction {
   private record LiveValue(ValueFile file, ValueReference reference, String documentId) {}
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ValueCompaction.class);
+
+  /** Bounds the writeback that an fsync of the WAL can queue behind. */
+  private static final long SYNC_INTERVAL_BYTES = 4 << 20;
 
   private final boolean recordsLosses;
   private final List<ValueFile> inputs = new ArrayList<>();
@@ -44,12 +48,8 @@ public final class ValueCompaction {
     valuesById.put(reference.id(), new LiveValue(file, reference, documentId));
   }
 
-  /**
-   * Returns the open file, which is not yet durable, or null if no value is kept.
-   *
-   * @param abortCheck called regularly, and throws to stop the compaction
-   */
-  public @Nullable ValueFile writeFile(StoreFiles files, IORunnable abortCheck) throws IOException {
+  /** Returns the open file, which is not yet durable, or null if no value is kept. */
+  public @Nullable ValueFile writeFile(StoreFiles files, Pacer pacer) throws IOException {
     if (valuesById.isEmpty()) {
       return null;
     }
@@ -57,9 +57,15 @@ public final class ValueCompaction {
         2 * valuesById.values().stream().mapToLong(value -> value.reference().frameLength()).sum(),
         "a garbage collection");
     try (ValueFileWriter writer = new ValueFileWriter(files)) {
+      long syncedLength = 0;
       for (LiveValue value : valuesById.values()) {
-        abortCheck.run();
+        pacer.paceBytes(2L * value.reference().frameLength()); // It is read and written.
         copyValue(value, writer);
+        if (writer.getLength() - syncedLength >= SYNC_INTERVAL_BYTES) {
+          syncedLength = writer.getLength();
+          writer.syncFile();
+          SectionReader.restartTask();
+        }
       }
       return writer.finishFile();
     }

@@ -56,6 +56,11 @@ public final class ValueFileWriter implements Closeable {
     return writer.getFrameOutput().getFilePointer();
   }
 
+  /** Writes the file's pages to the disk, without the bytes that the stream still buffers. */
+  void syncFile() throws IOException {
+    files.getDirectory().syncFile(name);
+  }
+
   /** Returns the open file, which is not yet durable. */
   public ValueFile finishFile() throws IOException {
     try (IndexOutput table = writer.createSectionWithParity(ValueFile.TABLE_SECTION)) {

@@ -1,0 +1,19 @@
+package wulan.runtime.budget;
+
+/** The classes of background work, in descending priority. */
+public enum WorkClass {
+  /** The recovery or verification of a shard that has lost all but one of its copies. */
+  SOLE_COPY_REBUILD,
+  /** The recovery or verification of any other shard that lacks a copy, and restores. */
+  REBUILD,
+  /** Work that writes or searches would otherwise wait for. It is charged, but never delayed. */
+  URGENT,
+  /** Merges, and the garbage collection of value files. */
+  MERGE,
+  /** Moves of copies, and snapshots. */
+  TRANSFER,
+  /** Work that only makes later searches faster, such as reordering a segment. */
+  OPTIMIZATION,
+  /** The periodic verification of all files. It never ends, so it gets only its minimum share. */
+  SCRUB
+}
