@@ -25,3 +25,17 @@ and after a failed fsync Linux marks its pages clean, so a bare fsync would do n
 from heartbeats catches that, unless the group is newer than the last recorded heartbeat.
 
 `WriteAheadLogTest` cuts the power at a random disk operation, five times in each of 300 seeds.
+
+## Bytes that reach the device
+
+`write_bytes` in `/proc/PID/io` charged a small write 200 KB to 1.5 MB, which suggested that each append writes a whole folio of the preallocated
+segment. It does not. These are KB for each of 500 synced overwrites of 4 KiB, on ext4 over a loop device of its own (Linux 7.3), from `/sys/block/DEVICE/stat`:
+
+| preallocated with writes of | `write_bytes` | the device |
+|---|---|---|
+| 4 KiB | 4.1 | 4.1 |
+| 64 KiB | 64 | 4.1 |
+| 256 KiB, as the WAL does | 217 | 4.1 |
+| 1 MiB | 239 | 4.1 |
+
+The kernel charges a whole folio when it becomes dirty, and writes only its dirty blocks. So the WAL is unchanged. Other file systems were not measured.

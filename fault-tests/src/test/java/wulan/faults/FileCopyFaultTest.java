@@ -3,19 +3,19 @@ package wulan.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
-import java.util.HashMap;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import wulan.faults.load.HttpSession;
 import wulan.server.launcher.NodeProcess;
@@ -128,7 +128,8 @@ class FileCopyFaultTest extends FaultScenario {
           () ->
               payload == null
                   ? session.sendRequest("DELETE", "/archive/_doc/" + id, "")
-                  : session.sendRequest("PUT", "/archive/_doc/" + id, "{\"payload\": \"%s\"}".formatted(payload)));
+                  : session.sendRequest(
+                      "PUT", "/archive/_doc/" + id, "{\"payload\": \"%s\"}".formatted(payload)));
       payloadsById.compute(Integer.toString(id), (_, _) -> payload);
     }
   }
@@ -140,17 +141,22 @@ class FileCopyFaultTest extends FaultScenario {
   private void assertArchiveIsComplete() {
     Map<String, String> actualPayloads = new HashMap<>();
     for (int firstId = 0; firstId < DOCUMENT_COUNT; firstId += BULK_SIZE) {
-      List<String> ids = IntStream.range(firstId, firstId + BULK_SIZE).mapToObj(id -> "\"" + id + "\"").toList();
-      for (JsonNode document : sendRequest("POST", "/archive/_mget", "{\"ids\": " + ids + "}").path("docs")) {
+      List<String> ids =
+          IntStream.range(firstId, firstId + BULK_SIZE).mapToObj(id -> "\"" + id + "\"").toList();
+      for (JsonNode document :
+          sendRequest("POST", "/archive/_mget", "{\"ids\": " + ids + "}").path("docs")) {
         assertThat(document.has("found")).as("%s", document).isTrue();
         if (document.path("found").asBoolean()) {
-          actualPayloads.put(document.path("_id").asText(), document.at("/_source/payload").asText());
+          actualPayloads.put(
+              document.path("_id").asText(), document.at("/_source/payload").asText());
         }
       }
     }
     assertThat(actualPayloads.keySet()).isEqualTo(payloadsById.keySet());
-    payloadsById.forEach((id, payload) -> assertThat(actualPayloads.get(id)).as(id).isEqualTo(payload));
-    assertThat(sendRequest("GET", "/archive/_count", "").path("count").asInt()).isEqualTo(payloadsById.size());
+    payloadsById.forEach(
+        (id, payload) -> assertThat(actualPayloads.get(id)).as(id).isEqualTo(payload));
+    assertThat(sendRequest("GET", "/archive/_count", "").path("count").asInt())
+        .isEqualTo(payloadsById.size());
   }
 
   /** Starting again would mean receiving everything that was copied before the kill. */
@@ -184,8 +190,7 @@ class FileCopyFaultTest extends FaultScenario {
         String payload = createPayload();
         payloadsById.put(Integer.toString(id), payload);
         body.append(
-            "{\"index\": {\"_id\": \"%d\"}}\n{\"payload\": \"%s\"}\n"
-                .formatted(id, payload));
+            "{\"index\": {\"_id\": \"%d\"}}\n{\"payload\": \"%s\"}\n".formatted(id, payload));
       }
       assertThat(sendRequest("POST", "/archive/_bulk", body.toString()).path("errors").asBoolean())
           .isFalse();
@@ -232,7 +237,8 @@ class FileCopyFaultTest extends FaultScenario {
 
   private JsonNode fetchRecovery() {
     return load.openSession(bystander)
-        .sendGet("/_cat/recovery/archive?format=json&bytes=b&active_only=true&s=bytes_recovered:desc")
+        .sendGet(
+            "/_cat/recovery/archive?format=json&bytes=b&active_only=true&s=bytes_recovered:desc")
         .json()
         .path(0);
   }
