@@ -69,8 +69,7 @@ final class DemandAssessor {
     for (TrackedShard.Copy copy : shard.listStayingCopies()) {
       if (copy.node().hasFailed()) {
         long dueNanos =
-            computeRebuildNanos(copy.node(), index)
-                - computeHeadStartNanos(shard, copy.node(), index);
+            computeRebuildNanos(copy.node(), index) - computeHeadStartNanos(shard, copy, index);
         if (dueNanos <= scheduler.getNanos()) {
           return demandCopy(shard, copy, activeCount);
         }
@@ -112,10 +111,7 @@ final class DemandAssessor {
    * it. A failed node is waited for as usual, because it resumes from what it has received.
    */
   private boolean isUseless(TrackedShard shard, TrackedShard.Copy copy) {
-    long replacedId = copy.routing().replacedAllocationId();
-    boolean replacesCopy =
-        shard.findCopy(other -> other.routing().allocationId() == replacedId) != null;
-    if (copy.routing().isInSync() || !(shard.isNew() || replacesCopy)) {
+    if (!isUnfinished(shard, copy)) {
       return false;
     }
     TrackedNode node = copy.node();
@@ -124,6 +120,13 @@ final class DemandAssessor {
             || computeRebuildNanos(node, tracker.getMetadata(shard.id.index()))
                 <= scheduler.getNanos()
         : !node.info.dataNode() || node.excluded;
+  }
+
+  private static boolean isUnfinished(TrackedShard shard, TrackedShard.Copy copy) {
+    long replacedId = copy.routing().replacedAllocationId();
+    return !copy.routing().isInSync()
+        && (shard.isNew()
+            || shard.findCopy(other -> other.routing().allocationId() == replacedId) != null);
   }
 
   /**
@@ -155,11 +158,12 @@ final class DemandAssessor {
    * Returns how long before the end of the default delay the rebuild of {@code shard} starts: the
    * time that its file copy takes within the budget. It then ends no sooner than the delay, so a
    * node that returns in time still keeps its copy. A clean shutdown, and a delay that the index
-   * sets, announce a return, and are waited for in full.
+   * sets, announce a return, and are waited for in full. So is an unfinished copy, which resumes.
    */
   private long computeHeadStartNanos(
-      TrackedShard shard, TrackedNode failedNode, IndexMetadata index) {
-    if (failedNode.info.hasStoppedCleanly()
+      TrackedShard shard, TrackedShard.Copy failedCopy, IndexMetadata index) {
+    if (isUnfinished(shard, failedCopy)
+        || failedCopy.node().info.hasStoppedCleanly()
         || index.settings().values().containsKey(IndexSettings.NODE_LEFT_DELAY.key())) {
       return 0;
     }
