@@ -66,7 +66,7 @@ final class RetryFilter {
       WriteItem item = write.request.items().get(match.itemIndex());
       write.knownResults[match.itemIndex()] =
           new WriteResult.Success(
-              WriteResolver.getResultKind(item, match.existed()),
+              ItemResults.getResultKind(item, match.existed()),
               match.version(),
               match.seqNo(),
               log.getTerms().getTerm(match.seqNo()),
@@ -98,7 +98,7 @@ final class RetryFilter {
    * A later write can have replaced the source that an update returns, but the log still has it.
    */
   private void prepareSourceRead(PendingWrite write, int itemIndex, long seqNo) {
-    if (WriteResolver.getReturnedSource(write.request.items().get(itemIndex)).enabled()
+    if (ItemResults.getReturnedSource(write.request.items().get(itemIndex)).enabled()
         && seqNo >= log.getFirstSeqNo()) {
       write.loggedOperationReads.put(itemIndex, log.prepareRead(seqNo, seqNo));
     }

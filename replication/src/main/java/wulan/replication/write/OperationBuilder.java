@@ -1,0 +1,382 @@
+package wulan.replication.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
+import wulan.api.write.WriteFilter;
+import wulan.api.write.WriteItem;
+import wulan.api.write.WriteResult;
+import wulan.api.write.WriteResult.Kind;
+import wulan.engineapi.document.DocumentProcessor;
+import wulan.engineapi.document.FilterCompiler;
+import wulan.engineapi.source.OmittedValue;
+import wulan.engineapi.source.PartialSource;
+import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.StoredDocument;
+import wulan.replication.job.JobBatchResolver;
+import wulan.replication.log.LogEntry;
+import wulan.replication.version.CopyDecision;
+import wulan.replication.version.DocumentVersions;
+import wulan.replication.version.ReplacedRecord;
+import wulan.replication.version.VersionPolicy;
+import wulan.runtime.Failure;
+import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
+import wulan.state.index.IndexMetadata;
+
+/**
+ * Turns the items of one request into operations: checks versions, merges partial updates and
+ * validates documents. A method that resolves an item returns null if the item has to wait for
+ * memory, and throws a {@link WulanException} that fails only the item.
+ */
+final class OperationBuilder {
+  /**
+   * An item and the record that it replaces.
+   *
+   * @param copiedVersions the versions that a reindex has decided on, or null for any other write
+   */
+  private record Target(
+      WriteItem item,
+      int itemIndex,
+      ReplacedRecord replaced,
+      @Nullable DocumentVersions copiedVersions) {
+    /** An update without a routing keeps that of its document. */
+    @Nullable String findRouting() {
+      StoredDocument live = replaced.findLive();
+      return item.routing() == null && live != null && item.action() instanceof WriteItem.Update
+          ? live.routing()
+          : item.routing();
+    }
+  }
+
+  /** What matching a query adds to the bytes read, so that other requests wait only briefly. */
+  private static final int MATCH_COST_BYTES = 16 << 10;
+
+  /** Matching analyzes the source, which costs several times as much as reading it. */
+  private static final int MATCH_COST_FACTOR = 4;
+
+  /** The operations so far, which are valid only if {@link #patches} is empty. */
+  final List<LogEntry> entries = new ArrayList<>();
+
+  /** The new fields that the items need in the mapping, by item index. */
+  final SortedMap<Integer, JsonNode> patches = new TreeMap<>();
+
+  private final DocumentProcessor documents;
+  private final FilterCompiler filters;
+  private final WriteResolver.ShardView shard;
+  private final IndexMetadata index;
+  private final PendingWrite write;
+  private final RecordView records;
+  private final ItemResults results;
+  private final BatchBudget budget;
+  private final Set<String> unmappedIds = new HashSet<>(0);
+  private long firstSeqNo;
+  private FilterCompiler.@Nullable Matcher matcher;
+
+  /** The index with {@link #patches} applied, which later items are validated against. */
+  private IndexMetadata patchedIndex;
+
+  OperationBuilder(
+      DocumentProcessor documents,
+      FilterCompiler filters,
+      WriteResolver.ShardView shard,
+      PendingWrite write,
+      RecordView records,
+      ItemResults results,
+      BatchBudget budget,
+      long firstSeqNo) {
+    this.documents = documents;
+    this.filters = filters;
+    this.shard = shard;
+    this.write = write;
+    this.records = records;
+    this.results = results;
+    this.budget = budget;
+    this.firstSeqNo = firstSeqNo;
+    index = shard.index();
+    patchedIndex = index;
+  }
+
+  /** Leaves {@code recordCount} sequence numbers before the first operation to the caller. */
+  void reserveSeqNos(int recordCount) {
+    firstSeqNo += recordCount;
+  }
+
+  private long getNextSeqNo() {
+    return firstSeqNo + entries.size();
+  }
+
+  @Nullable WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
+    Operation head = records.readUpdatedHead(item.id(), item.action());
+    return resolveAction(
+        new Target(
+            item, itemIndex, records.readReplacedRecord(item.id(), head, getNextSeqNo()), null),
+        head);
+  }
+
+  /**
+   * A document that a search has matched is matched again only if it has changed since. It keeps
+   * its current routing, which can differ from the one that the search saw.
+   */
+  @Nullable WriteResult resolveFilteredItem(WriteItem item, int itemIndex, WriteFilter filter)
+      throws IOException {
+    StoredDocument latest = records.findLatest(item.id(), false);
+    if (latest == null || latest.deleted()) {
+      return new WriteResult.Success(Kind.NOOP, 0, -1, 0, 0, 0, null);
+    }
+    boolean unchanged =
+        item.condition().equals(new WriteItem.IfSeqNo(latest.seqNo(), latest.primaryTerm()));
+    if (!unchanged
+        && !(filter.query() instanceof Query.MatchAll)
+        && !matchesFilter(filter, item.id(), requireNonNull(records.findLatest(item.id(), true)))) {
+      return ItemResults.createSuccess(item, Kind.NOOP, latest);
+    }
+    return resolveItem(
+        new WriteItem(item.id(), latest.routing(), item.action(), WriteItem.Condition.NONE),
+        itemIndex);
+  }
+
+  @Nullable WriteResult resolveCopy(
+      WriteItem item, int itemIndex, JobBatchResolver.CopyPolicy policy) throws IOException {
+    ReplacedRecord replaced = records.readReplacedRecord(item.id(), null, getNextSeqNo());
+    return switch (policy.decideItem(replaced, () -> records.findReadableSource(item.id()))) {
+      case CopyDecision.Skip _ -> JobBatchResolver.SKIPPED;
+      case CopyDecision.Conflict(String reason) -> throw createConflict(item, reason);
+      case CopyDecision.Write copy -> {
+        Target target =
+            new Target(
+                new WriteItem(item.id(), copy.routing(), copy.action(), WriteItem.Condition.NONE),
+                itemIndex,
+                replaced,
+                copy.versions());
+        yield item.condition() instanceof WriteItem.Merged merged
+                && !merged.omittedValues().isEmpty()
+                && copy.action() instanceof WriteItem.Index(byte[] json)
+            ? resolvePatch(
+                target,
+                new PartialSource(
+                    json,
+                    merged.omittedValues().stream().map(OmittedValue::fromPlaceholder).toList()))
+            : resolveAction(target, records.readUpdatedHead(item.id(), copy.action()));
+      }
+    };
+  }
+
+  /** A client sends the item with the new field again, which must not undo a later one. */
+  boolean followsMappingFailure(String id) {
+    return write.mappingFailure != null
+        && (unmappedIds.contains(id)
+            || write.unwrittenItemIndices.getOrDefault(id, List.of()).stream()
+                .anyMatch(
+                    earlier ->
+                        write.knownResults[earlier] instanceof WriteResult.Failed(Failure failure)
+                            && failure.isRetryable()));
+  }
+
+  private boolean matchesFilter(WriteFilter filter, String id, StoredDocument live) {
+    if (matcher == null) {
+      matcher = filters.compileFilter(index, new WriteFilter(filter.query(), shard.wallMillis()));
+    }
+    budget.addProcessedBytes(
+        MATCH_COST_BYTES + (long) MATCH_COST_FACTOR * StoredDocument.countSourceBytes(live));
+    return matcher.matchesDocument(live.toOperation(id));
+  }
+
+  /** A job repeats its batch if the document has lost a value since the job compared them. */
+  private WriteResult resolvePatch(Target target, PartialSource patch) throws IOException {
+    Operation head = records.readLatest(target.item.id(), ValueSelector.NONE);
+    if (head == null || !head.omitsValues(patch.omittedValues())) {
+      throw WulanException.createRejection(
+          "document [" + target.item.id() + "] lacks a large value that its copy omits");
+    }
+    ValueSelector indexed = documents.selectIndexedValues(patchedIndex);
+    PartialSource source =
+        patch.selectValues(indexed).isEmpty()
+            ? patch
+            : patch.restoreValuesFrom(
+                indexed, records.restoreValues(head, ValueSelector.ALL).getPartialSource());
+    return resolveWrite(target, source, head);
+  }
+
+  private @Nullable WriteResult resolveAction(Target target, @Nullable Operation head)
+      throws IOException {
+    WriteItem item = target.item;
+    StoredDocument live = target.replaced.findLive();
+    return switch (item.action()) {
+      case WriteItem.Index(byte[] source) ->
+          resolveWrite(
+              target,
+              PartialSource.wrapWhole(source),
+              live != null && PartialSource.canHaveLargeValues(source)
+                  ? records.findReusableHead(item.id(), source.length)
+                  : null);
+      case WriteItem.Create(byte[] source) -> {
+        if (live != null) {
+          throw createConflict(
+              item, "document already exists (current version [" + live.version() + "])");
+        }
+        yield resolveWrite(target, PartialSource.wrapWhole(source), null);
+      }
+      case WriteItem.Delete _ -> resolveWrite(target, null, null);
+      case WriteItem.Update update when live != null ->
+          resolveUpdate(target, update, requireNonNull(head));
+      case WriteItem.Update update when update.upsert() != null ->
+          resolveWrite(target, PartialSource.wrapWhole(update.upsert()), null);
+      case WriteItem.Update _ -> {
+        if (item.condition() instanceof WriteItem.ExternalVersion) {
+          checkCondition(target);
+        }
+        throw createFailure(
+            404, "document_missing_exception", "[" + item.id() + "]: document missing");
+      }
+    };
+  }
+
+  /** Reads only the large values that the update changes or returns, or that are indexed. */
+  private @Nullable WriteResult resolveUpdate(
+      Target target, WriteItem.Update update, Operation head) throws IOException {
+    WriteItem item = target.item;
+    checkCondition(target);
+    Operation base =
+        head.isPatch()
+            ? records.restoreValues(
+                head,
+                documents
+                    .selectIndexedValues(patchedIndex)
+                    .addSelector(documents.selectUpdatedValues(update.partial()))
+                    .addSelector(update.returnedSource()::maySelectValue))
+            : head;
+    PartialSource source = base.getPartialSource();
+    if (!budget.tryReserveUpdate(source.json().length)) {
+      return null;
+    }
+
+    PartialSource merged =
+        source.editJson(
+            update.partial(), json -> documents.mergeSource(patchedIndex, json, update.partial()));
+    // An event that changes nothing still has to store its version, or an older one would win.
+    if (merged == null
+        && update.detectNoop()
+        && !(item.condition() instanceof WriteItem.ExternalVersion)) {
+      return results.reserveResponse(
+          ItemResults.createSuccess(item, Kind.NOOP, StoredDocument.fromOperation(base, true)));
+    }
+    if (merged != null) {
+      DocumentSizes.checkGrowth(
+          item.id(),
+          source.computeWholeLength(),
+          merged.computeWholeLength(),
+          DocumentSizes.MAX_SOURCE_BYTES);
+    }
+    return resolveWrite(target, merged != null ? merged : source, head);
+  }
+
+  /**
+   * The logged operation omits the values of {@code source} that {@code previousHead} omits, except
+   * those that {@code item} returns, which a retry reads from the log.
+   */
+  private WriteResult resolveWrite(
+      Target target, @Nullable PartialSource source, @Nullable Operation previousHead)
+      throws IOException {
+    WriteItem item = target.item;
+    int itemIndex = target.itemIndex;
+    boolean validEdit =
+        source != null
+            && previousHead != null
+            && item.action() instanceof WriteItem.Update update
+            && documents.isValidEdit(patchedIndex, previousHead, update.partial(), source.json());
+    JsonNode patch =
+        source == null || validEdit
+            ? null
+            : documents.validateDocument(
+                patchedIndex, item.id(), source.json(), () -> records.findLiveSource(item.id()));
+    checkCondition(target);
+    if (patch != null && write.mappingFailure != null) {
+      unmappedIds.add(item.id());
+      return new WriteResult.Failed(write.mappingFailure);
+    }
+
+    Operation operation =
+        computeVersions(target)
+            .createOperation(
+                shard.primaryTerm(),
+                target.replaced.seqNo(),
+                item.id(),
+                target.findRouting(),
+                source == null ? null : source.json(),
+                index.mapping().version(),
+                shard.elapsedMillis());
+    boolean existed = target.replaced.findLive() != null;
+    WriteResult result =
+        results.reserveResponse(
+            ItemResults.createSuccess(
+                item,
+                ItemResults.getResultKind(item, existed),
+                StoredDocument.fromOperation(operation, true)));
+    if (patch != null) {
+      patchedIndex = patchedIndex.withMapping(patchedIndex.mapping().mergePatch(patch));
+      patches.put(itemIndex, patch);
+    }
+    if (source != null && previousHead != null && previousHead.isPatch()) {
+      operation =
+          operation.withSource(
+              source
+                  .omitValuesOf(previousHead.getPartialSource())
+                  .restoreValuesFrom(ItemResults.selectReturnedValues(item), source));
+    }
+    budget.addIndexingBytes(documents.estimateIndexingBytes(index, operation));
+    entries.add(new LogEntry(operation, write.call.requestId, itemIndex, existed));
+    records.addOperation(operation);
+    return result;
+  }
+
+  private DocumentVersions computeVersions(Target target) {
+    if (target.copiedVersions != null) {
+      return target.copiedVersions;
+    }
+    StoredDocument live = target.replaced.findLive();
+    DocumentVersions versions =
+        write.jobId != 0 && live != null && target.item.action() instanceof WriteItem.Update
+            ? VersionPolicy.computeRewrite(live)
+            : VersionPolicy.computeVersions(target.item, target.findRouting(), target.replaced);
+    return Feature.VERSION_STAMPS.isEnabled(shard.state().formatVersion())
+        ? versions
+        : versions.removeHistory();
+  }
+
+  private void checkCondition(Target target) {
+    String conflict =
+        target.copiedVersions != null
+            ? null
+            : VersionPolicy.findConflict(
+                target.item.condition(), target.findRouting(), target.replaced);
+    if (conflict != null) {
+      throw createConflict(target.item, conflict);
+    }
+  }
+
+  private WulanException createConflict(WriteItem item, String reason) {
+    return createFailure(
+        409,
+        "version_conflict_engine_exception",
+        "[" + item.id() + "]: version conflict, " + reason);
+  }
+
+  private WulanException createFailure(int status, String type, String reason) {
+    return new Failure(status, type, reason)
+        .withDetail("index", index.name())
+        .withDetail("shard", Integer.toString(shard.shardId().number()))
+        .withDetail("index_uuid", index.uuid().toString())
+        .toException();
+  }
+}
