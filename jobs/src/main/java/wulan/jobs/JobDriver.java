@@ -119,8 +119,8 @@ final class JobDriver {
     if (job.destination() == null || streams.isAborted()) {
       callback.onSuccess(Unit.INSTANCE);
     } else {
-      phase = "copying tombstones";
-      streams.runPass(StreamScheduler.Pass.TOMBSTONES, callback);
+      new SecondPassRounds(context, job, streams, callback)
+          .runRounds(() -> phase = "copying tombstones");
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,10 @@ final class StreamScheduler {
   /** What a pass over the streams reads, and how many batches it runs on one node at a time. */
   enum Pass {
     DOCUMENTS(8),
+    /** The first round of the second pass. */
     TOMBSTONES(4),
+    /** Its later rounds, which ignore the throttle and the batch size. */
+    LATER_TOMBSTONES(4),
     /** The few operations of a live reindex since its last pass. */
     TAIL(32),
     /** The same while writes wait: it ignores the throttle, and repeats no batch. */
@@ -46,7 +50,14 @@ final class StreamScheduler {
     Pass(int nodeBatchCount) {
       this.nodeBatchCount = nodeBatchCount;
     }
+
+    boolean readsTombstones() {
+      return this == TOMBSTONES || this == LATER_TOMBSTONES;
+    }
   }
+
+  /** The fewest records that a batch of {@link Pass#LATER_TOMBSTONES} may read. */
+  private static final int MIN_LATER_BATCH_SIZE = 10_000;
 
   /**
    * A short {@code timeout} limits the wait for a shard, but leaves a busy one the time to answer.
@@ -66,6 +77,10 @@ final class StreamScheduler {
 
   private final ReadyStreams readyStreams;
   private final Map<Optional<NodeId>, Integer> batchCounts = new HashMap<>();
+
+  /** Where the incomplete streams of a round of the second pass stop, by stream index. */
+  private final Map<Integer, Long> endSeqNos = new TreeMap<>();
+
   private Pass pass = Pass.DOCUMENTS;
   private @Nullable Callback<Unit> passCallback;
   private @Nullable WulanException passFailure;
@@ -196,7 +211,7 @@ final class StreamScheduler {
    * #computeCopyLimit}.
    */
   private boolean isPassLimited() {
-    return job.parameters().isLimited() && pass != Pass.TOMBSTONES;
+    return job.parameters().isLimited() && !pass.readsTombstones();
   }
 
   /** A limit needs the exact count of the previous batch. */
@@ -214,6 +229,7 @@ final class StreamScheduler {
   /** A rate that suits the selected documents could take days for the versions of all others. */
   private boolean isPassThrottled() {
     return pass != Pass.DRAIN
+        && pass != Pass.LATER_TOMBSTONES
         && !(pass == Pass.TOMBSTONES && job.parameters().excludesDocuments(job.aliasFilters()));
   }
 
@@ -236,9 +252,19 @@ final class StreamScheduler {
             }));
   }
 
+  /**
+   * Runs each stream of {@code roundEndSeqNos} until it has passed that sequence number, and passes
+   * on the indices of those that have not reached the end of their shard.
+   */
+  void runRound(Pass newPass, Map<Integer, Long> roundEndSeqNos, Callback<List<Integer>> callback) {
+    endSeqNos.clear();
+    endSeqNos.putAll(roundEndSeqNos);
+    runPass(newPass, callback.onResult(_ -> callback.onSuccess(List.copyOf(endSeqNos.keySet()))));
+  }
+
   private boolean belongsToPass(int streamIndex) {
-    if (pass == Pass.TOMBSTONES) {
-      return job.streams().get(streamIndex).part().sliceIndex() == 0;
+    if (pass.readsTombstones()) {
+      return endSeqNos.containsKey(streamIndex);
     }
     return job.parameters().action() instanceof JobAction.Mirror
         || ledger.getPosition(streamIndex).seqNo() < 0;
@@ -257,7 +283,7 @@ final class StreamScheduler {
     if (runningCount == 0 && (ends || readyStreams.isEmpty())) {
       passCallback = null;
       WulanException failure = passFailure;
-      ledgerStale |= hasLostBatch && (pass == Pass.DOCUMENTS || pass == Pass.TOMBSTONES);
+      ledgerStale |= hasLostBatch && (pass == Pass.DOCUMENTS || pass.readsTombstones());
       if (failure == null) {
         if (catchUp != null && !isEnded()) {
           catchUp.finishPass(throttle.isLimited(), ledger.getTotalCounts().createdCount());
@@ -298,7 +324,7 @@ final class StreamScheduler {
     int batchSize = job.parameters().batchSize();
     // The batches of a tail are mostly small, so they are charged only afterwards.
     int chargedCount = !isPassThrottled() || pass == Pass.TAIL ? 0 : batchSize;
-    int maxChargedCount = pass == Pass.TOMBSTONES ? chargedCount : batchSize;
+    int maxChargedCount = pass.readsTombstones() ? chargedCount : batchSize;
     runningCount++;
     batchCounts.merge(node, 1, Integer::sum);
     throttle.chargeDocuments(chargedCount);
@@ -324,9 +350,12 @@ final class StreamScheduler {
               hasCopiedRouting |= result.routed();
               boolean reachedEnd =
                   catchUp != null
-                      && catchUp.recordBatch(streamIndex, result.end().seqNo(), result.lastSeqNo())
-                      && pass != Pass.DRAIN;
-              if (!result.complete() && !reachedEnd) {
+                      ? catchUp.recordBatch(streamIndex, result.end().seqNo(), result.lastSeqNo())
+                          && pass != Pass.DRAIN
+                      : result.end().seqNo() >= endSeqNos.getOrDefault(streamIndex, Long.MAX_VALUE);
+              if (result.complete()) {
+                endSeqNos.remove(streamIndex);
+              } else if (!reachedEnd) {
                 readyStreams.addStream(streamIndex);
               }
               finishBatch.accept(result.itemCount());
@@ -353,7 +382,7 @@ final class StreamScheduler {
     }
     JobPosition after = ledger.getPosition(streamIndex);
     JobCounts counts = ledger.getStreamCounts(streamIndex);
-    boolean tombstones = pass == Pass.TOMBSTONES;
+    boolean tombstones = pass.readsTombstones();
     long remainingCount =
         Math.min(
             countRemainingWrites(),
@@ -363,7 +392,9 @@ final class StreamScheduler {
           new BatchResult(after, true, 0, Map.of(), List.of(), false, Long.MAX_VALUE));
       return;
     }
-    int maxCount = (int) Math.min(job.parameters().batchSize(), remainingCount);
+    int minBatchSize = pass == Pass.LATER_TOMBSTONES ? MIN_LATER_BATCH_SIZE : 1;
+    int maxCount =
+        Math.clamp(remainingCount, 1, Math.max(job.parameters().batchSize(), minBatchSize));
     long copyLimit = computeCopyLimit();
     int[] attemptCount = {0};
     hasSentBatch = true;

@@ -43,35 +43,4 @@ class JobKnownIssuesTest {
 
     assertThat(cluster.sendOk("GET", "/cars-2/_count", null).path("count").asInt()).isEqualTo(2);
   }
-
-  /** The 10 earlier tombstones take 5 s at the throttle, and the 1,000 later ones take 500 s. */
-  @Test
-  @ExpectedToFail(
-      value = "The second pass of a reindex ends only at the last operation of each shard.",
-      withExceptions = AssertionError.class)
-  void reindexEndsAlthoughClientsDeleteFasterThanItsThrottle() throws Exception {
-    cluster.sendOk("PUT", "/boats/_doc/kept?refresh", "{}");
-    deleteBoats(0, 10);
-    String body = "{'source':{'index':'boats','size':1},'dest':{'index':'boats-2'}}";
-    String path = "/_reindex?wait_for_completion=false&requests_per_second=2";
-    String taskPath =
-        "/_tasks/" + cluster.sendExpecting(200, "POST", path, body).path("task").asText();
-    TestCluster.waitUntil(
-        () -> cluster.sendRequest("GET", taskPath, null).body().contains("copying tombstones"));
-    deleteBoats(10, 1010);
-
-    TestCluster.Response outcome =
-        cluster.sendRequest("GET", taskPath + "?wait_for_completion&timeout=10s", null);
-
-    assertThat(outcome.status()).isEqualTo(200);
-  }
-
-  private static void deleteBoats(int startId, int endId) {
-    StringBuilder body = new StringBuilder();
-    for (int id = startId; id < endId; id++) {
-      body.append(
-          "{\"delete\":{\"_id\":\"" + id + "\",\"version\":1,\"version_type\":\"external\"}}\n");
-    }
-    cluster.sendOk("POST", "/boats/_bulk", body.toString());
-  }
 }

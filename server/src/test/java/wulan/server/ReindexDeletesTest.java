@@ -161,6 +161,36 @@ class ReindexDeletesTest {
     cluster.sendExpecting(404, "GET", "/other", null);
   }
 
+  /** The 10 earlier tombstones take 5 s at the throttle; the 1,000 later ones would take 500 s. */
+  @Test
+  void endsAlthoughClientsDeleteFasterThanItsThrottle() throws Exception {
+    cluster.sendOk("PUT", "/boats/_doc/kept?refresh", "{}");
+    deleteBoats(0, 10);
+    String body = "{'source':{'index':'boats','size':1},'dest':{'index':'boats-2'}}";
+    String path = "/_reindex?wait_for_completion=false&requests_per_second=2";
+    String taskPath =
+        "/_tasks/" + cluster.sendExpecting(200, "POST", path, body).path("task").asText();
+    TestCluster.waitUntil(
+        () -> cluster.sendRequest("GET", taskPath, null).body().contains("copying tombstones"));
+    deleteBoats(10, 1010);
+
+    TestCluster.Response outcome =
+        cluster.sendRequest("GET", taskPath + "?wait_for_completion&timeout=90s", null);
+
+    assertThat(outcome.status()).isEqualTo(200);
+    assertThat(outcome.body()).contains("\"failures\":[]");
+    cluster.sendExpecting(409, "PUT", "/boats-2/_doc/1009?version_type=external&version=1", "{}");
+  }
+
+  private static void deleteBoats(int startId, int endId) {
+    StringBuilder body = new StringBuilder();
+    for (int id = startId; id < endId; id++) {
+      body.append(
+          "{\"delete\":{\"_id\":\"" + id + "\",\"version\":1,\"version_type\":\"external\"}}\n");
+    }
+    cluster.sendOk("POST", "/boats/_bulk", body.toString());
+  }
+
   private void copyAndDelete(boolean versioned, String options) {
     cluster.sendOk("PUT", createPath("kept", versioned, 1), "{}");
     cluster.sendOk("PUT", createPath("sold", versioned, 1), "{}");
