@@ -134,6 +134,19 @@ class DataDirectoryFixtureTest {
   }
 
   @Test
+  void detectsTheMissingStoreOfAShardThatRelease030HasWritten() throws IOException {
+    Path dataDirectory = directory.resolve("node-0");
+    FixtureCluster.extractArchive(FIXTURE_DIRECTORY.resolve("0.3.0-reindexed.zip"), dataDirectory);
+    Files.move(dataDirectory.resolve("shards"), directory.resolve("unmounted-shards"));
+
+    try (TestCluster cluster = new TestCluster(directory, 1)) {
+      cluster.sendExpecting(503, "PUT", "/earlier-copy/_doc/1?timeout=2s", "{}");
+    }
+
+    assertThat(dataDirectory.resolve("shards")).isEmptyDirectory();
+  }
+
+  @Test
   void detectsTheMissingStoreOfARestoredIndexAtTheFirstStart() throws IOException {
     Files.move(extractRestoredIndex().resolve("shards"), directory.resolve("unmounted"));
 

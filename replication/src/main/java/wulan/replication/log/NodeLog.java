@@ -59,6 +59,11 @@ public final class NodeLog {
     return !hasReplayedRecords(shardId) && intactBootIds.contains(bootId);
   }
 
+  /** Returns whether the replay has found neither corruption nor a record of {@code shardId}. */
+  public boolean isAbsentFromIntactWal(ShardId shardId) {
+    return !hasReplayedRecords(shardId) && replay.getCorruptRanges().isEmpty();
+  }
+
   /** Returns whether an earlier process has left a record of {@code shardId}. */
   public boolean hasReplayedRecords(ShardId shardId) {
     return replayedShards.contains(shardId);

@@ -51,6 +51,9 @@ import wulan.state.shard.ShardRouting;
 public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
 
+  /** Every release starts a restored shard above this primary term. */
+  private static final long MIN_RESTORED_TERM = 1_000_000;
+
   /** What a copy needs of the node's other copies. */
   interface Owner {
     /** {@link #createReport} has something new for the master. */
@@ -397,7 +400,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
         // No request waits for a copy that is still recovering, so it opens at low priority.
         lifecycle.openStore(
             index,
-            requiresStore(copy),
+            requiresStore(copy) && !isUnwrittenBeforeUpgrade(state, index, copy),
             copy.isInSync() && !isVerified(copy) && !hasActivePeer(),
             copy.isInSync() ? context.backgroundExecutor : context.copyExecutor);
       }
@@ -428,6 +431,20 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
         && !copy.isInSyncSince(context.identity.bootId())
         && !copy.unconfirmed()
         && !context.nodeLog.isUnwrittenSince(shardId, copy.getInSyncBootId());
+  }
+
+  /**
+   * Returns whether {@code copy} is empty, although its process can be one of release 0.3.0, which
+   * {@code wal/boots} does not list. That release has logged a record for each store with data,
+   * except for a restored one. Release 0.2.0 has not, so its indices do not qualify.
+   */
+  private boolean isUnwrittenBeforeUpgrade(
+      ClusterState state, IndexMetadata index, ShardCopy copy) {
+    return state.formatVersion() == 3
+        && index.analysisVersion() == 3
+        && routing.primaryTerm() < MIN_RESTORED_TERM
+        && !copy.isOnOldDisk(state)
+        && context.nodeLog.isAbsentFromIntactWal(shardId);
   }
 
   /**
