@@ -40,9 +40,7 @@ import wulan.server.launcher.NodeProcess;
     exitCodeOnExecutionException = 2)
 public final class FailoverBenchmarkCommand implements Callable<Integer> {
   private static final int DATA_NODE_COUNT = 4;
-  private static final Duration WARM_UP = Duration.ofSeconds(30);
   private static final Duration TIME_BETWEEN_FAULTS = Duration.ofSeconds(5);
-  private static final Duration FAULT_DURATION = Duration.ofSeconds(12);
 
   /** Includes the requests that are in flight when the fault begins. */
   private static final long LEAD_MICROS = 200_000;
@@ -55,6 +53,7 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
    * the zone's.
    */
   enum Fault {
+    NO_FAULT,
     KILL_DATA_NODE,
     PAUSE_DATA_NODE,
     ISOLATE_DATA_NODE,
@@ -94,6 +93,18 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
       description = "The faults to inject.")
   List<Fault> faults = List.of(Fault.values());
 
+  @Option(
+      names = "--warm-up",
+      paramLabel = "SECONDS",
+      description = "How long the load runs before the first fault.")
+  int warmUpSeconds = 30;
+
+  @Option(
+      names = "--fault-duration",
+      paramLabel = "SECONDS",
+      description = "How long each fault lasts.")
+  int faultDurationSeconds = 12;
+
   @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
 
   public static void main(String[] arguments) {
@@ -112,7 +123,7 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
                 ProcessCluster.JvmProfile.DEFAULT);
         LoadedCluster load = new LoadedCluster(directory, cluster, workloadOptions)) {
       load.startCluster();
-      load.runLoad(WARM_UP);
+      load.runLoad(Duration.ofSeconds(warmUpSeconds));
       for (int run = 0; run < runCount; run++) {
         for (Fault fault : faults) {
           trials.add(runTrial(fault, cluster, load));
@@ -131,12 +142,13 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
     return violations.isEmpty() ? 0 : 1;
   }
 
-  private static Trial runTrial(Fault fault, ProcessCluster cluster, LoadedCluster load)
+  private Trial runTrial(Fault fault, ProcessCluster cluster, LoadedCluster load)
       throws IOException, InterruptedException, TimeoutException {
     load.runLoad(TIME_BETWEEN_FAULTS);
     List<NodeProcess> holders = load.fetchCopyHolders(0);
     List<NodeProcess> targets =
         switch (fault) {
+          case NO_FAULT -> List.of();
           case KILL_DATA_NODE, PAUSE_DATA_NODE, ISOLATE_DATA_NODE, STOP_DATA_NODE, BLOCK_PORT ->
               holders.subList(0, 1);
           case SEPARATE_PAIR, CUT_MASTER_PAIR -> holders.subList(0, 2);
@@ -150,6 +162,7 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
     load.logStep(fault + " " + targets.stream().map(NodeProcess::name).toList());
     long startMicros = load.getTimeMicros();
     switch (fault) {
+      case NO_FAULT -> {}
       case KILL_DATA_NODE, KILL_MASTER, KILL_ALL_MASTERS, KILL_MASTERS_DATA ->
           cluster.killNodes(targets);
       case PAUSE_DATA_NODE, PAUSE_MASTER -> cluster.pauseNodes(targets);
@@ -163,7 +176,7 @@ public final class FailoverBenchmarkCommand implements Callable<Integer> {
       }
       case SEPARATE_PAIR -> cluster.blockBothWays(targets.subList(0, 1), targets.subList(1, 2));
     }
-    load.runLoad(FAULT_DURATION);
+    load.runLoad(Duration.ofSeconds(faultDurationSeconds));
     Trial trial =
         new Trial(
             fault,

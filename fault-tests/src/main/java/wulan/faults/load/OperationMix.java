@@ -24,7 +24,7 @@ final class OperationMix {
   static final int MOST_WRITTEN_GROUP = CONTENDED_GROUP_COUNT - 1;
   private static final int GROUP_SIZE = 16;
   private static final int FIRST_LISTING_GROUP = 1_000_000_000;
-  private static final int BULK_SIZE = 8;
+  private static final int MULTI_GET_SIZE = 8;
   private static final int OPERATIONS_PER_FLUSH = 3000;
   private static final List<WriteKind> CONTENDED_KINDS =
       List.of(
@@ -42,6 +42,11 @@ final class OperationMix {
   private final AtomicInteger keyCount = new AtomicInteger(CONTENDED_GROUP_COUNT * GROUP_SIZE);
   private final AtomicInteger listingCount = new AtomicInteger();
   private final List<Key> soldKeys = Collections.synchronizedList(new ArrayList<>());
+  private final int bulkSize;
+
+  OperationMix(int bulkSize) {
+    this.bulkSize = bulkSize;
+  }
 
   /**
    * Runs one operation. Dependent requests go through {@code otherClient}, which is usually another
@@ -88,7 +93,7 @@ final class OperationMix {
     } else if (percentile < 73) {
       client.sendGet(chooseReadKey(random));
     } else if (percentile < 75) {
-      client.sendMultiGet(Stream.generate(() -> chooseReadKey(random)).limit(BULK_SIZE).toList());
+      client.sendMultiGet(Stream.generate(() -> chooseReadKey(random)).limit(MULTI_GET_SIZE).toList());
     } else if (percentile < 76) {
       client.sendScroll(chooseReadKey(random).group());
     } else if (percentile < 82) {
@@ -129,7 +134,7 @@ final class OperationMix {
                     random.nextBoolean()
                         ? chooseEdit(random)
                         : createEdit(repeatedKey, chooseContendedKind(random)))
-            .limit(BULK_SIZE)
+            .limit(bulkSize)
             .toList();
     List<Edit> retries =
         client.sendBulk(edits, "false").stream()

@@ -34,7 +34,7 @@ public final class Workload implements AutoCloseable {
   private final List<String> nodes;
   private final WorkloadOptions options;
   private final Recording recording = new Recording();
-  private final OperationMix mix = new OperationMix();
+  private final OperationMix mix;
   private final MetadataClient metadataClient;
   private final ExecutorService executor =
       Executors.newThreadPerTaskExecutor(
@@ -52,6 +52,7 @@ public final class Workload implements AutoCloseable {
   public Workload(List<String> nodes, WorkloadOptions options) {
     this.nodes = nodes;
     this.options = options;
+    this.mix = new OperationMix(options.bulkSize);
     this.metadataClient = new MetadataClient(options);
     RandomGenerator nodeRandom = new SplittableRandom(options.seed);
     this.reindexClient =

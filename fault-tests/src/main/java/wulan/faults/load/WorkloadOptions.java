@@ -23,6 +23,12 @@ public final class WorkloadOptions {
   public int operationsPerSecond = 300;
 
   @Option(
+      names = "--bulk-size",
+      paramLabel = "COUNT",
+      description = "The items of a bulk request. 6%% of the operations send one.")
+  public int bulkSize = 8;
+
+  @Option(
       names = "--padding",
       paramLabel = "BYTES",
       description = "Random text in each document. More makes the WAL roll over sooner.")
