@@ -6,6 +6,7 @@ import wulan.engineapi.document.FilterCompiler;
 import wulan.engineapi.store.ShardStoreProvider;
 import wulan.replication.group.PeerProber;
 import wulan.replication.group.RemovalAcknowledgements;
+import wulan.replication.group.StreamMessage;
 import wulan.replication.group.WalMarkWriter;
 import wulan.replication.log.NodeLog;
 import wulan.replication.recovery.FileCopyAdmission;
@@ -21,11 +22,12 @@ import wulan.replication.write.WritePacer;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.disk.Disk;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
-import wulan.runtime.network.Network;
+import wulan.runtime.network.RelayedChannel;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.Scheduler;
 import wulan.state.ClusterView;
@@ -39,7 +41,7 @@ public final class ReplicationContext {
   public final NodeIdentity identity;
   public final int processorCount;
   public final Scheduler scheduler;
-  public final Network network;
+  public final RelayedChannel<StreamMessage> streamChannel;
   public final Lane dataLane;
   public final Lane recoveryLane;
   public final ClusterView clusterView;
@@ -103,8 +105,10 @@ public final class ReplicationContext {
     this.identity = runtime.getIdentity();
     this.processorCount = runtime.getProcessorCount();
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
-    this.network = runtime.getLane(Lane.Kind.DATA).network();
     this.dataLane = runtime.getLane(Lane.Kind.DATA);
+    this.streamChannel =
+        dataLane.rpc().createChannel(StreamMessage.class, StreamMessage.ToPrimary.class,
+            () -> Feature.RELAYED_REPLICATION.isEnabled(clusterView.getState().formatVersion()));
     this.recoveryLane = runtime.getLane(Lane.Kind.RECOVERY);
     this.clusterView = clusterView;
     this.masterClient = masterClient;

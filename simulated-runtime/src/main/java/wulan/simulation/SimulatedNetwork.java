@@ -13,6 +13,7 @@ import wulan.runtime.disk.BootRecord;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
 import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.RelayRouter;
 
 /** Carries messages between machines, with partitions, delay, loss, repetition and reordering. */
 public final class SimulatedNetwork {
@@ -48,6 +49,7 @@ public final class SimulatedNetwork {
   private final Set<Direction> blockedDirections = new HashSet<>();
   private final List<Filter> filters = new ArrayList<>();
   private final List<DelayRule> delayRules = new ArrayList<>();
+  private final List<DelayRule> retransmissionRules = new ArrayList<>();
   private Conditions conditions = Conditions.RELIABLE;
   private boolean encodingMessages = true;
   private long lastArrivalNanos;
@@ -77,6 +79,15 @@ public final class SimulatedNetwork {
     return () -> delayRules.remove(rule);
   }
 
+  /**
+   * As {@link #addDelayRule}, but a delayed message also holds the later ones of its connection, as
+   * a TCP retransmission does.
+   */
+  public Cancellable addRetransmissionRule(DelayRule rule) {
+    retransmissionRules.add(rule);
+    return () -> retransmissionRules.remove(rule);
+  }
+
   /** Silently loses what {@code source} sends to {@code destination}. */
   public void blockOneWay(NodeAddress source, NodeAddress destination) {
     blockedDirections.add(new Direction(source, destination));
@@ -91,6 +102,11 @@ public final class SimulatedNetwork {
         blockOneWay(second, first);
       }
     }
+  }
+
+  /** Silently loses every message to a relay, so that no route avoids a partition. */
+  public Cancellable blockRelays() {
+    return addFilter((_, _, message) -> !(message instanceof RelayRouter.Forward));
   }
 
   /** Returns the time by which every message sent so far has arrived. */
@@ -127,7 +143,11 @@ public final class SimulatedNetwork {
     for (int copyCount = drawEvent(conditions.repeatProbability) ? 2 : 1;
         copyCount > 0;
         copyCount--) {
-      link.lastArrivalNanos = Math.max(link.lastArrivalNanos, simulation.getNanos() + drawDelay());
+      long arrivalNanos = simulation.getNanos() + drawDelay();
+      for (int i = 0; i < retransmissionRules.size(); i++) {
+        arrivalNanos += retransmissionRules.get(i).computeDelayNanos(sourceAddress, destination, message);
+      }
+      link.lastArrivalNanos = Math.max(link.lastArrivalNanos, arrivalNanos);
       long heldNanos = drawEvent(conditions.reorderProbability) ? 50 * drawDelay() : 0;
       for (int i = 0; i < delayRules.size(); i++) {
         heldNanos += delayRules.get(i).computeDelayNanos(sourceAddress, destination, message);

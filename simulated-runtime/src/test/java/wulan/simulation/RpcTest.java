@@ -6,12 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Lane;
+import wulan.runtime.network.Message;
 import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.RelayRouter;
 import wulan.runtime.network.Request;
 import wulan.runtime.network.Rpc;
 
@@ -24,8 +27,10 @@ class RpcTest {
 
   private final Simulation simulation = new Simulation(1);
   private final NodeRuntime caller = simulation.addMachine("caller").startProcess();
-  private final NodeRuntime callee = simulation.addMachine("callee").startProcess();
-  private final NodeRuntime relay = simulation.addMachine("relay").startProcess();
+  private final SimulatedMachine calleeMachine = simulation.addMachine("callee");
+  private final NodeRuntime callee = calleeMachine.startProcess();
+  private final SimulatedMachine relayMachine = simulation.addMachine("relay");
+  private final NodeRuntime relay = relayMachine.startProcess();
   private final List<NodeIdentity> senders = new ArrayList<>();
 
   RpcTest() {
@@ -82,6 +87,88 @@ class RpcTest {
             List.of(getAddress(relay)), List.of(getAddress(caller), getAddress(callee)));
     assertThat(sendPing(0)).isEqualTo("answered");
     assertThat(senders).containsExactly(caller.getIdentity(), caller.getIdentity());
+  }
+
+  @Test
+  void pauseOfTheCalleeCausesNoRelayAndLosesNoCall() {
+    caller.getLane(Lane.Kind.DATA).rpc().setRelayCandidates(() -> List.of(getAddress(relay)));
+    List<Message> relayedCalls = recordRelayedCalls();
+    for (long pauseMillis = 100; pauseMillis < 3000; pauseMillis += 70) {
+      calleeMachine.setPaused(true);
+      simulation.scheduleEvent(Nanos.ofMillis(pauseMillis), () -> calleeMachine.setPaused(false));
+      assertThat(sendPing(0)).isEqualTo("answered");
+      simulation.runFor(Nanos.ofSeconds(6));
+      assertThat(sendPing(0)).isEqualTo("answered");
+    }
+
+    assertThat(relayedCalls).isEmpty();
+  }
+
+  @Test
+  void avoidsALossyLinkUntilItRecovers() {
+    caller.getLane(Lane.Kind.DATA).rpc().setRelayCandidates(() -> List.of(getAddress(relay)));
+    List<Message> relayedCalls = recordRelayedCalls();
+    Cancellable losses = addRetransmissions();
+    sendPings(300);
+    assertThat(sendPings(300)).isLessThan(Nanos.ofMillis(100));
+
+    losses.cancelTask();
+    sendPings(300);
+    relayedCalls.clear();
+    sendPings(10);
+    assertThat(relayedCalls).isEmpty();
+  }
+
+  @Test
+  void returnsToALossyLinkIfTheOnlyRelayFreezes() {
+    caller.getLane(Lane.Kind.DATA).rpc().setRelayCandidates(() -> List.of(getAddress(relay)));
+    addRetransmissions();
+    sendPings(300);
+
+    relayMachine.setPaused(true);
+    assertThat(sendPing(0)).isEqualTo(Rpc.DISCONNECTED);
+
+    assertThat(sendPings(100)).isLessThan(Nanos.ofSeconds(1));
+  }
+
+  /** Delays a tenth of the direct messages between the caller and the callee, as TCP would. */
+  private Cancellable addRetransmissions() {
+    return simulation
+        .getNetwork()
+        .addRetransmissionRule(
+            (source, destination, _) ->
+                !List.of(source, destination).contains(getAddress(relay))
+                        && simulation.getRandom().nextInt(10) == 0
+                    ? Nanos.ofMillis(210)
+                    : 0);
+  }
+
+  /** Returns a list that receives each call that is sent to a relay from now on. */
+  private List<Message> recordRelayedCalls() {
+    List<Message> calls = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              if (message instanceof RelayRouter.Forward forward
+                  && forward.message().decodeMessage(Message.class) instanceof Rpc.Call call) {
+                calls.add(call);
+              }
+              return true;
+            });
+    return calls;
+  }
+
+  /** Expects answers to {@code count} pings, 100 ms apart, and returns the longest round trip. */
+  private long sendPings(int count) {
+    long maxNanos = 0;
+    for (int i = 0; i < count; i++) {
+      long startNanos = simulation.getNanos();
+      assertThat(sendPing(0)).isEqualTo("answered");
+      maxNanos = Math.max(maxNanos, simulation.getNanos() - startNanos);
+      simulation.runFor(Nanos.ofMillis(100));
+    }
+    return maxNanos;
   }
 
   /** Returns "answered" or the type of the failure. */

@@ -190,6 +190,7 @@ class ClusterScenarioTest {
             .orElseThrow();
     network.partitionNetwork(
         List.of(lagging.getAddress()), List.of(primary.getAddress(), successor.getAddress()));
+    Cancellable relayBlock = network.blockRelays();
     WriteCall write = sendWrite(index, "tail");
     simulation.runFor(Nanos.ofMillis(100));
     primary.getMachine().killProcess();
@@ -197,6 +198,7 @@ class ClusterScenarioTest {
     assertThat(getPrimary(index)).isSameAs(successor);
     assertThat(write.getResult()).isNull();
     assertThat(successor.getProcess().engine().findVisibleDocuments(getShardId(index))).hasSize(1);
+    relayBlock.cancelTask();
   }
 
   @Test

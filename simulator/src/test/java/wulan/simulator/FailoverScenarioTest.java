@@ -7,11 +7,14 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.network.NodeAddress;
+import wulan.simulation.SimulatedNetwork;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
 import wulan.simulator.cluster.SimulatedCluster;
@@ -74,21 +77,49 @@ class FailoverScenarioTest {
     assertThat(load.takeMaxWriteMillis()).isLessThan(1700);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A primary removes a silent replica only after 2.8 s.",
-      withExceptions = AssertionError.class)
-  void separatedPairDelaysNoWriteFor1500Millis() {
-    ClusterState state = checked.checker.getLatestState();
-    List<NodeAddress> pair =
-        state.getShard(new ShardId(indices.getFirst().uuid(), 0)).copies().stream()
-            .map(copy -> state.getNode(copy.nodeId()).getAddress())
-            .toList();
-    startLoad(dataNodes.stream().filter(node -> !pair.contains(node.getAddress())).toList());
-    simulation.getNetwork().partitionNetwork(pair.subList(0, 1), pair.subList(1, 2));
+  /** The writes enter at every node, also at the two that are separated. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true"})
+  void separatedPairDelaysNoWriteForASecondAndKeepsItsCopies(
+      boolean blocksFirstSender, boolean blocksSecondSender) {
+    List<NodeAddress> pair = listCopyHolders();
+    startLoad(dataNodes);
+    if (blocksFirstSender) {
+      simulation.getNetwork().blockOneWay(pair.getFirst(), pair.getLast());
+    }
+    if (blocksSecondSender) {
+      simulation.getNetwork().blockOneWay(pair.getLast(), pair.getFirst());
+    }
     simulation.runFor(Nanos.ofSeconds(8));
 
-    assertThat(load.takeMaxWriteMillis()).isLessThan(1500);
+    assertThat(load.takeMaxWriteMillis()).isLessThan(1000);
+    assertThat(load.getEvictionCount()).isZero();
+    assertThat(load.getInSyncRemovalCount()).isZero();
+  }
+
+  /** A loss delays the later messages of its connection too if {@code ordered} is set. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void writesAvoidALossyLinkBetweenTwoNodes(boolean ordered) {
+    List<NodeAddress> pair = listCopyHolders();
+    startLoad(pair.stream().map(cluster::getNode).toList());
+    SimulatedNetwork.DelayRule losses =
+        (source, destination, _) ->
+            !source.equals(destination)
+                    && pair.containsAll(List.of(source, destination))
+                    && simulation.getRandom().nextInt(10) == 0
+                ? Nanos.ofMillis(210)
+                : 0;
+    SimulatedNetwork network = simulation.getNetwork();
+    Cancellable rule = ordered ? network.addRetransmissionRule(losses) : network.addDelayRule(losses);
+    simulation.runFor(Nanos.ofSeconds(20));
+    assertThat(load.takeMaxWriteMillis()).isGreaterThan(200);
+    simulation.runFor(Nanos.ofSeconds(10));
+
+    assertThat(load.takeMaxWriteMillis()).isLessThan(100);
+    assertThat(load.getEvictionCount()).isZero();
+    assertThat(load.getInSyncRemovalCount()).isZero();
+    rule.cancelTask();
   }
 
   @Test
@@ -192,6 +223,14 @@ class FailoverScenarioTest {
 
     assertThat(cluster.findLeader().node()).isNotEqualTo(leader);
     assertThat(load.getEvictionCount()).isZero();
+  }
+
+  /** Returns the addresses of the two copies of shard 0. */
+  private List<NodeAddress> listCopyHolders() {
+    ClusterState state = checked.checker.getLatestState();
+    return state.getShard(new ShardId(indices.getFirst().uuid(), 0)).copies().stream()
+        .map(copy -> state.getNode(copy.nodeId()).getAddress())
+        .toList();
   }
 
   private void createIndex(String name, int replicaCount) {

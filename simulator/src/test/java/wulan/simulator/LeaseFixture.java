@@ -125,6 +125,12 @@ final class LeaseFixture {
     network.partitionNetwork(listAddresses(firstSide), listAddresses(secondSide));
   }
 
+  /** Leaves no route between the two copies, so the primary removes the replica at a write. */
+  void separateCopies() {
+    separateNodes(List.of(replica), List.of(primary));
+    repairs.add(network.blockRelays()::cancelTask);
+  }
+
   /** Keeps {@code nodes} at their state version, while all their other messages pass. */
   Cancellable blockPublications(List<SimulatedNode> nodes) {
     List<NodeAddress> addresses = listAddresses(nodes);

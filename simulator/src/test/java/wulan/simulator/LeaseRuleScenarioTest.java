@@ -73,7 +73,7 @@ class LeaseRuleScenarioTest {
   void removalIsRequired() {
     startCluster(5, 5);
     fixture.blockPublications(List.of(replica));
-    fixture.separateNodes(List.of(replica), List.of(primary));
+    fixture.separateCopies();
 
     fixture.assertReplicaIsFenced(fixture.startWrite(primary), TIMEOUT_NANOS);
     assertThat(fixture.getNodeInfo(replica).online()).isTrue();
@@ -123,7 +123,7 @@ class LeaseRuleScenarioTest {
         primary.getProcess(), "cluster.routing.allocation.enable", "none");
     fixture.checked.waitUntilAnswered();
     fixture.blockPublications(List.of(bystander));
-    fixture.separateNodes(List.of(replica), List.of(primary));
+    fixture.separateCopies();
 
     assertThat(fixture.writeDocument(primary)).isOne();
     simulation.runFor(Nanos.ofSeconds(1));
@@ -224,7 +224,7 @@ class LeaseRuleScenarioTest {
     startCluster(5, 5);
     List<SimulatedNode> followers = fixture.listFollowers();
     fixture.blockPublications(List.of(replica, followers.get(0), followers.get(1)));
-    fixture.separateNodes(List.of(replica), List.of(primary));
+    fixture.separateCopies();
 
     fixture.assertWaitsForReplica(fixture.startWrite(primary));
   }
@@ -337,7 +337,7 @@ class LeaseRuleScenarioTest {
     fixture.checked.waitUntilGreen(_ -> true);
     simulation.runFor(Nanos.ofSeconds(1));
     fixture.blockPublications(fixture.listIsland());
-    fixture.separateNodes(List.of(replica), List.of(primary));
+    fixture.separateCopies();
     fixture.addFilter(
         (_, destination, message) ->
             !(message instanceof LeaseRequest
@@ -353,6 +353,7 @@ class LeaseRuleScenarioTest {
     fixture.blockPublications(fixture.listIsland());
     fixture.separateNodes(List.of(replica), fixture.cluster.listMasters());
     fixture.separateNodes(List.of(replica), List.of(primary, otherNodes.getLast()));
+    fixture.repairs.add(fixture.network.blockRelays()::cancelTask);
     for (SimulatedNode witness : otherNodes.subList(0, 2)) {
       fixture.recordCleanShutdown(witness);
       fixture.repairs.add(witness.getMachine()::killProcess);

@@ -37,19 +37,6 @@ class SlowNodeKnownIssuesTest {
 
   @Test
   @ExpectedToFail(
-      value = "A link is probed only after a late heartbeat to the master.",
-      withExceptions = AssertionError.class)
-  void writesRecoverFromPacketLossBetweenTwoNodes() {
-    startLoad(nodes.subList(0, 1));
-    List<NodeAddress> pair = List.of(nodes.get(0).getAddress(), nodes.get(1).getAddress());
-    addRetransmissions(
-        10, (source, destination) -> pair.contains(source) && pair.contains(destination));
-
-    assertThatWritesRecover();
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "A rare loss delays too few pings to mark the node as slow.",
       withExceptions = AssertionError.class)
   void writesRecoverFromRarePacketLossOfOneNode() {

@@ -24,6 +24,7 @@ public final class ReplicaProgress {
   // Timeouts count ticks, not time, so that a pause of this process does not expire them.
   private static final int RESEND_TICKS = 2;
   private static final int FAILING_RESEND_TICKS = 10;
+  private static final int ROUTE_CHECK_TICKS = 2;
   private static final int PROBE_TICKS = 6;
   private static final int OVERDUE_TICKS = 16;
   private static final int SILENCE_TICKS = 25;
@@ -404,6 +405,11 @@ public final class ReplicaProgress {
   boolean isBehindWindow(IndexingCostWindow window, long commitPoint) {
     long requiredSeqNo = Math.min(window.getRequiredSeqNo(), Math.min(durableSeqNo, commitPoint));
     return requiredSeqNo > Math.max(appliedSeqNo, joinSeqNo);
+  }
+
+  /** Returns whether the copy has not replied for long enough to look for another route to it. */
+  boolean needsRouteCheck() {
+    return silentTicks >= ROUTE_CHECK_TICKS;
   }
 
   /**

@@ -88,13 +88,28 @@ final class ReplicaStream {
             || (required && progress.getRefreshedSeqNo() < term.getAwaitedSeqNo())
             || (targets.mayServe() && !progress.isServing())
             || progress.isAtFloodStage(); // No write flows, so only this learns of free space.
-    if (!progress.countTick(logAwaited, storeAwaited, replyAwaited)) {
+    boolean resendDue = progress.countTick(logAwaited, storeAwaited, replyAwaited);
+    checkLink();
+    if (!resendDue) {
       return;
     }
     if (progress.isStreaming()) {
       sendAppend(List.of(), true);
     } else {
       recovery.resendRequest();
+    }
+  }
+
+  /**
+   * Looks for a relay to a copy that does not reply. A relay hides a broken link from the timeouts
+   * of the stream, so the pings that report it to the master start here too.
+   */
+  private void checkLink() {
+    if (progress.needsRouteCheck()) {
+      context.streamChannel.reportSilence(progress.node.address());
+    }
+    if (context.streamChannel.isDirectLinkBroken(progress.node.address())) {
+      context.peerProber.probePeer(progress.node);
     }
   }
 
@@ -106,7 +121,7 @@ final class ReplicaStream {
     while (progress.isWindowOpen()
         && !recovery.isReadingLog()
         && progress.getNextSeqNo() <= log.getDurableSeqNo()
-        && context.network.isWritable(progress.node.address())) {
+        && context.streamChannel.isWritable(progress.node.address())) {
       long firstSeqNo = progress.getNextSeqNo();
       if (log.isCached(firstSeqNo)) {
         sendAppend(log.readCached(firstSeqNo, log.getDurableSeqNo()), true);
@@ -136,7 +151,7 @@ final class ReplicaStream {
     Targets targets = createTargets();
     sentTargets = targets;
     term.recordAnnouncement(targets.commitLimit());
-    context.network.sendMessage(
+    context.streamChannel.sendMessage(
         progress.node.address(),
         new StreamMessage.Append(
             recovery.createHeader(),

@@ -142,14 +142,14 @@ public final class ReplicaRecovery {
   private void sendStartRecovery() {
     if (progress.isRecoveringIn(progress.getSession()) && term.isEstablished()) {
       progress.restartResendTimer();
-      context.network.sendMessage(
+      context.streamChannel.sendMessage(
           progress.node.address(), new StreamMessage.StartRecovery(createHeader()));
     }
   }
 
   private void sendProbe(RequestTable.@Nullable Snapshot requests) {
     progress.recordSend(term.createSendTime());
-    context.network.sendMessage(
+    context.streamChannel.sendMessage(
         progress.node.address(),
         new StreamMessage.Probe(createHeader(), progress.getLastSendTime(), term.terms, requests));
   }

@@ -630,6 +630,6 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
   }
 
   private void sendUnmatched(NodeIdentity receiver, Header header, Reason reason) {
-    context.network.sendMessage(receiver.address(), new StreamMessage.Unmatched(header, reason));
+    context.streamChannel.sendMessage(receiver.address(), new StreamMessage.Unmatched(header, reason));
   }
 }

@@ -199,7 +199,7 @@ final class Replica {
     reportedVisibleSeqNo = store.applier.getVisibleSeqNo();
     reportedAppliedSeqNo = store.getAppliedSeqNo();
     reportedRefreshedSeqNo = store.applier.getRefreshedSeqNo();
-    context.network.sendMessage(
+    context.streamChannel.sendMessage(
         primaryAddress,
         new StreamMessage.Ack(
             header,
@@ -216,6 +216,6 @@ final class Replica {
   }
 
   private void sendUnmatched(Header replyHeader, Reason reason) {
-    context.network.sendMessage(primaryAddress, new StreamMessage.Unmatched(replyHeader, reason));
+    context.streamChannel.sendMessage(primaryAddress, new StreamMessage.Unmatched(replyHeader, reason));
   }
 }

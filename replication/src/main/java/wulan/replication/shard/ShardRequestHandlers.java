@@ -69,7 +69,7 @@ public final class ShardRequestHandlers {
     dataRpc.registerHandler(SummaryRequest.class, this::handleSummary);
     dataRpc.registerHandler(MaintenanceRequest.class, this::handleMaintenance);
     dataRpc.registerHandler(CopyStatsRequest.class, this::handleStats);
-    context.network.registerHandler(StreamMessage.class, this::handleStreamMessage);
+    context.streamChannel.registerHandler(this::handleStreamMessage);
     registerRecoveryHandlers(context.recoveryLane);
   }
 
@@ -107,7 +107,7 @@ public final class ShardRequestHandlers {
       case StreamMessage.ToReplica _ when header.bootId() != context.identity.bootId() -> {}
       case StreamMessage.ToReplica request when copy != null -> copy.handleMessage(sender, request);
       case StreamMessage.ToReplica _ ->
-          context.network.sendMessage(
+          context.streamChannel.sendMessage(
               sender.address(),
               new StreamMessage.Unmatched(header, StreamMessage.Reason.NOT_READY));
     }

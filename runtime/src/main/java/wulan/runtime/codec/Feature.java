@@ -35,6 +35,8 @@ public enum Feature {
   DECLARED_ZONES(4),
   /** The cluster state holds the owner tokens without which no policy expires a snapshot. */
   RETENTION_TOKENS(4),
+  /** A primary's stream to another copy can pass through a third node. */
+  RELAYED_REPLICATION(4),
   /** The state lists the grantors of a short state lease, and routings have removal fences. */
   SHORT_STATE_LEASE(4),
   ;

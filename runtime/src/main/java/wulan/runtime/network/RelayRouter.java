@@ -1,54 +1,57 @@
 package wulan.runtime.network;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.TypeId;
+import wulan.runtime.task.Scheduler;
 
 /**
- * Carries {@link Rpc}'s messages around a partial partition. A destination whose calls are overdue
- * is probed. If it stays silent but answers through a third node, messages go through that relay
- * until it answers directly again. Same loop as the network.
+ * Carries {@link Rpc}'s messages around a broken or lossy link, through a third node. It probes
+ * each destination whose answers are overdue, and a {@link PeerRoute} chooses the route from the
+ * results. Same loop as the network.
  */
-final class RelayRouter {
+public final class RelayRouter {
   /** Receives a message that came through {@code relay}, or directly if that is null. */
   interface Receiver {
     void handleMessage(NodeIdentity sender, @Nullable NodeAddress relay, Message message);
   }
 
+  /** Creates the probe for one route. */
+  interface ProbeFactory {
+    /** {@code relay} is null for the direct link. */
+    Message createProbe(NodeAddress destination, @Nullable NodeAddress relay, PeerRoute route);
+  }
+
   /** To a relay. The message stays encoded, because the relay may not know its type. */
   @TypeId(101)
-  record Forward(NodeAddress destination, EncodedMessage message) implements Message {}
+  public record Forward(NodeAddress destination, EncodedMessage message) implements Message {}
 
   /** From a relay. */
   @TypeId(102)
   record Forwarded(NodeIdentity origin, EncodedMessage message) implements Message {}
 
-  private static final int SILENCE_TICKS = 3;
-  private static final int UNUSED_TICKS = 20;
-  private static final int CANDIDATES_PER_TICK = 3;
-
-  /** A destination that has not answered directly since a call to it was overdue or failed. */
-  private static final class Suspect {
-    int silentTicks;
-    int unusedTicks;
-    int relaySilentTicks;
-    @Nullable NodeAddress relay;
-  }
-
   private final Network network;
-  private final Map<NodeAddress, Suspect> suspects = new LinkedHashMap<>();
+  private final Scheduler scheduler;
+  private final Runnable onSuspicion;
+
+  /** A destination that answers on time has no entry. */
+  private final Map<NodeAddress, PeerRoute> routes = new LinkedHashMap<>();
+
   private Supplier<List<NodeAddress>> candidateSupplier = List::of;
   private long nextCandidateIndex;
 
-  RelayRouter(Network network, long firstCandidateIndex, Receiver receiver) {
+  /** After {@code onSuspicion}, {@link #probeSuspects} must run until there is no suspect. */
+  RelayRouter(Network network, Scheduler scheduler, long firstCandidateIndex, Receiver receiver, Runnable onSuspicion) {
+    this.onSuspicion = onSuspicion;
     this.network = network;
+    this.scheduler = scheduler;
     this.nextCandidateIndex = firstCandidateIndex;
     network.registerHandler(
         Forward.class,
@@ -76,17 +79,22 @@ final class RelayRouter {
   }
 
   boolean hasSuspects() {
-    return !suspects.isEmpty();
+    return !routes.isEmpty();
   }
 
   /** Returns the relay for a new call to {@code destination}, or null for the direct connection. */
   @Nullable NodeAddress selectRelay(NodeAddress destination) {
-    Suspect suspect = suspects.isEmpty() ? null : suspects.get(destination);
-    if (suspect == null) {
+    PeerRoute route = findRoute(destination);
+    if (route == null) {
       return null;
     }
-    suspect.unusedTicks = 0;
-    return suspect.relay;
+    route.recordUse();
+    return route.getActiveRelay();
+  }
+
+  boolean isDirectLinkBroken(NodeAddress destination) {
+    PeerRoute route = findRoute(destination);
+    return route != null && route.isDirectLinkBroken();
   }
 
   void sendMessage(NodeAddress destination, @Nullable NodeAddress relay, Message message) {
@@ -106,54 +114,57 @@ final class RelayRouter {
   }
 
   void addSuspect(NodeAddress destination) {
-    suspects.computeIfAbsent(destination, _ -> new Suspect()).unusedTicks = 0;
+    routes.computeIfAbsent(destination, _ -> new PeerRoute()).recordSuspicion();
+    onSuspicion.run();
   }
 
-  /** Records an answer from {@code destination}. The first relay that carries one is selected. */
+  /** Records an answer from {@code destination}; {@code relay} is null if it arrived directly. */
   void recordAnswer(NodeAddress destination, @Nullable NodeAddress relay) {
-    Suspect suspect = suspects.isEmpty() ? null : suspects.get(destination);
-    if (suspect == null) {
+    PeerRoute route = findRoute(destination);
+    if (route == null) {
       return;
-    }
-    if (relay == null) {
-      suspects.remove(destination);
-    } else if (suspect.relay == null
-        ? suspect.silentTicks > SILENCE_TICKS
-        : relay.equals(suspect.relay)) {
-      suspect.relay = relay;
-      suspect.relaySilentTicks = 0;
+    } else if (relay == null) {
+      route.recordDirectAnswer(scheduler.getNanos());
+    } else {
+      route.recordRelayedAnswer(relay, scheduler.getNanos());
     }
   }
 
-  /** Advances one tick, and sends each suspect its probe. */
-  void probeSuspects(Function<NodeAddress, Message> probeFactory) {
-    suspects.values().removeIf(suspect -> ++suspect.unusedTicks > UNUSED_TICKS);
-    suspects.forEach(
-        (destination, suspect) -> {
-          Message probe = probeFactory.apply(destination);
-          sendProbe(destination, null, probe);
-          suspect.silentTicks++;
-          if (suspect.relay != null && ++suspect.relaySilentTicks <= SILENCE_TICKS) {
-            sendProbe(destination, suspect.relay, probe);
-          } else if (suspect.silentTicks > SILENCE_TICKS) {
-            suspect.relay = null;
-            List<NodeAddress> candidates =
-                candidateSupplier.get().stream()
-                    .filter(address -> !address.equals(destination))
-                    .toList();
-            for (int i = 0; i < Math.min(CANDIDATES_PER_TICK, candidates.size()); i++) {
-              sendProbe(
-                  destination,
-                  candidates.get(Math.floorMod(nextCandidateIndex++, candidates.size())),
-                  probe);
+  /** Advances one tick, and sends the probes that are due. */
+  void probeSuspects(ProbeFactory probeFactory) {
+    routes.values().removeIf(PeerRoute::isExpired);
+    routes.forEach(
+        (destination, route) -> {
+          PeerRoute.Probes probes = route.countTick();
+          if (probes.direct() && network.isWritable(destination)) {
+            sendMessage(destination, null, probeFactory.createProbe(destination, null, route));
+          }
+          for (NodeAddress relay : listRelays(destination, probes)) {
+            if (network.isWritable(relay)) {
+              sendMessage(destination, relay, probeFactory.createProbe(destination, relay, route));
             }
           }
         });
   }
 
-  private void sendProbe(NodeAddress destination, @Nullable NodeAddress relay, Message probe) {
-    if (network.isWritable(relay == null ? destination : relay)) {
-      sendMessage(destination, relay, probe);
+  private List<NodeAddress> listRelays(NodeAddress destination, PeerRoute.Probes probes) {
+    List<NodeAddress> relays = new ArrayList<>();
+    if (probes.relay() != null) {
+      relays.add(probes.relay());
     }
+    if (probes.candidateCount() > 0) {
+      List<NodeAddress> candidates =
+          candidateSupplier.get().stream()
+              .filter(address -> !address.equals(destination) && !address.equals(probes.relay()))
+              .toList();
+      for (int i = 0; i < Math.min(probes.candidateCount(), candidates.size()); i++) {
+        relays.add(candidates.get(Math.floorMod(nextCandidateIndex++, candidates.size())));
+      }
+    }
+    return relays;
+  }
+
+  private @Nullable PeerRoute findRoute(NodeAddress destination) {
+    return routes.isEmpty() ? null : routes.get(destination);
   }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -30,7 +31,7 @@ import wulan.runtime.task.Scheduler;
  *
  * <p>A call or its reply can be lost without a disconnect on the caller's side. So the destination
  * of an overdue call is asked whether it is still handling it, and if not, the call fails as
- * disconnected. The same probes find a route around a partial partition: see {@link RelayRouter}. A
+ * disconnected. The same probes find a route around a broken or lossy link: see {@link RelayRouter}. A
  * relayed probe or answer is ignored while the direct connection is delivering a large message.
  */
 public final class Rpc {
@@ -161,14 +162,20 @@ public final class Rpc {
     }
   }
 
-  private static final long TICK_NANOS = Nanos.ofMillis(500);
+  private static final long TICK_NANOS = Nanos.ofMillis(100);
   private static final int OVERDUE_TICKS = 2;
+
+  /** A probe lists only calls of this age, so that it overtakes none that is merely delayed. */
+  private static final int MIN_LOST_CALL_TICKS = 5;
+
   private static final int MAX_PROBED_CALL_COUNT = 1024;
 
   /** Bounds the IDs of calls whose handler never replies. Beyond it, the oldest count as lost. */
   private static final int MAX_HANDLED_CALL_COUNT = 1 << 17;
 
+  private final Network network;
   private final RelayRouter router;
+  private final List<RelayedChannel<?>> channels = new ArrayList<>();
   private final Scheduler scheduler;
   private final Map<Class<?>, BiConsumer<Message, HandledCall>> handlers = new HashMap<>();
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
@@ -180,7 +187,8 @@ public final class Rpc {
 
   /** Call IDs start at {@code bootId}, so that a reply to an earlier process matches no call. */
   public Rpc(Network network, Scheduler scheduler, long bootId) {
-    this.router = new RelayRouter(network, bootId, this::handleMessage);
+    this.network = network;
+    this.router = new RelayRouter(network, scheduler, bootId, this::handleMessage, this::scheduleTick);
     this.scheduler = scheduler;
     this.nextCallId = bootId;
     for (Class<? extends Message> type :
@@ -193,6 +201,18 @@ public final class Rpc {
   /** Sets the other nodes that may relay calls. Without any, calls take only direct connections. */
   public void setRelayCandidates(Supplier<List<NodeAddress>> supplier) {
     router.setCandidateSupplier(supplier);
+  }
+
+  /**
+   * Creates the channel for the messages of {@code type}, of which those of {@code responseType}
+   * answer the others. Its requests take only the direct link while {@code relaysAllowed} is false.
+   */
+  public <M extends Message> RelayedChannel<M> createChannel(
+      Class<M> type, Class<? extends M> responseType, BooleanSupplier relaysAllowed) {
+    RelayedChannel<M> channel =
+        new RelayedChannel<>(network, router, type, responseType, relaysAllowed);
+    channels.add(channel);
+    return channel;
   }
 
   /**
@@ -279,7 +299,7 @@ public final class Rpc {
           call.aborted = true;
         }
       }
-      default -> {} // Only this class's messages are relayed.
+      default -> channels.forEach(channel -> channel.handleMessage(sender, relay, message));
     }
   }
 
@@ -313,6 +333,9 @@ public final class Rpc {
         callIds.stream().filter(callId -> !handledCalls.containsKey(callId)).toList();
     lostCallIds.forEach(callId -> repeatedCalls.acceptCall(sender.bootId(), callId));
     router.sendMessage(sender.address(), relay, new ProbeReply(lostCallIds));
+    if (relay != null) {
+      router.addSuspect(sender.address()); // A broken link affects the calls of both ends.
+    }
   }
 
   private void sendReply(NodeIdentity caller, @Nullable NodeAddress relay, Reply reply) {
@@ -347,23 +370,41 @@ public final class Rpc {
   private void handleTick() {
     tick++;
     tickScheduled = false;
-    Map<NodeAddress, List<Long>> overdueCallIds = new HashMap<>();
-    for (Map.Entry<Long, PendingCall> entry : pendingCalls.entrySet()) {
-      PendingCall call = entry.getValue();
+    Map<NodeAddress, List<PendingCall>> overdueCalls = new LinkedHashMap<>();
+    for (PendingCall call : pendingCalls.values()) {
       if (tick - call.startTick < OVERDUE_TICKS) {
         break;
       }
-      router.addSuspect(call.destination);
-      List<Long> callIds = overdueCallIds.computeIfAbsent(call.destination, _ -> new ArrayList<>());
-      if (callIds.size() < MAX_PROBED_CALL_COUNT) {
-        callIds.add(entry.getKey());
-      }
+      overdueCalls.computeIfAbsent(call.destination, _ -> new ArrayList<>()).add(call);
     }
+    overdueCalls.keySet().forEach(router::addSuspect);
     router.probeSuspects(
-        destination -> new Probe(overdueCallIds.getOrDefault(destination, List.of())));
+        (destination, relay, route) ->
+            new Probe(
+                overdueCalls.getOrDefault(destination, List.of()).stream()
+                    .filter(call -> mayReportAsLost(call, relay, route))
+                    .limit(MAX_PROBED_CALL_COUNT)
+                    .map(call -> call.callId)
+                    .toList()));
     if (!pendingCalls.isEmpty() || router.hasSuspects()) {
       scheduleTick();
     }
+  }
+
+  /**
+   * Returns whether a probe through {@code relay}, or a direct one if that is null, may list {@code
+   * call}. It can overtake a call on another route, so that route must have been abandoned.
+   */
+  private boolean mayReportAsLost(
+      PendingCall call, @Nullable NodeAddress relay, PeerRoute route) {
+    if (tick - call.startTick < MIN_LOST_CALL_TICKS) {
+      return false;
+    } else if (Objects.equals(call.relay, relay)) {
+      return true;
+    }
+    return call.relay == null
+        ? route.isDirectLinkBroken()
+        : !call.relay.equals(route.getActiveRelay());
   }
 
   private void handleDisconnect(NodeAddress address) {

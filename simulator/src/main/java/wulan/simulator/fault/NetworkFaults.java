@@ -132,7 +132,10 @@ final class NetworkFaults {
     Runnable partition = () -> blocks.forEach(Runnable::run);
     partitions.add(partition);
     partition.run();
+    // Without relays, a primary removes the copies that it cannot reach.
+    Cancellable relayBlock = random.nextInt(3) == 0 ? network.blockRelays() : () -> {};
     return () -> {
+      relayBlock.cancelTask();
       partitions.remove(partition);
       network.healPartitions();
       partitions.forEach(Runnable::run);
