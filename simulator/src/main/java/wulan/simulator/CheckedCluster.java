@@ -17,7 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.api.document.WriteOptions;
 import wulan.coordinator.search.routing.Preference;
+import wulan.lease.LeaseReply;
 import wulan.replication.ReplicationService;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
@@ -245,9 +247,28 @@ final class CheckedCluster {
   }
 
   /**
+   * Delays every lease reply by {@code delayNanos}, until cancelled. Above 50 ms the leases have
+   * gaps, and above 150 ms each has ended when it is confirmed.
+   */
+  Cancellable delayLeaseReplies(long delayNanos) {
+    return simulation
+        .getNetwork()
+        .addDelayRule((_, _, message) -> message instanceof LeaseReply ? delayNanos : 0);
+  }
+
+  /** A lapse of the leases is no fault, so half of the probes run with lapses. */
+  private void probeIndex(IndexMetadata index) {
+    long delayNanos = Nanos.ofMillis(cluster.drawElement(List.of(0, 0, 120, 400)));
+    Cancellable lapses = delayLeaseReplies(delayNanos);
+    simulation.runFor(2 * delayNanos);
+    sendProbes(index);
+    lapses.cancelTask();
+  }
+
+  /**
    * Requires every node to serve every kind of request, and every copy to hold the same documents.
    */
-  private void probeIndex(IndexMetadata index) {
+  private void sendProbes(IndexMetadata index) {
     List<NodeProcess> processes = cluster.listProcesses();
     Map<ShardId, String> idsByShard = findIdsByShard(index);
     idsByShard.keySet().removeIf(shardId -> !checker.isChecked(shardId));

@@ -9,6 +9,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import wulan.api.document.WriteOptions;
+import wulan.api.write.RefreshPolicy;
 import wulan.lease.LeaseRequest;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
@@ -74,6 +76,22 @@ class StateLeaseScenarioTest {
     simulation.runFor(Nanos.ofSeconds(30));
 
     assertThat(fixture.searchCopy(otherNodes.getFirst(), primary)).containsExactly(0L);
+  }
+
+  @Test
+  void writeWithATimeoutOfZeroWaitsForTheEndOfALapse() {
+    fixture.repairs.add(checked.delayLeaseReplies(Nanos.ofMillis(400))::cancelTask);
+    simulation.runFor(Nanos.ofSeconds(1));
+    assertThat(fixture.hasLease(primary)).isFalse();
+    WriteOptions options = new WriteOptions(0, RefreshPolicy.NONE, WriteOptions.INDEX_DEFAULT);
+
+    WriteCall write =
+        checked
+            .documents
+            .indexDocuments(primary.getProcess(), fixture.index, List.of("a"), options)
+            .getFirst();
+
+    assertThat(fixture.awaitSeqNo(write, Nanos.ofMillis(500))).isOne();
   }
 
   /** A timer on the primary would complete the refresh while the replica still answers. */

@@ -21,6 +21,8 @@ import wulan.state.node.NodeInfo;
 
 /** The applied state and the state lease, as the data loop sees them. */
 final class LeasedClusterView implements ClusterView {
+  private static final long MIN_LAPSE_WAIT_NANOS = Nanos.ofSeconds(1);
+
   private final class Waiter {
     final Predicate<ClusterState> condition;
     final Callback<ClusterState> callback;
@@ -91,6 +93,12 @@ final class LeasedClusterView implements ClusterView {
 
   @Override
   public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
+    awaitLeaseUntilTimeout(
+        timeoutNanos < MIN_LAPSE_WAIT_NANOS && hasRecentLease() ? MIN_LAPSE_WAIT_NANOS : timeoutNanos, callback);
+  }
+
+  @Override
+  public void awaitLeaseUntilTimeout(long timeoutNanos, Callback<ClusterState> callback) {
     long arrivalNanos = scheduler.getNanos();
     if (isCovered(arrivalNanos)) {
       callback.onSuccess(state);

@@ -113,6 +113,14 @@ abstract class PrimaryDispatch<I, R extends Message> {
     return null;
   }
 
+  /**
+   * Returns whether the waiting shards wait for an event that has its own timeout, and after which
+   * the subclass calls {@link #handleNewState}. Until then they neither expire nor are retried.
+   */
+  protected boolean isSuspended() {
+    return false;
+  }
+
   /** Returns whether {@link #resumeAbandonedAttempt} can be used. */
   protected boolean keepsAbandonedCalls() {
     return false;
@@ -320,7 +328,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
       return primary.nodeId();
     }
     batch.prepared = false;
-    if (expired) {
+    if (expired && !isSuspended()) {
       failBatch(
           batch,
           new Failure(
@@ -432,7 +440,7 @@ abstract class PrimaryDispatch<I, R extends Message> {
         retryTimer.cancelTask();
       }
       completeRequest();
-    } else if (retryTimer == null && hasWaitingBatch()) {
+    } else if (retryTimer == null && hasWaitingBatch() && !isSuspended()) {
       retryTimer =
           context
               .scheduler()

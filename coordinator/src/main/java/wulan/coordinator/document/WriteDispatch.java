@@ -68,6 +68,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
   private int attemptCount;
   private boolean awaitingLease;
   private boolean leaseConfirmed;
+  private boolean leaseTimedOut;
 
   /** False in format version 3, in which a request for a commit point precedes the items. */
   private final boolean usesRequestTime;
@@ -235,7 +236,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
    * then.
    */
   private void awaitLease() {
-    if (awaitingLease) {
+    if (awaitingLease || leaseTimedOut) {
       return;
     }
     awaitingLease = true;
@@ -247,12 +248,21 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
               handleNewState();
               leaseConfirmed = false;
             },
-            _ -> awaitingLease = false);
+            _ -> {
+              awaitingLease = false;
+              leaseTimedOut = true;
+              handleNewState();
+            });
     context
         .clusterView()
         .awaitLease(
             Math.max(0, deadlineNanos - context.scheduler().getNanos()),
             callback.dispatchOn(context.scheduler()));
+  }
+
+  @Override
+  protected boolean isSuspended() {
+    return awaitingLease;
   }
 
   @Override

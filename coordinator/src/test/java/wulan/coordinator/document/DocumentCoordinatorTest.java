@@ -645,6 +645,7 @@ class DocumentCoordinatorTest {
     assertThat(attempts).isEmpty();
 
     authorization.current = true;
+    view.leaseWaiters.getFirst().onSuccess(view.getState());
 
     awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     assertThat(awaitResult()).isEqualTo(CREATED);
@@ -665,6 +666,28 @@ class DocumentCoordinatorTest {
 
     awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
     assertThat(awaitResult()).isEqualTo(CREATED);
+  }
+
+  /** The view decides how long a lapse of the lease may delay a write beyond its timeout. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void expiredWriteWaitsForTheLeaseThatItsAuthorizationNeeds(boolean getsLease) {
+    submitWrite();
+    view.leased = false;
+    authorization.current = false;
+    promoteCopy(0, 1);
+    simulation.runFor(2 * WriteOptions.DEFAULT.timeoutNanos());
+    assertThat(outcomes).isEmpty();
+
+    if (getsLease) {
+      view.leaseWaiters.getFirst().onSuccess(view.getState());
+      awaitAttempt(0).sendReply(new WriteResponse.Completed(List.of(CREATED)));
+      assertThat(awaitResult()).isEqualTo(CREATED);
+    } else {
+      view.leaseWaiters.getFirst().onFailure(new WulanException(503, "timeout", "no lease"));
+      assertThat(((WriteResult.Failed) awaitResult()).failure().reason())
+          .contains("without the state lease");
+    }
   }
 
   @Test

@@ -43,8 +43,7 @@ public record AdminContext(
 
   private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
-  /** Covers a renewal of the state lease after a short pause, also with a timeout of 0. */
-  private static final long MIN_LEASE_WAIT_NANOS = Nanos.ofSeconds(1);
+
 
   private static final long MASTER_POLL_NANOS = Nanos.ofMillis(25);
 
@@ -140,7 +139,7 @@ public record AdminContext(
    */
   public void awaitMaster(RestRequest request, long timeoutNanos, Callback<ClusterState> callback) {
     if (hasMaster() && hasStateLease()) {
-      clusterView.awaitLease(Math.max(timeoutNanos, MIN_LEASE_WAIT_NANOS), callback);
+      clusterView.awaitLease(timeoutNanos, callback);
     } else if (request.isCancelled()) {
       callback.onFailure(RestRequest.createCancellation());
     } else if (timeoutNanos <= 0) {

@@ -13,12 +13,16 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.runtime.Callback;
 import wulan.runtime.Limit;
 import wulan.runtime.WulanException;
 
@@ -42,6 +46,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final ConnectionTimer timer;
   private final Deque<HttpExchange> queuedExchanges = new ArrayDeque<>();
   private @Nullable HttpExchange receivingExchange;
+
+  /** The input that has been read while its first request waits for the state lease. */
+  private final List<HttpObject> deferredMessages = new ArrayList<>(0);
 
   private long discardedBytes;
 
@@ -70,18 +77,33 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event != ActiveRequests.CLOSE_IF_IDLE) {
       context.fireUserEventTriggered(event);
-    } else if (activeExchange == null && receivingExchange == null) {
+    } else if (activeExchange == null && receivingExchange == null && deferredMessages.isEmpty()) {
       context.close();
     }
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    receiveMessage(context, message, true);
+  }
+
+  /** With {@code mayDefer}, a request that a state without a lease refuses waits for a lease. */
+  private void receiveMessage(ChannelHandlerContext context, HttpObject message, boolean mayDefer) {
     if (inputEnded) {
+      return;
+    } else if (!deferredMessages.isEmpty()) {
+      deferredMessages.add(ReferenceCountUtil.retain(message));
       return;
     }
     if (message instanceof HttpRequest request) {
-      receivingExchange = new HttpExchange(server, budget, request);
+      HttpExchange exchange = new HttpExchange(server, budget, request);
+      UnconfirmedRefusalException refusal = mayDefer ? exchange.findProvisionalRefusal() : null;
+      if (refusal != null) {
+        exchange.releaseMemory();
+        deferInput(context, request, refusal);
+        return;
+      }
+      receivingExchange = exchange;
       discardedBytes = 0;
       if (receivingExchange.isAnonymous() && queuedExchanges.size() >= MAX_ANONYMOUS_QUEUE_LENGTH) {
         HttpUtil.setKeepAlive(request, false);
@@ -99,6 +121,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  private void deferInput(
+      ChannelHandlerContext context, HttpRequest request, UnconfirmedRefusalException refusal) {
+    deferredMessages.add(ReferenceCountUtil.retain(request));
+    updateAutoRead(context);
+    Runnable resume = () -> context.executor().execute(() -> resumeInput(context));
+    refusal.awaitRenewal(
+        server.dataLoop(), Callback.createCallback(_ -> resume.run(), _ -> resume.run()));
+  }
+
+  private void resumeInput(ChannelHandlerContext context) {
+    List<HttpObject> messages = List.copyOf(deferredMessages);
+    deferredMessages.clear();
+    for (HttpObject message : messages) {
+      receiveMessage(context, message, false);
+      ReferenceCountUtil.release(message);
+    }
+    updateAutoRead(context);
+  }
+
+  private void updateAutoRead(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(queuedExchanges.isEmpty() && deferredMessages.isEmpty());
+  }
+
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     if (activeExchange == null) {
@@ -113,6 +158,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     queuedExchanges.forEach(HttpExchange::releaseMemory);
     queuedExchanges.clear();
+    deferredMessages.forEach(ReferenceCountUtil::release);
+    deferredMessages.clear();
     HttpExchange unfinished = takeReceivingExchange();
     if (unfinished != null) {
       unfinished.releaseMemory();
@@ -190,7 +237,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void executeNext(ChannelHandlerContext context) {
     HttpExchange exchange = activeExchange != null ? null : queuedExchanges.poll();
-    context.channel().config().setAutoRead(queuedExchanges.isEmpty());
+    updateAutoRead(context);
     if (exchange != null) {
       activeExchange = exchange;
       timer.stopTimeout();

@@ -84,6 +84,13 @@ final class HttpExchange {
     return request;
   }
 
+  /** Returns the refusal of the headers if the next state lease can lift it, or null. */
+  @Nullable UnconfirmedRefusalException findProvisionalRefusal() {
+    return failure instanceof UnconfirmedRefusalException refusal && refusal.isRenewalExpected()
+        ? refusal
+        : null;
+  }
+
   boolean hasFailed() {
     return failure != null;
   }

@@ -2,6 +2,7 @@ package wulan.rest.security;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import wulan.rest.http.Access;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.UnconfirmedRefusalException;
@@ -13,9 +14,9 @@ import wulan.state.ClusterView;
 import wulan.state.Credential;
 
 /**
- * Authorizes one request of a credential of the cluster state. Each check reads the latest state,
- * and a refusal that a later state could lift is a 503, which clients retry, unless a lease covers
- * it.
+ * Authorizes one request of a credential of the cluster state. Each check reads the latest state.
+ * Until a lease has covered a moment of the request, that state can be older than the request, so a
+ * refusal that a later state could lift is an {@link UnconfirmedRefusalException}.
  */
 final class CredentialAuthorizer implements Authorizer {
   private record Check(Access access, String indexExpression) {}
@@ -30,25 +31,27 @@ final class CredentialAuthorizer implements Authorizer {
 
   private Access highestAccess = Access.SEARCH;
 
+  /** Whether each state that is read from now on has every change from before the request. */
+  private volatile boolean confirmed;
+
   /** Throws a 401 unless {@code secret} is that of the credential {@code name}. */
   CredentialAuthorizer(String name, String secret, ClusterView clusterView) {
     this.name = name;
     this.secret = secret;
     this.clusterView = clusterView;
-    boolean current = isCurrent();
-    ClusterState state = clusterView.getState();
+    boolean current = isConfirmed();
     try {
-      checker = authenticateClient(state);
+      checker = authenticateClient(clusterView.getState());
     } catch (WulanException refusal) {
       throw current
           ? refusal
-          : new UnconfirmedRefusalException(refusal, state.version(), clusterView);
+          : new UnconfirmedRefusalException(this::authenticateClient, clusterView);
     }
   }
 
   @Override
   public synchronized void authorizeRequest(Access access, String indexExpression) {
-    runCheck(() -> checker.checkAccess(access, indexExpression));
+    runCheck(latest -> latest.checkAccess(access, indexExpression));
     passedChecks.add(new Check(access, indexExpression));
     if (access.compareTo(highestAccess) > 0) {
       highestAccess = access;
@@ -57,7 +60,7 @@ final class CredentialAuthorizer implements Authorizer {
 
   @Override
   public synchronized void repeatChecks() {
-    runCheck(() -> {});
+    runCheck(_ -> {});
   }
 
   @Override
@@ -87,28 +90,47 @@ final class CredentialAuthorizer implements Authorizer {
 
   @Override
   public void awaitCurrent(long timeoutNanos, Callback<Unit> callback) {
-    clusterView.awaitLease(timeoutNanos, callback.onResult(_ -> callback.onSuccess(Unit.INSTANCE)));
+    clusterView.awaitLease(
+        timeoutNanos,
+        callback.onResult(
+            _ -> {
+              confirmed = true;
+              callback.onSuccess(Unit.INSTANCE);
+            }));
+  }
+
+  /** Call it before reading the state, because a lease covers the states that are read after it. */
+  private boolean isConfirmed() {
+    if (!confirmed && isCurrent()) {
+      confirmed = true;
+    }
+    return confirmed;
   }
 
   /** Moves {@link #checker} to the latest state, and then runs {@code check}. */
-  private void runCheck(Runnable check) {
-    // A lease covers the states that are read after it.
-    boolean current = isCurrent();
+  private void runCheck(Consumer<GrantChecker> check) {
+    boolean current = isConfirmed();
     ClusterState state = clusterView.getState();
     // A deleted secret never becomes valid again, so this 401 needs no lease.
     GrantChecker latest = state == checker.state() ? checker : authenticateClient(state);
     try {
       if (latest != checker) {
-        passedChecks.forEach(
-            passed -> latest.checkAccess(passed.access(), passed.indexExpression()));
+        repeatPassedChecks(latest);
         checker = latest;
       }
-      check.run();
+      check.accept(latest);
     } catch (WulanException refusal) {
       throw current
           ? refusal
-          : new UnconfirmedRefusalException(refusal, state.version(), clusterView);
+          : new UnconfirmedRefusalException(
+              leased -> check.accept(repeatPassedChecks(authenticateClient(leased))), clusterView);
     }
+  }
+
+  /** Returns {@code latest} if it passes every check that has passed before, or throws. */
+  private synchronized GrantChecker repeatPassedChecks(GrantChecker latest) {
+    passedChecks.forEach(passed -> latest.checkAccess(passed.access(), passed.indexExpression()));
+    return latest;
   }
 
   private GrantChecker authenticateClient(ClusterState state) {

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.rest.cluster.ReadinessHandler;
 import wulan.rest.security.CredentialGuard;
 import wulan.rest.security.Secrets;
@@ -225,20 +225,61 @@ class CredentialTimingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 401", "true, 503"})
-  void refusalAfterAShortPauseWaitsForTheLease(boolean missesAState, int expectedStatus) {
-    leased = false;
-    recentlyLeased = true;
+  @ValueSource(booleans = {false, true})
+  void refusalAfterAShortPauseWaitsForTheLease(boolean missesAState) {
+    startLapse();
     EmbeddedChannel client = openChannel(formatHeaders("PUT /listings/_doc", "successor", 0));
     assertThat(readStatuses(client)).isEmpty();
 
     ClusterState state = builder.getState();
     StateDelta delta = new StateDelta(1, state.version() + 1, state.hash(), List.of());
-    leaseWaiters
-        .getFirst()
-        .onSuccess(missesAState ? state.applyDelta(delta, delta.toBytes()) : state);
+    confirmLeaseLate(client, missesAState ? state.applyDelta(delta, delta.toBytes()) : state);
 
-    assertThat(readStatuses(client)).containsExactly(expectedStatus);
+    assertThat(readStatuses(client)).containsExactly(401);
+  }
+
+  @Test
+  void acceptsACredentialThatWasCreatedDuringAShortPause() {
+    startLapse();
+    String request = formatHeaders("PUT /listings/_doc", "successor", 2) + "{}";
+    EmbeddedChannel client = openChannel(request + request);
+    assertThat(readStatuses(client)).isEmpty();
+    assertThat(client.config().isAutoRead()).isFalse();
+
+    createCredential("successor");
+    for (int i = 0; i < 2; i++) {
+      confirmLeaseLate(client, builder.getState());
+      completeActions();
+    }
+
+    assertThat(readStatuses(client)).containsExactly(200, 200);
+    assertThat(client.config().isAutoRead()).isTrue();
+  }
+
+  /** The lease that covered the start of the request makes every later state recent enough. */
+  @Test
+  void lapseAfterTheStartOfAReadDelaysNoRefusal() {
+    EmbeddedChannel read = openChannel(formatHeaders("GET /listings/_doc", "site", 0));
+    startLapse();
+    createFilteredAlias();
+
+    completeActions();
+
+    assertThat(readStatuses(read)).containsExactly(403);
+  }
+
+  private void startLapse() {
+    leased = false;
+    recentlyLeased = true;
+  }
+
+  /** Ends each wait with a lease that has already expired, until {@code client} starts no more. */
+  private void confirmLeaseLate(EmbeddedChannel client, ClusterState state) {
+    client.runPendingTasks();
+    while (!leaseWaiters.isEmpty()) {
+      leaseWaiters.removeFirst().onSuccess(state);
+      client.runPendingTasks();
+    }
   }
 
   @Test

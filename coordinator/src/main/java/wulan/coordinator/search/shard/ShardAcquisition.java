@@ -151,7 +151,7 @@ final class ShardAcquisition {
                         "neither a master nor most data nodes confirm that the copy is in sync")));
     services
         .clusterView()
-        .awaitLease(request.readWaitNanos(), callback.runBefore(this::removeWait));
+        .awaitLeaseUntilTimeout(request.readWaitNanos(), callback.runBefore(this::removeWait));
   }
 
   private void failDeferredTargets(Failure failure) {
