@@ -278,9 +278,11 @@ final class FailoverTest {
                     builder.getState().getNode(first.getId()).withShuttingDown())));
     fixture.waitUntil(() -> fixture.findPrimary() == second);
 
-    // The next write removes the former primary, before or after that has stored it.
-    assertThat(fixture.getCopy(first).isInSync()).isTrue();
-    fixture.putDocument("a", "2");
+    fixture.runForMillis(100);
+    // With a master, the next write could remove the former primary before that has stored it.
+    second.link.setConnected(false);
+    assertThat(fixture.putDocument("a", "2").successfulCopyCount()).isEqualTo(2);
+    second.link.setConnected(true);
     assertThat(fixture.getDocument("a")).isEqualTo("2");
   }
 

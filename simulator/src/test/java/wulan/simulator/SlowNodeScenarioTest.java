@@ -104,7 +104,7 @@ class SlowNodeScenarioTest {
     SimulatedNode slowNode = dataNodes.getLast();
     startLoad(dataNodes, 50);
     slowNode.getMachine().setSyncNanos(Nanos.ofSeconds(1));
-    assertThatWritesRecoverWithout(slowNode, 400, NO_DAMAGE);
+    assertThatWritesRecoverWithout(slowNode, NO_DAMAGE);
 
     load.stopLoad();
     runSeconds(90);
@@ -116,13 +116,14 @@ class SlowNodeScenarioTest {
     assertThat(listSlowNodes()).isEmpty();
   }
 
-  @Test
-  void nodeThatIsStoppedMostOfTheTimeLosesItsCopies() {
+  /** A first stop of 600 ms equals a freeze. Its lateness then prevents a further early mark. */
+  @ParameterizedTest
+  @CsvSource({"450, 0", "600, 1"})
+  void nodeThatIsStoppedMostOfTheTimeLosesItsCopies(long stopMillis, int evictionCount) {
     SimulatedNode slowNode = dataNodes.getLast();
     startLoad(dataNodes.subList(0, 11), 50);
-    stopPeriodically(slowNode.getMachine());
-    // The first stop equals a freeze. Its lateness then keeps the node from a further early mark.
-    assertThatWritesRecoverWithout(slowNode, 400, "1 evictions, 0 red shards");
+    stopPeriodically(slowNode.getMachine(), stopMillis);
+    assertThatWritesRecoverWithout(slowNode, evictionCount + " evictions, 0 red shards");
   }
 
   @Test
@@ -157,8 +158,7 @@ class SlowNodeScenarioTest {
     startLoad(dataNodes.subList(0, 11), 50);
     Cancellable delays = addRetransmissions(slowNode, cluster.listNodes());
 
-    // A write need not meet more than one retransmission.
-    assertThatWritesRecoverWithout(slowNode, 200, NO_DAMAGE);
+    assertThatWritesRecoverWithout(slowNode, NO_DAMAGE);
 
     delays.cancelTask();
     runSeconds(45);
@@ -320,9 +320,9 @@ class SlowNodeScenarioTest {
   }
 
   private void assertThatWritesRecoverWithout(
-      SimulatedNode slowNode, long faultMillis, String expectedDamage) {
+      SimulatedNode slowNode, String expectedDamage) {
     runSeconds(25);
-    assertThat(load.takeMaxWriteMillis()).isGreaterThan(faultMillis);
+    assertThat(load.takeMaxWriteMillis()).isGreaterThan(400);
     runSeconds(5);
     load.takeMaxWriteMillis();
     runSeconds(10);
@@ -331,11 +331,11 @@ class SlowNodeScenarioTest {
     assertThat(load.takeMaxWriteMillis()).isLessThan(100);
   }
 
-  private void stopPeriodically(SimulatedMachine machine) {
+  private void stopPeriodically(SimulatedMachine machine, long stopMillis) {
     if (!faultsEnded) {
       machine.setPaused(true);
-      simulation.scheduleEvent(Nanos.ofMillis(600), () -> machine.setPaused(false));
-      simulation.scheduleEvent(Nanos.ofMillis(700), () -> stopPeriodically(machine));
+      simulation.scheduleEvent(Nanos.ofMillis(stopMillis), () -> machine.setPaused(false));
+      simulation.scheduleEvent(Nanos.ofMillis(stopMillis + 100), () -> stopPeriodically(machine, stopMillis));
     }
   }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.document.WriteOptions;
 import wulan.api.write.RefreshPolicy;
+import wulan.lease.LeaseReply;
 import wulan.lease.LeaseRequest;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
@@ -115,9 +116,17 @@ class StateLeaseScenarioTest {
   void refreshAfterARefusedConnectionWaitsForTheLeaseOfTheRemovedCopy() {
     setRefreshInterval();
     replica.getMachine().resetConnections();
-    fixture.isolateNodes(List.of(replica));
+    // The replica renews its lease until the grantors have applied its removal.
+    fixture.addFilter(
+        (source, destination, message) ->
+            source.equals(replica.getAddress()) == destination.equals(replica.getAddress())
+                || message instanceof LeaseRequest
+                || message instanceof LeaseReply);
     assertThat(fixture.writeDocument(primary)).isOne();
     AtomicBoolean refreshed = fixture.startRefresh();
+
+    assertThat(fixture.searchCopy(replica, replica)).containsExactly(0L);
+    assertThat(refreshed).isFalse();
 
     simulation.runUntil(refreshed::get, Nanos.ofSeconds(1));
     assertThat(fixture.hasLease(replica)).isFalse();

@@ -24,11 +24,17 @@ class FailureDetectionTest {
     return cluster.runUntil(() -> !observer.seesOnline(target));
   }
 
-  /** Expects no join, offline mark or election. The lease witnesses follow earlier marks. */
-  private void assertNoStatusChange(Runnable faults) {
-    ClusterState before = observer.getState();
+  private void assertNoNewVersion(Runnable faults) {
+    long version = observer.getState().version();
     faults.run();
     cluster.runSeconds(5);
+    assertThat(observer.getState().version()).isEqualTo(version);
+  }
+
+  /** Lets the lease witnesses follow the latest join or offline mark, and expects no further one. */
+  private void awaitWitnessChange() {
+    ClusterState before = observer.getState();
+    cluster.runSeconds(1);
     assertThat(observer.getState().nodes()).isEqualTo(before.nodes());
     assertThat(observer.getState().term()).isEqualTo(before.term());
   }
@@ -66,17 +72,17 @@ class FailureDetectionTest {
 
   @Test
   void pauseOfTheWholeClusterEvictsNobody() {
-    assertNoStatusChange(() -> pauseNodes(cluster.nodes, 20_000));
+    assertNoNewVersion(() -> pauseNodes(cluster.nodes, 20_000));
   }
 
   @Test
   void massSilenceExtendsTheTimeout() {
-    assertNoStatusChange(() -> pauseNodes(cluster.dataNodes, 5000));
+    assertNoNewVersion(() -> pauseNodes(cluster.dataNodes, 5000));
   }
 
   @Test
   void growingHeartbeatDelaysExtendTheTimeout() {
-    assertNoStatusChange(
+    assertNoNewVersion(
         () -> {
           for (long millis = 900; millis < 4000; millis += 300) {
             pauseNodes(List.of(target), millis);
@@ -93,14 +99,15 @@ class FailureDetectionTest {
       cluster.awaitConvergence();
       cluster.runSeconds(1);
     }
-    assertNoStatusChange(() -> pauseNodes(List.of(target), 2200));
+    assertNoNewVersion(() -> pauseNodes(List.of(target), 2200));
   }
 
   @Test
   void nodeWithAStalledDiskIsOfflineUntilTheFsyncEnds() {
     target.pendingSyncNanos = Nanos.ofSeconds(6);
     runUntilOffline();
-    assertNoStatusChange(() -> {});
+    awaitWitnessChange();
+    assertNoNewVersion(() -> {});
     target.pendingSyncNanos = 0;
     cluster.awaitConvergence();
   }
@@ -110,7 +117,8 @@ class FailureDetectionTest {
     reportUnreachable(target, cluster.dataNodes.subList(0, 3));
     runUntilOffline();
     assertThat(cluster.dataNodes.subList(0, 5)).allMatch(observer::seesOnline);
-    assertNoStatusChange(() -> cluster.runSeconds(20));
+    awaitWitnessChange();
+    assertNoNewVersion(() -> cluster.runSeconds(20));
 
     reportUnreachable(target, List.of());
     assertThat(cluster.runUntil(() -> observer.seesOnline(target))).isLessThan(1500);
@@ -141,7 +149,7 @@ class FailureDetectionTest {
   @Test
   void pausedNodeIsNotQuarantinedForTheReportsThatItsPauseCaused() {
     pauseNodes(List.of(target), 1100);
-    assertNoStatusChange(
+    assertNoNewVersion(
         () -> {
           List<Node> peers = cluster.dataNodes.subList(0, 3);
           peers.forEach(peer -> reportUnreachable(peer, List.of(target)));
@@ -164,7 +172,8 @@ class FailureDetectionTest {
     cluster.network.healPartitions();
     cluster.awaitConvergence();
 
-    assertNoStatusChange(() -> cluster.runSeconds(5));
+    awaitWitnessChange();
+    assertNoNewVersion(() -> cluster.runSeconds(5));
   }
 
   private void reportUnreachable(Node reporter, List<Node> peers) {
@@ -180,7 +189,8 @@ class FailureDetectionTest {
       cluster.simulation.runFor(Nanos.ofMillis(delayMillis));
       target.startNode();
       cluster.awaitConvergence();
-      assertNoStatusChange(() -> {});
+      awaitWitnessChange();
+      assertNoNewVersion(() -> {});
     }
   }
 
