@@ -107,8 +107,13 @@ public final class ReplicationContext {
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.dataLane = runtime.getLane(Lane.Kind.DATA);
     this.streamChannel =
-        dataLane.rpc().createChannel(StreamMessage.class, StreamMessage.ToPrimary.class,
-            () -> Feature.RELAYED_REPLICATION.isEnabled(clusterView.getState().formatVersion()));
+        dataLane
+            .rpc()
+            .createChannel(
+                StreamMessage.class,
+                StreamMessage.ToPrimary.class,
+                () ->
+                    Feature.RELAYED_REPLICATION.isEnabled(clusterView.getState().formatVersion()));
     this.recoveryLane = runtime.getLane(Lane.Kind.RECOVERY);
     this.clusterView = clusterView;
     this.masterClient = masterClient;

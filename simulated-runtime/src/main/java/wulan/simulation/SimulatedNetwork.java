@@ -145,7 +145,8 @@ public final class SimulatedNetwork {
         copyCount--) {
       long arrivalNanos = simulation.getNanos() + drawDelay();
       for (int i = 0; i < retransmissionRules.size(); i++) {
-        arrivalNanos += retransmissionRules.get(i).computeDelayNanos(sourceAddress, destination, message);
+        arrivalNanos +=
+            retransmissionRules.get(i).computeDelayNanos(sourceAddress, destination, message);
       }
       link.lastArrivalNanos = Math.max(link.lastArrivalNanos, arrivalNanos);
       long heldNanos = drawEvent(conditions.reorderProbability) ? 50 * drawDelay() : 0;

@@ -111,7 +111,8 @@ class FailoverScenarioTest {
                 ? Nanos.ofMillis(210)
                 : 0;
     SimulatedNetwork network = simulation.getNetwork();
-    Cancellable rule = ordered ? network.addRetransmissionRule(losses) : network.addDelayRule(losses);
+    Cancellable rule =
+        ordered ? network.addRetransmissionRule(losses) : network.addDelayRule(losses);
     simulation.runFor(Nanos.ofSeconds(20));
     assertThat(load.takeMaxWriteMillis()).isGreaterThan(200);
     simulation.runFor(Nanos.ofSeconds(10));

@@ -319,8 +319,7 @@ class SlowNodeScenarioTest {
     assertThat(getState().term()).isEqualTo(term);
   }
 
-  private void assertThatWritesRecoverWithout(
-      SimulatedNode slowNode, String expectedDamage) {
+  private void assertThatWritesRecoverWithout(SimulatedNode slowNode, String expectedDamage) {
     runSeconds(25);
     assertThat(load.takeMaxWriteMillis()).isGreaterThan(400);
     runSeconds(5);
@@ -335,7 +334,8 @@ class SlowNodeScenarioTest {
     if (!faultsEnded) {
       machine.setPaused(true);
       simulation.scheduleEvent(Nanos.ofMillis(stopMillis), () -> machine.setPaused(false));
-      simulation.scheduleEvent(Nanos.ofMillis(stopMillis + 100), () -> stopPeriodically(machine, stopMillis));
+      simulation.scheduleEvent(
+          Nanos.ofMillis(stopMillis + 100), () -> stopPeriodically(machine, stopMillis));
     }
   }
 

@@ -94,7 +94,10 @@ final class LeasedClusterView implements ClusterView {
   @Override
   public void awaitLease(long timeoutNanos, Callback<ClusterState> callback) {
     awaitLeaseUntilTimeout(
-        timeoutNanos < MIN_LAPSE_WAIT_NANOS && hasRecentLease() ? MIN_LAPSE_WAIT_NANOS : timeoutNanos, callback);
+        timeoutNanos < MIN_LAPSE_WAIT_NANOS && hasRecentLease()
+            ? MIN_LAPSE_WAIT_NANOS
+            : timeoutNanos,
+        callback);
   }
 
   @Override

@@ -31,7 +31,9 @@ class FailureDetectionTest {
     assertThat(observer.getState().version()).isEqualTo(version);
   }
 
-  /** Lets the lease witnesses follow the latest join or offline mark, and expects no further one. */
+  /**
+   * Lets the lease witnesses follow the latest join or offline mark, and expects no further one.
+   */
   private void awaitWitnessChange() {
     ClusterState before = observer.getState();
     cluster.runSeconds(1);

@@ -93,7 +93,8 @@ final class OperationMix {
     } else if (percentile < 73) {
       client.sendGet(chooseReadKey(random));
     } else if (percentile < 75) {
-      client.sendMultiGet(Stream.generate(() -> chooseReadKey(random)).limit(MULTI_GET_SIZE).toList());
+      client.sendMultiGet(
+          Stream.generate(() -> chooseReadKey(random)).limit(MULTI_GET_SIZE).toList());
     } else if (percentile < 76) {
       client.sendScroll(chooseReadKey(random).group());
     } else if (percentile < 82) {

@@ -630,6 +630,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
   }
 
   private void sendUnmatched(NodeIdentity receiver, Header header, Reason reason) {
-    context.streamChannel.sendMessage(receiver.address(), new StreamMessage.Unmatched(header, reason));
+    context.streamChannel.sendMessage(
+        receiver.address(), new StreamMessage.Unmatched(header, reason));
   }
 }

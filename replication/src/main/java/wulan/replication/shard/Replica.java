@@ -216,6 +216,7 @@ final class Replica {
   }
 
   private void sendUnmatched(Header replyHeader, Reason reason) {
-    context.streamChannel.sendMessage(primaryAddress, new StreamMessage.Unmatched(replyHeader, reason));
+    context.streamChannel.sendMessage(
+        primaryAddress, new StreamMessage.Unmatched(replyHeader, reason));
   }
 }

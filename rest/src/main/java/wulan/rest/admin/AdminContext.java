@@ -43,8 +43,6 @@ public record AdminContext(
 
   private static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(30);
 
-
-
   private static final long MASTER_POLL_NANOS = Nanos.ofMillis(25);
 
   /** A longer wait checks at this interval whether its client is still connected. */

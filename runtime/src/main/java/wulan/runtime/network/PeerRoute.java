@@ -9,8 +9,8 @@ import wulan.runtime.Nanos;
  *
  * <p>The direct link is <em>stalled</em> from the moment that the peer answers through a relay
  * while a direct probe of an earlier tick is unanswered. A pause or an overload of the peer delays
- * both routes, so it causes no lasting stall. Messages take the relay during a stall, and while the link is
- * <em>lossy</em>: it has stalled repeatedly, as TCP does before each retransmission.
+ * both routes, so it causes no lasting stall. Messages take the relay during a stall, and while the
+ * link is <em>lossy</em>: it has stalled repeatedly, as TCP does before each retransmission.
  */
 final class PeerRoute {
   /** The value of a counter of silent ticks while no probe is unanswered. */
@@ -146,7 +146,9 @@ final class PeerRoute {
     boolean repeatsProbe = isRepetitionDue();
     boolean startsProbe =
         directSilentTicks == ANSWERED
-            && (stallCount > 0 || tick - lossCheckTick < LOSS_CHECK_TICKS || (suspected && tick >= nextOverdueProbeTick));
+            && (stallCount > 0
+                || tick - lossCheckTick < LOSS_CHECK_TICKS
+                || (suspected && tick >= nextOverdueProbeTick));
     boolean probesRelays = repeatsProbe || (isLossy() && tick % REPEAT_TICKS == 0);
     suspected = false;
     if (startsProbe) {

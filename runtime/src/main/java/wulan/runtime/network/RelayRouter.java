@@ -48,7 +48,12 @@ public final class RelayRouter {
   private long nextCandidateIndex;
 
   /** After {@code onSuspicion}, {@link #probeSuspects} must run until there is no suspect. */
-  RelayRouter(Network network, Scheduler scheduler, long firstCandidateIndex, Receiver receiver, Runnable onSuspicion) {
+  RelayRouter(
+      Network network,
+      Scheduler scheduler,
+      long firstCandidateIndex,
+      Receiver receiver,
+      Runnable onSuspicion) {
     this.onSuspicion = onSuspicion;
     this.network = network;
     this.scheduler = scheduler;

@@ -31,8 +31,9 @@ import wulan.runtime.task.Scheduler;
  *
  * <p>A call or its reply can be lost without a disconnect on the caller's side. So the destination
  * of an overdue call is asked whether it is still handling it, and if not, the call fails as
- * disconnected. The same probes find a route around a broken or lossy link: see {@link RelayRouter}. A
- * relayed probe or answer is ignored while the direct connection is delivering a large message.
+ * disconnected. The same probes find a route around a broken or lossy link: see {@link
+ * RelayRouter}. A relayed probe or answer is ignored while the direct connection is delivering a
+ * large message.
  */
 public final class Rpc {
   public static final String TIMEOUT = "receive_timeout_transport_exception";
@@ -188,7 +189,8 @@ public final class Rpc {
   /** Call IDs start at {@code bootId}, so that a reply to an earlier process matches no call. */
   public Rpc(Network network, Scheduler scheduler, long bootId) {
     this.network = network;
-    this.router = new RelayRouter(network, scheduler, bootId, this::handleMessage, this::scheduleTick);
+    this.router =
+        new RelayRouter(network, scheduler, bootId, this::handleMessage, this::scheduleTick);
     this.scheduler = scheduler;
     this.nextCallId = bootId;
     for (Class<? extends Message> type :
@@ -395,8 +397,7 @@ public final class Rpc {
    * Returns whether a probe through {@code relay}, or a direct one if that is null, may list {@code
    * call}. It can overtake a call on another route, so that route must have been abandoned.
    */
-  private boolean mayReportAsLost(
-      PendingCall call, @Nullable NodeAddress relay, PeerRoute route) {
+  private boolean mayReportAsLost(PendingCall call, @Nullable NodeAddress relay, PeerRoute route) {
     if (tick - call.startTick < MIN_LOST_CALL_TICKS) {
       return false;
     } else if (Objects.equals(call.relay, relay)) {
