@@ -1,16 +1,11 @@
 package wulan.consensus;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import wulan.runtime.Callback;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
@@ -24,10 +19,9 @@ import wulan.runtime.network.Message;
 import wulan.runtime.network.NodeAddress;
 import wulan.runtime.network.Request;
 import wulan.runtime.network.Rpc;
-import wulan.runtime.task.BlockingExecutor;
 
 /**
- * Stores the witness marks of the voters. Runs on every node, on the control loop.
+ * Stores the witness marks of the voters in a {@link QuorumRegister}. Runs on every node, on the control loop.
  *
  * <p>A mark is the sequence number of a record in a voter's log file. A restarted voter whose file
  * ends before one of its marks has an old disk.
@@ -35,14 +29,6 @@ import wulan.runtime.task.BlockingExecutor;
 public final class MarkStore {
   /** The failure type of a read from a holder whose file was corrupt. */
   static final String MARKS_LOST = "witness_marks_lost_exception";
-
-  private static final Logger LOGGER = LoggerFactory.getLogger(MarkStore.class);
-
-  /** Each record holds all marks, so the file is rewritten only to bound its size. */
-  private static final int MAX_RECORD_COUNT = 64;
-
-  /** Holds that many records of at least seven voters, so that a full disk still stores marks. */
-  private static final int RESERVED_BYTES = 16 << 10;
 
   /** Stores the sender's mark. The reply follows the fsync. */
   @TypeId(405)
@@ -72,16 +58,9 @@ public final class MarkStore {
       @Since(value = 3, droppable = true) @Nullable NodeAddress address) {}
 
   private final NodeRuntime runtime;
-  private final FrameFile<StoredMarks> file;
-  private final BlockingExecutor executor;
+  private final QuorumRegister<StoredMarks> register;
   private final SortedMap<NodeId, StoredMark> marks;
   private final boolean complete;
-
-  /** A voter waits for one mark at a time, so only its latest request is answered. */
-  private final Map<NodeId, Runnable> pendingReplies = new LinkedHashMap<>();
-
-  private boolean writing;
-  private int recordCount;
 
   /**
    * Reads the stored marks and starts to serve the voters.
@@ -107,42 +86,33 @@ public final class MarkStore {
           }
           store.storeMark(sender, request, reply);
         });
-    rpc.registerHandler(RestoreMarks.class, store::restoreMarks);
+    rpc.registerHandler(RestoreMarks.class, (_, request, reply) -> store.restoreMarks(request, reply));
     rpc.registerHandler(
         ReadMark.class, (sender, _, reply) -> reply.onSuccess(store.getEarlierMark(sender)));
   }
 
   private MarkStore(NodeRuntime runtime) throws IOException {
     this.runtime = runtime;
-    Lane lane = runtime.getLane(Lane.Kind.CONTROL);
-    executor = runtime.getExecutor(NodeRuntime.Pool.SYNC, lane.scheduler());
-    file =
-        new FrameFile<>(
-            runtime.getDisk().openDirectory("witness"),
+    register =
+        new QuorumRegister<>(
+            runtime,
+            runtime.getLane(Lane.Kind.CONTROL).scheduler(),
             "marks",
             StoredMarks.class,
-            RESERVED_BYTES,
-            runtime.getFormat()::getVersion);
-    StoredMarks stored = readMarks(file);
+            runtime.getFormat()::getVersion,
+            this::copyMarks);
+    FrameFile.Content<StoredMarks> content = register.readRecords();
+    StoredMarks stored =
+        content.damaged() || content.records().isEmpty()
+            ? new StoredMarks(new TreeMap<>(), !content.damaged())
+            : content.records().getLast();
     marks = new TreeMap<>(stored.marks());
     complete = stored.complete();
-    try {
-      // Allocates the file now, because a node can become a witness when its disk is already full.
-      file.writeRecord(stored, true);
-      recordCount = 1;
-    } catch (IOException exception) {
-      LOGGER.warn("cannot store witness marks: {}", exception.getMessage());
-    }
+    register.allocateFile(stored);
   }
 
-  private static StoredMarks readMarks(FrameFile<StoredMarks> file) throws IOException {
-    FrameFile.Content<StoredMarks> content = file.readRecords();
-    if (content.damaged()) {
-      LOGGER.warn("the file of witness marks is corrupt; the marks are lost");
-    }
-    return content.damaged() || content.records().isEmpty()
-        ? new StoredMarks(new TreeMap<>(), !content.damaged())
-        : content.records().getLast();
+  private StoredMarks copyMarks() {
+    return new StoredMarks(new TreeMap<>(marks), complete);
   }
 
   private Mark getEarlierMark(NodeIdentity voter) {
@@ -161,16 +131,14 @@ public final class MarkStore {
         raiseMark(
             sender.id(), new StoredMark(request.sequence(), sender.bootId(), sender.address()));
     Mark mark = new Mark(runtime.getIdentity().id(), highest.sequence());
-    pendingReplies.put(sender.id(), () -> reply.onSuccess(mark));
-    writeMarks();
+    register.awaitDurable(reply.onResult(_ -> reply.onSuccess(mark)));
   }
 
-  private void restoreMarks(NodeIdentity sender, RestoreMarks request, Callback<Unit> reply) {
+  private void restoreMarks(RestoreMarks request, Callback<Unit> reply) {
     request
         .sequences()
         .forEach((voterId, sequence) -> raiseMark(voterId, new StoredMark(sequence, 0, null)));
-    pendingReplies.put(sender.id(), () -> reply.onSuccess(Unit.INSTANCE));
-    writeMarks();
+    register.awaitDurable(reply);
   }
 
   private StoredMark raiseMark(NodeId voterId, StoredMark mark) {
@@ -178,34 +146,5 @@ public final class MarkStore {
         voterId,
         mark,
         (known, received) -> received.sequence() > known.sequence() ? received : known);
-  }
-
-  private void writeMarks() {
-    if (writing || pendingReplies.isEmpty()) {
-      return;
-    }
-    writing = true;
-    List<Runnable> replies = List.copyOf(pendingReplies.values());
-    pendingReplies.clear();
-    StoredMarks content = new StoredMarks(new TreeMap<>(marks), complete);
-    boolean rewrite = recordCount == 0;
-    recordCount = (recordCount + 1) % MAX_RECORD_COUNT;
-    executor.submitTask(
-        () -> {
-          file.writeRecord(content, rewrite);
-          return Unit.INSTANCE;
-        },
-        Callback.createCallback(
-            _ -> {
-              writing = false;
-              replies.forEach(Runnable::run);
-              writeMarks();
-            },
-            // The next write replaces the file, and meanwhile the voter tries another node.
-            failure -> {
-              writing = false;
-              recordCount = 0;
-              LOGGER.warn("cannot store witness marks: {}", failure.getMessage());
-            }));
   }
 }

@@ -17,11 +17,15 @@ import wulan.runtime.network.NodeAddress;
 import wulan.simulation.SimulatedNetwork;
 import wulan.simulation.Simulation;
 import wulan.simulator.cluster.ClusterShape;
+import wulan.simulator.cluster.NodeProcess;
 import wulan.simulator.cluster.SimulatedCluster;
 import wulan.simulator.cluster.SimulatedNode;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexMetadata;
+import wulan.state.node.MarkShuttingDownRequest;
+import wulan.state.settings.ClusterSettings;
 import wulan.state.settings.Settings;
+import wulan.state.shard.ShardRouting;
 
 /**
  * When the master marks silent nodes offline, in virtual time and under steady writes, with 48
@@ -121,6 +125,33 @@ class FailoverScenarioTest {
     assertThat(load.getEvictionCount()).isZero();
     assertThat(load.getInSyncRemovalCount()).isZero();
     rule.cancelTask();
+  }
+
+  /** Two nodes are drained and two announce their stop, each while its primaries take writes. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 400})
+  void handOversFailNoWrite(long leaseDelayMillis) {
+    Cancellable lapses = checked.delayLeaseReplies(Nanos.ofMillis(leaseDelayMillis));
+    startLoad(dataNodes);
+    long termSum = sumPrimaryTerms();
+    NodeProcess client = cluster.listMasters().getFirst().getProcess();
+    String exclusionKey = ClusterSettings.EXCLUDED_NAMES.key();
+    checked.admin.updateClusterSetting(
+        client, exclusionKey, dataNodes.get(0).getName() + "," + dataNodes.get(1).getName());
+    simulation.runFor(Nanos.ofSeconds(3));
+    List<SimulatedNode> stoppingNodes = List.of(dataNodes.get(2), dataNodes.get(5));
+    for (SimulatedNode node : stoppingNodes) {
+      checked.admin.submitRequest(node.getProcess(), new MarkShuttingDownRequest(), _ -> {});
+      simulation.runFor(Nanos.ofSeconds(2));
+    }
+    load.stopLoad();
+    checked.waitUntilAnswered();
+
+    assertThat(sumPrimaryTerms() - termSum).as("hand-overs").isGreaterThanOrEqualTo(8);
+    assertThat(checked.documents.takeFailures()).isEmpty();
+    assertThat(load.getEvictionCount()).isZero();
+    lapses.cancelTask();
+    stoppingNodes.forEach(node -> node.getMachine().killProcess());
   }
 
   @Test
@@ -224,6 +255,12 @@ class FailoverScenarioTest {
 
     assertThat(cluster.findLeader().node()).isNotEqualTo(leader);
     assertThat(load.getEvictionCount()).isZero();
+  }
+
+  private long sumPrimaryTerms() {
+    return checked.checker.getLatestState().getIndex(indices.getFirst().uuid()).shards().stream()
+        .mapToLong(ShardRouting::primaryTerm)
+        .sum();
   }
 
   /** Returns the addresses of the two copies of shard 0. */

@@ -1,7 +1,6 @@
 package wulan.coordinator.cluster;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +10,15 @@ import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.consensus.FrameFile;
+import wulan.consensus.QuorumRegister;
 import wulan.runtime.Callback;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
-import wulan.runtime.Unit;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.disk.CorruptDataException;
 import wulan.runtime.network.Lane;
-import wulan.runtime.task.BlockingExecutor;
 import wulan.state.ClusterState;
 import wulan.state.ClusterView;
 import wulan.state.node.NodeInfo;
@@ -27,17 +26,11 @@ import wulan.state.witness.WalMark;
 import wulan.state.witness.WalWitnesses;
 
 /**
- * Stores the WAL positions of the processes that have this node among their {@link WalWitnesses}.
- * Runs on every node, on the data loop.
+ * Stores the WAL positions of the processes that have this node among their {@link WalWitnesses},
+ * in a {@link QuorumRegister}. Runs on every node, on the data loop.
  */
 public final class WalMarkStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(WalMarkStore.class);
-
-  /** Each record holds all marks, so the file is rewritten only to bound its size. */
-  private static final int MAX_RECORD_COUNT = 128;
-
-  /** Holds that many records of a few marks, so that a full disk still stores them. */
-  private static final int RESERVED_BYTES = 16 << 10;
 
   private static final BinaryOperator<WalMark.Version> LATER_VERSION =
       BinaryOperator.maxBy(Comparator.naturalOrder());
@@ -49,13 +42,9 @@ public final class WalMarkStore {
 
   private final NodeId localId;
   private final ClusterView clusterView;
-  private final BlockingExecutor executor;
-  private final FrameFile<StoredMarks> file;
+  private final QuorumRegister<StoredMarks> register;
   private final Map<Long, StoredMark> marksByBootId = new TreeMap<>();
   private final SortedMap<NodeId, WalMark.Version> fenceVersions = new TreeMap<>();
-  private List<Callback<Unit>> pendingReplies = new ArrayList<>();
-  private boolean writing;
-  private int recordCount;
 
   /** Reads the stored marks and starts to serve other nodes. Blocks. */
   public static void registerHandlers(NodeRuntime runtime, ClusterView clusterView)
@@ -69,31 +58,25 @@ public final class WalMarkStore {
   private WalMarkStore(NodeRuntime runtime, ClusterView clusterView) throws IOException {
     this.clusterView = clusterView;
     localId = runtime.getIdentity().id();
-    executor =
-        runtime.getExecutor(NodeRuntime.Pool.SYNC, runtime.getLane(Lane.Kind.DATA).scheduler());
-    file =
-        new FrameFile<>(
-            runtime.getDisk().openDirectory("witness"),
+    register =
+        new QuorumRegister<>(
+            runtime,
+            runtime.getLane(Lane.Kind.DATA).scheduler(),
             "wal-marks",
             StoredMarks.class,
-            RESERVED_BYTES);
+            () -> FormatVersions.BASE,
+            () -> {
+              dropObsoleteMarks();
+              return copyMarks();
+            });
     loadStoredMarks();
-    try {
-      // Allocates the file now, because a node can become a witness when its disk is already full.
-      file.writeRecord(copyMarks(), true);
-      recordCount = 1;
-    } catch (IOException exception) {
-      LOGGER.warn("cannot store WAL marks: {}", exception.getMessage());
-    }
+    register.allocateFile(copyMarks());
   }
 
   /** A corrupt file is the one bad disk that a shard tolerates, so its readable marks suffice. */
   private void loadStoredMarks() throws IOException {
     try {
-      FrameFile.Content<StoredMarks> content = file.readRecords();
-      if (content.damaged()) {
-        LOGGER.warn("the file of WAL marks is corrupt; its latest marks are lost");
-      }
+      FrameFile.Content<StoredMarks> content = register.readRecords();
       if (!content.records().isEmpty()) {
         StoredMarks stored = content.records().getLast();
         stored.marks().forEach(mark -> marksByBootId.put(mark.bootId(), mark));
@@ -113,8 +96,7 @@ public final class WalMarkStore {
     StoredMark mark = marksByBootId.get(request.bootId());
     long position = mark != null && mark.nodeId().equals(sender.id()) ? mark.walPosition() : 0;
     fenceVersions.merge(sender.id(), request.joinVersion(), LATER_VERSION);
-    pendingReplies.add(reply.onResult(_ -> reply.onSuccess(new WalMark(position))));
-    writeMarks();
+    register.awaitDurable(reply.onResult(_ -> reply.onSuccess(new WalMark(position))));
   }
 
   private void storeMark(NodeIdentity sender, WalMark.Store request, Callback<WalMark> reply) {
@@ -136,8 +118,7 @@ public final class WalMarkStore {
                 known.bootId(),
                 LATER_VERSION.apply(known.stateVersion(), received.stateVersion()),
                 Math.max(known.walPosition(), received.walPosition())));
-    pendingReplies.add(reply.onResult(_ -> reply.onSuccess(new WalMark(request.walPosition()))));
-    writeMarks();
+    register.awaitDurable(reply.onResult(_ -> reply.onSuccess(new WalMark(request.walPosition()))));
   }
 
   private void checkWitnessId(NodeId witnessId) {
@@ -149,40 +130,13 @@ public final class WalMarkStore {
     }
   }
 
-  private void writeMarks() {
-    if (writing || pendingReplies.isEmpty()) {
-      return;
-    }
-    writing = true;
-    List<Callback<Unit>> replies = pendingReplies;
-    pendingReplies = new ArrayList<>();
+  private void dropObsoleteMarks() {
     ClusterState state = clusterView.getState();
     marksByBootId.values().removeIf(mark -> isObsolete(state, mark));
     fenceVersions
         .entrySet()
         .removeIf(
             fence -> fence.getValue().isReachedBy(state) && state.getNode(fence.getKey()) == null);
-    StoredMarks content = copyMarks();
-    boolean rewrite = recordCount == 0;
-    recordCount = (recordCount + 1) % MAX_RECORD_COUNT;
-    executor.submitTask(
-        () -> {
-          file.writeRecord(content, rewrite);
-          return Unit.INSTANCE;
-        },
-        Callback.createCallback(
-            result -> {
-              writing = false;
-              replies.forEach(reply -> reply.onSuccess(result));
-              writeMarks();
-            },
-            failure -> {
-              writing = false;
-              recordCount = 0; // The next write replaces the file.
-              LOGGER.warn("cannot store WAL marks: {}", failure.getMessage());
-              replies.forEach(reply -> reply.onFailure(failure));
-              writeMarks();
-            }));
   }
 
   private static boolean isObsolete(ClusterState state, StoredMark mark) {
