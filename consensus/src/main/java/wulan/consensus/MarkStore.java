@@ -21,7 +21,8 @@ import wulan.runtime.network.Request;
 import wulan.runtime.network.Rpc;
 
 /**
- * Stores the witness marks of the voters in a {@link QuorumRegister}. Runs on every node, on the control loop.
+ * Stores the witness marks of the voters in a {@link QuorumRegister}. Runs on every node, on the
+ * control loop.
  *
  * <p>A mark is the sequence number of a record in a voter's log file. A restarted voter whose file
  * ends before one of its marks has an old disk.
@@ -86,7 +87,8 @@ public final class MarkStore {
           }
           store.storeMark(sender, request, reply);
         });
-    rpc.registerHandler(RestoreMarks.class, (_, request, reply) -> store.restoreMarks(request, reply));
+    rpc.registerHandler(
+        RestoreMarks.class, (_, request, reply) -> store.restoreMarks(request, reply));
     rpc.registerHandler(
         ReadMark.class, (sender, _, reply) -> reply.onSuccess(store.getEarlierMark(sender)));
   }

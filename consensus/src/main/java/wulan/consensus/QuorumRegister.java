@@ -34,7 +34,9 @@ public final class QuorumRegister<T> {
   /** Holds that many records of at least seven marks, so that a full disk still stores them. */
   private static final int RESERVED_BYTES = 16 << 10;
 
-  /** Owners keep sending marks to a witness whose disk is stalled. Beyond this, the oldest fails. */
+  /**
+   * Owners keep sending marks to a witness whose disk is stalled. Beyond this, the oldest fails.
+   */
   private static final int MAX_PENDING_COUNT = 1024;
 
   private final String fileName;
@@ -85,7 +87,8 @@ public final class QuorumRegister<T> {
 
   /**
    * Replaces the file by one that has {@code marks} and space for later ones, because a node can
-   * become a witness when its disk is already full. Call it once after {@link #readRecords}. Blocks.
+   * become a witness when its disk is already full. Call it once after {@link #readRecords}.
+   * Blocks.
    */
   public void allocateFile(T marks) {
     try {
