@@ -11,6 +11,7 @@
   <modules>
     <module>runtime</module>
     <module>simulated-runtime</module>
+    <module>script</module>
     <module>state</module>
     <module>api</module>
     <module>engine-api</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>wulan</groupId>
-      <artifactId>wulan-runtime</artifactId>
+      <artifactId>wulan-script</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

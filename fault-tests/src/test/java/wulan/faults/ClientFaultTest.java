@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -73,6 +78,34 @@ class ClientFaultTest extends FaultScenario {
     }
 
     assertThat(fetchStatus(coordinator, "ads")).isEqualTo("sold");
+  }
+
+  @Test
+  void eightClientsMake400IncrementsAcrossAFailover() throws Exception {
+    startCluster(3);
+    NodeProcess primary = createIndex().getFirst();
+    NodeProcess coordinator = listFollowers().getFirst();
+    sendOk(coordinator, "POST", "/ads/_update/1", "{'doc':{'views':0}}");
+    AtomicInteger answeredCount = new AtomicInteger();
+    Callable<Void> client =
+        () -> {
+          for (int i = 0; i < 50; i++) {
+            sendOk(coordinator, "POST", "/ads/_update/1", "{'script':'ctx._source.views++'}");
+            if (answeredCount.incrementAndGet() == 100) {
+              cluster.killNodes(List.of(primary));
+            }
+          }
+          return null;
+        };
+
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Void> result : threads.invokeAll(Collections.nCopies(8, client))) {
+        result.get();
+      }
+    }
+
+    assertThat(sendOk(coordinator, "GET", "/ads/_source/1", "").path("views").asInt())
+        .isEqualTo(400);
   }
 
   @Test

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobPosition;
+import wulan.api.job.JobScript;
 import wulan.api.query.Query;
+import wulan.api.script.Script;
 import wulan.api.write.CopyRules;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
@@ -247,6 +249,7 @@ final class BatchWorker {
     }
 
     private void writeItems(ItemBatch batch, @Nullable WriteFilter filter) {
+      Script script = job.parameters().action().script();
       context
           .documents()
           .writeJobBatch(
@@ -260,7 +263,11 @@ final class BatchWorker {
                   filter,
                   job.parameters().requiredCopyCount(),
                   request.delays(),
-                  stream.shardId()),
+                  stream.shardId(),
+                  script == null
+                      ? null
+                      : new JobScript(
+                          script, context.requireIndex(stream.shardId().index()).name())),
               JobContext.CALL_TIMEOUT_NANOS * 2 / 3,
               job.parameters().timeoutNanos(),
               callback.onResult(

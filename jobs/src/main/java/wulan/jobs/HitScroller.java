@@ -39,7 +39,8 @@ final class HitScroller {
           List.of(),
           null,
           List.of(),
-          false);
+          false,
+          List.of());
   private static final int MAX_PAGE_SIZE = 10_000;
 
   private final SearchCoordinator searches;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
+import wulan.api.script.Script;
 import wulan.api.write.CopyRules;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Since;
@@ -16,13 +17,22 @@ public sealed interface JobAction {
     return sourceRouting;
   }
 
+  /** Returns the script that changes each document before it is written, if any. */
+  default @Nullable Script script() {
+    return null;
+  }
+
   /** {@code _delete_by_query}. */
   @TypeId(1)
   record Delete() implements JobAction {}
 
   /** {@code _update_by_query}: indexes the current source again, with the current mapping. */
   @TypeId(2)
-  record Update() implements JobAction {}
+  record Update(@Since(4) @Override @Nullable Script script) implements JobAction {
+    public Update() {
+      this(null);
+    }
+  }
 
   /**
    * {@code _reindex}.
@@ -39,11 +49,32 @@ public sealed interface JobAction {
       VersionType versionType,
       String routing,
       boolean requireAlias,
-      @Since(4) CopyRules.@Nullable Deletes deletes)
+      @Since(4) CopyRules.@Nullable Deletes deletes,
+      @Since(4) @Override @Nullable Script script)
       implements JobAction {
+    /** Creates a reindex without a script. */
+    public Copy(
+        String destination,
+        SourceFilter sourceFilter,
+        boolean createOnly,
+        VersionType versionType,
+        String routing,
+        boolean requireAlias,
+        CopyRules.@Nullable Deletes deletes) {
+      this(
+          destination, sourceFilter, createOnly, versionType, routing, requireAlias, deletes, null);
+    }
+
     Copy withRouting(String newRouting) {
       return new Copy(
-          destination, sourceFilter, createOnly, versionType, newRouting, requireAlias, deletes);
+          destination,
+          sourceFilter,
+          createOnly,
+          versionType,
+          newRouting,
+          requireAlias,
+          deletes,
+          script);
     }
 
     @Override

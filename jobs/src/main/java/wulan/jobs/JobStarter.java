@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.RequestAuthorization;
 import wulan.api.query.Query;
+import wulan.api.script.Script;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
@@ -46,6 +47,12 @@ record JobStarter(JobContext context, OutcomeWaiters waiters) {
           WulanException.createIllegalArgument(
               "the [query] of a job must have at most %d bytes, but had %d; divide it into several requests"
                   .formatted(MAX_QUERY_BYTES, queryBytes)));
+      return;
+    }
+    try {
+      Script.checkEnabled(context.clusterView().getState().formatVersion(), parameters);
+    } catch (WulanException failure) {
+      callback.onFailure(failure);
       return;
     }
     long startMillis = context.scheduler().getWallMillis();

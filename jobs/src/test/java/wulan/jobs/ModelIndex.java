@@ -104,7 +104,8 @@ record ModelIndex(
         new DocumentJob.JobStream(
             new ShardId(metadata.uuid(), 0), new Query.Slice(0, 1), 0, reindex.startSeqNo);
     WriteItem.AdvanceCursor batch =
-        new WriteItem.AdvanceCursor(reindex.id, 0, JobPosition.START, new long[0], null, null);
+        new WriteItem.AdvanceCursor(
+            reindex.id, 0, JobPosition.START, new long[0], null, null, null);
     ModelIndex merged = this;
     for (JobWrite.Item item :
         new CopyItems(reindex.action, reindex.rules, metadata)

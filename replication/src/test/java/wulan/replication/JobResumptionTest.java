@@ -82,7 +82,8 @@ class JobResumptionTest {
             CursorRecord.ID,
             null,
             new WriteItem.Delete(),
-            new WriteItem.AdvanceCursor(JOB_ID, 0, JobPosition.START, new long[0], null, null));
+            new WriteItem.AdvanceCursor(
+                JOB_ID, 0, JobPosition.START, new long[0], null, null, null));
     WriteResolver.ShardView shard =
         new WriteResolver.ShardView(
             SHARD_ID,

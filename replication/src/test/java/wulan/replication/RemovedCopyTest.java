@@ -100,7 +100,8 @@ class RemovedCopyTest {
             CursorRecord.ID,
             null,
             new WriteItem.Delete(),
-            new WriteItem.AdvanceCursor(JOB_ID, 0, JobPosition.START, new long[0], null, null));
+            new WriteItem.AdvanceCursor(
+                JOB_ID, 0, JobPosition.START, new long[0], null, null, null));
     Reply<WriteResponse.Outcome> batch = fixture.startWrite(first, advance, DELETE);
     fixture.runForMillis(500);
     Reply<SummaryRequest.Summary> summary =

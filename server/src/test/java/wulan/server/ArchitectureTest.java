@@ -19,6 +19,7 @@ class ArchitectureTest {
   private static final List<List<String>> ROWS =
       List.of(
           List.of("runtime"),
+          List.of("script"),
           List.of("state", "api"),
           List.of("consensus", "lease", "wal", "engineapi", "dsl"),
           List.of("master", "replication", "engine"),
@@ -31,6 +32,7 @@ class ArchitectureTest {
   private static final String[] DETERMINISTIC_PACKAGES =
       toPackages(
           Stream.of(
+              "script",
               "state",
               "api",
               "consensus",

@@ -164,6 +164,45 @@ class SecurityTest {
     assertThat(readScores(adminCredential)).doesNotContainAnyElementsOf(expectedScores);
   }
 
+  @Test
+  void scriptsOfConfinedKeyRevealNoOtherDocument() throws Exception {
+    startCluster(1);
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        """
+        {"settings": {"number_of_shards": 1}, "aliases": {"seller-1": {"filter": {"wildcard": {"seller": "ow*"}}}}}""");
+    for (String source :
+        List.of("{\"seller\":\"other\",\"price\":777}", "{\"seller\":\"own\",\"price\":1}")) {
+      sendRequest(adminCredential, "POST", "/listings/_doc?refresh=true", source);
+    }
+    String key =
+        "seller:"
+            + sendRequest(
+                    adminCredential,
+                    "PUT",
+                    "/_security/credentials/seller",
+                    "{\"read\":[\"seller-1\"]}")
+                .body()
+                .path("secret")
+                .asText();
+    String check = "if (doc.price.value > 1) { throw new Exception('' + doc.price.value) } ";
+
+    for (String template :
+        List.of(
+            "{'query':{'script':{'script':'%strue'}}}",
+            "{'query':{'bool':{'must_not':{'script':{'script':'%sfalse'}}}}}",
+            "{'query':{'script_score':{'query':{'match_all':{}},'script':'%s1'}}}",
+            "{'aggs':{'g':{'global':{},'aggs':{'s':{'sum':{'script':'%s1'}}}}}}")) {
+      String body = template.replace('\'', '"').formatted(check);
+      assertThat(sendRequest(adminCredential, "POST", "/listings/_search", body).body().toString())
+          .contains("777");
+      JsonNode response = sendRequest(key, "POST", "/seller-1/_search", body).body();
+      assertThat(response.at("/hits/total/value").asInt()).as("%s", response).isOne();
+    }
+  }
+
   /** Returns what each kind of request through the alias seller-1 reveals of a score. */
   private List<String> readScores(String credential) throws Exception {
     String query = "{\"query\":{\"match\":{\"title\":\"meja\"}}";

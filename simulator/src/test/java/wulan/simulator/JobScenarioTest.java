@@ -315,6 +315,7 @@ class JobScenarioTest {
             null,
             1,
             null,
+            null,
             null);
     Runnable sendBatch =
         () ->
@@ -534,6 +535,7 @@ class JobScenarioTest {
             items,
             null,
             1,
+            null,
             null,
             null);
     NodeProcess worker = primary.getProcess();

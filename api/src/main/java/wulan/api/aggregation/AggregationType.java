@@ -1,9 +1,11 @@
 package wulan.api.aggregation;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
+import wulan.api.script.Script;
 import wulan.api.search.HitsRequest;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
@@ -20,7 +22,8 @@ public sealed interface AggregationType {
         || this instanceof GeoBounds
         || this instanceof GeoCentroid
         || this instanceof Pipeline
-        || this instanceof BucketSort);
+        || this instanceof BucketSort
+        || this instanceof BucketScript);
   }
 
   /**
@@ -255,5 +258,21 @@ public sealed interface AggregationType {
   /** Reorders and truncates the finished buckets of the parent. */
   @TypeId(19)
   record BucketSort(List<BucketOrder> order, int from, int size, boolean insertsZeros)
+      implements AggregationType {}
+
+  /**
+   * {@code bucket_script}, which computes a value in each finished bucket of the parent, or {@code
+   * bucket_selector}, which removes buckets.
+   *
+   * @param paths the path of each param that the script gets from the bucket
+   */
+  @TypeId(30)
+  @Since(4)
+  record BucketScript(
+      Script script,
+      Map<String, String> paths,
+      boolean isSelector,
+      boolean insertsZeros,
+      @Nullable String format)
       implements AggregationType {}
 }

@@ -7,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult.Stats;
+import wulan.api.aggregation.AggregationType.BucketScript;
 import wulan.api.aggregation.AggregationType.Pipeline;
 import wulan.runtime.WulanException;
 
@@ -65,7 +66,8 @@ public final class BucketPaths {
     ToDoubleFunction<AggregationResult> getter = findMetric(child.type(), metric);
     if (getter == null
         || parts.length > 1
-        || (child.type() instanceof Pipeline && formatter == null)) {
+        || ((child.type() instanceof Pipeline || child.type() instanceof BucketScript)
+            && formatter == null)) {
       throw createInvalidPathFailure(
           path, "it must lead through single-bucket aggregations to one metric value");
     }
@@ -150,7 +152,8 @@ public final class BucketPaths {
           result ->
               Quantiles.computeValue(
                   percentiles, (AggregationResult.Centroids) result, Double.parseDouble(metric));
-      case Pipeline _ when isSingleValue ->
+      case BucketScript script when script.isSelector() -> null;
+      case Pipeline _, BucketScript _ when isSingleValue ->
           result ->
               result instanceof AggregationResult.PipelineValue value ? value.value() : Double.NaN;
       default -> null;

@@ -20,6 +20,7 @@ import wulan.runtime.WulanException;
  */
 final class Pipelines {
   private final KeyFormatter formatter;
+  private final BucketScripts scripts = new BucketScripts();
 
   Pipelines(KeyFormatter formatter) {
     this.formatter = formatter;
@@ -61,6 +62,10 @@ final class Pipelines {
     for (int i = 0; i < children.size(); i++) {
       if (children.get(i).type() instanceof BucketSort sort) {
         remaining = sortBuckets(sort, parent, result, remaining);
+      } else if (children.get(i).type() instanceof AggregationType.BucketScript script) {
+        remaining =
+            scripts.applyScript(
+                script, i, remaining, path -> resolveValue(path, children, script.insertsZeros()));
       } else if (children.get(i).type() instanceof Pipeline pipeline
           && pipeline.siblingName() == null) {
         addRunningValues(pipeline, i, children, remaining);

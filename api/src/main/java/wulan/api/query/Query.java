@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import wulan.api.script.Script;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SortKey;
 import wulan.runtime.codec.Since;
@@ -302,4 +303,14 @@ public sealed interface Query {
       float maxBoost,
       @Nullable Float minScore)
       implements Query {}
+
+  /** Matches the documents for which {@code script} returns true. */
+  @TypeId(50)
+  @Since(4)
+  record ScriptFilter(Script script) implements Query {}
+
+  /** Scores the matches of {@code query} by {@code script}. A boost multiplies its result. */
+  @TypeId(51)
+  @Since(4)
+  record ScriptScore(Query query, Script script, @Nullable Float minScore) implements Query {}
 }

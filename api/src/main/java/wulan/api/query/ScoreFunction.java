@@ -2,6 +2,7 @@ package wulan.api.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
+import wulan.api.script.Script;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
@@ -37,6 +38,10 @@ public record ScoreFunction(
   /** A value in [0, 1) from the seed and the field's value, or the document's ID without one. */
   @TypeId(4)
   public record RandomScore(@Nullable Long seed, @Nullable String field) implements Formula {}
+
+  @TypeId(5)
+  @Since(4)
+  public record ScriptValue(Script script) implements Formula {}
 
   public enum Modifier {
     @TypeId(0)

@@ -4,6 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Highlight;
+import wulan.api.script.Script;
+import wulan.runtime.codec.Since;
 
 /**
  * What each returned hit contains.
@@ -21,7 +23,8 @@ public record FetchOptions(
     List<FormattedField> docValueFields,
     @Nullable Highlight highlight,
     List<FormattedField> sourceFields,
-    boolean includeNamedQueryScores) {
+    boolean includeNamedQueryScores,
+    @Since(4) List<ScriptField> scriptFields) {
   public static final FetchOptions DEFAULT =
       new FetchOptions(
           SourceFilter.ALL,
@@ -33,7 +36,11 @@ public record FetchOptions(
           List.of(),
           null,
           List.of(),
-          false);
+          false,
+          List.of());
+
+  /** With {@code ignoresFailure}, a hit on which the script fails lacks the field. */
+  public record ScriptField(String name, Script script, boolean ignoresFailure) {}
 
   /** The fields that match {@code pattern}, with a date or decimal format. */
   public record FormattedField(String pattern, @Nullable String format) {}

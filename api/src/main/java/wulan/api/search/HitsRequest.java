@@ -22,7 +22,17 @@ public record HitsRequest(
     return sort.isEmpty() || (sort.getFirst() instanceof SortKey.Score score && score.descending());
   }
 
+  /** Returns whether the hits are ranked with their scores, or report them. */
   public boolean needsScores() {
+    return reportsScores()
+        || (size > 0
+            && sort.stream()
+                .anyMatch(
+                    key ->
+                        key instanceof SortKey.ScriptValue value && value.script().mayReadScore()));
+  }
+
+  public boolean reportsScores() {
     return size > 0
         && (trackScores
             || sort.isEmpty()

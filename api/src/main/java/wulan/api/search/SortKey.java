@@ -3,6 +3,8 @@ package wulan.api.search;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
+import wulan.api.script.Script;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /** One key of a sort. Hits that tie on every key are ordered by shard and sequence number. */
@@ -86,4 +88,9 @@ public sealed interface SortKey {
       boolean planar,
       boolean ignoreUnmapped)
       implements SortKey {}
+
+  /** The result of a script: a double if {@code isNumeric}, and otherwise a string. */
+  @TypeId(7)
+  @Since(4)
+  record ScriptValue(Script script, boolean isNumeric, boolean descending) implements SortKey {}
 }

@@ -22,6 +22,7 @@ public record WriteFilter(Query query, long nowMillis) {
     return switch (query) {
       case Query.MoreLikeThis _ -> false;
       case Query.FunctionScore scored -> scored.minScore() == null && isDecidable(scored.query());
+      case Query.ScriptScore scored -> scored.minScore() == null && isDecidable(scored.query());
       case Query.Boosted boosted -> isDecidable(boosted.query());
       case Query.Named named -> isDecidable(named.query());
       case Query.ConstantScore constant -> isDecidable(constant.filter());

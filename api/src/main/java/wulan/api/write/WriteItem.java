@@ -6,6 +6,8 @@ import wulan.api.document.SourceFilter;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
+import wulan.api.job.JobScript;
+import wulan.api.script.Script;
 import wulan.runtime.ShardId;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
@@ -23,7 +25,9 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
         case Index index -> index.source.length;
         case Create create -> create.source.length;
         case Update update ->
-            update.partial.length + (update.upsert == null ? 0L : update.upsert.length);
+            update.partial.length
+                + (update.upsert == null ? 0L : update.upsert.length)
+                + (update.script == null ? 0 : update.script.estimateBytes());
         case Delete _ -> 0;
       };
     }
@@ -44,13 +48,34 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
    * @param upsert the source to index if the document is missing (for {@code doc_as_upsert}, the
    *     same as {@code partial}), or null for a 404
    * @param returnedSource the parts of the updated source that the result carries
+   * @param script computes the new source instead of {@code partial}, which is then empty
+   * @param scriptedUpsert whether the script also runs on {@code upsert}
    */
   @TypeId(3)
   public record Update(
-      byte[] partial, byte @Nullable [] upsert, boolean detectNoop, SourceFilter returnedSource)
+      byte[] partial,
+      byte @Nullable [] upsert,
+      boolean detectNoop,
+      SourceFilter returnedSource,
+      @Since(4) @Nullable Script script,
+      @Since(4) boolean scriptedUpsert)
       implements Action {
     /** Writes the current source again. */
     public static final Update REWRITE = new Update(new byte[] {'{', '}'}, null, false, false);
+
+    public static Update createScripted(
+        Script script,
+        byte @Nullable [] upsert,
+        boolean scriptedUpsert,
+        SourceFilter returnedSource) {
+      return new Update(REWRITE.partial, upsert, false, returnedSource, script, scriptedUpsert);
+    }
+
+    /** Creates an update without a script. */
+    public Update(
+        byte[] partial, byte @Nullable [] upsert, boolean detectNoop, SourceFilter returnedSource) {
+      this(partial, upsert, detectNoop, returnedSource, null, false);
+    }
 
     /** Creates an update that returns all of the source, or none. */
     public Update(
@@ -140,7 +165,8 @@ public record WriteItem(String id, @Nullable String routing, Action action, Cond
       JobPosition confirmed,
       long[] seqNos,
       @Since(value = 3, droppable = true) @Nullable JobDelays delays,
-      @Since(value = 3, droppable = true) @Nullable ShardId source)
+      @Since(value = 3, droppable = true) @Nullable ShardId source,
+      @Since(4) @Nullable JobScript script)
       implements Condition {}
 
   /**

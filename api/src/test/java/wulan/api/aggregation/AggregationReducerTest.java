@@ -92,7 +92,7 @@ class AggregationReducerTest {
   private static List<Aggregation> createAggregations(long minDocCount) {
     AggregationType type =
         new AggregationType.Terms(
-            new ValueSource("seller", null, null, null, null, null),
+            new ValueSource("seller"),
             1,
             minDocCount,
             List.of(BucketOrder.COUNT_DESCENDING, BucketOrder.KEY_ASCENDING),

@@ -47,10 +47,6 @@ class QuantilesTest {
 
   private static AggregationType.Percentiles createType(boolean ranks) {
     return new AggregationType.Percentiles(
-        new ValueSource("price", null, null, null, null, null),
-        ranks,
-        List.of(),
-        COMPRESSION,
-        true);
+        new ValueSource("price"), ranks, List.of(), COMPRESSION, true);
   }
 }

@@ -7,6 +7,7 @@ import wulan.api.job.ItemFailure;
 import wulan.api.job.JobCursor;
 import wulan.api.job.JobDelays;
 import wulan.api.job.JobPosition;
+import wulan.api.job.JobScript;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
 import wulan.runtime.ShardId;
@@ -27,7 +28,8 @@ public record JobWrite(
     @Nullable WriteFilter filter,
     int requiredCopyCount,
     @Nullable JobDelays delays,
-    @Nullable ShardId source) {
+    @Nullable ShardId source,
+    @Nullable JobScript script) {
   /** {@code seqNo} is the position of {@code write}, or -1 if its ID is. */
   public record Item(int shardNumber, long seqNo, WriteItem write) {}
 

@@ -76,7 +76,8 @@ final class JobWriteDispatch extends PrimaryDispatch<JobWrite.Item, WriteRespons
                   write.confirmed(),
                   seqNos,
                   write.delays(),
-                  write.source())));
+                  write.source(),
+                  write.script())));
       batch.items.forEach(item -> items.add(item.write()));
       shards.add(
           new WriteRequest.Shard(

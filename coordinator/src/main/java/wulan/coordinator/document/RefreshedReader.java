@@ -171,7 +171,17 @@ public final class RefreshedReader {
         List.of(),
         false,
         new FetchOptions(
-            sourceFilter, true, true, true, false, List.of(), List.of(), null, List.of(), false));
+            sourceFilter,
+            true,
+            true,
+            true,
+            false,
+            List.of(),
+            List.of(),
+            null,
+            List.of(),
+            false,
+            List.of()));
   }
 
   /** A hit lacks the components that only a primary uses. */

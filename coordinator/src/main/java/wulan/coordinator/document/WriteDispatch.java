@@ -19,6 +19,7 @@ import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
 import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOutcome;
+import wulan.api.script.Script;
 import wulan.api.write.RefreshPolicy;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
@@ -106,6 +107,7 @@ final class WriteDispatch extends PrimaryDispatch<WriteItem, WriteResponse> {
       try {
         IndexResolver.DocumentTarget target =
             resolveTarget(state, write, request.creationFailures());
+        Script.checkEnabled(state.formatVersion(), write.action());
         String id = write.id() != null ? write.id() : generateId();
         addItem(
             target, id, i, new WriteItem(id, target.routing(), write.action(), write.condition()));

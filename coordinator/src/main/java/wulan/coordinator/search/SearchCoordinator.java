@@ -14,6 +14,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.KeyFormatter;
 import wulan.api.query.Query;
+import wulan.api.script.Script;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.admission.AdmissionController;
 import wulan.coordinator.admission.Permit;
@@ -378,6 +379,7 @@ public final class SearchCoordinator {
         request.timeoutNanos(),
         callback,
         (state, permit, done) -> {
+          Script.checkEnabled(state.formatVersion(), request.body());
           SearchTargets targets = targetCache.resolveTargets(state, request.scope());
           targets.checkResultWindow(request.body().hits(), scroll);
           SearchTask task = new SearchTask(permit);

@@ -76,7 +76,8 @@ class SearchCoordinatorTest {
                     List.of(),
                     null,
                     List.of(),
-                    false))),
+                    false,
+                    List.of()))),
         Nanos.ofSeconds(10),
         true,
         false);
@@ -133,7 +134,7 @@ class SearchCoordinatorTest {
     cluster.shardsFailingInRefinement.add(3);
     AggregationType terms =
         new AggregationType.Terms(
-            new ValueSource("category", null, null, null, null, null),
+            new ValueSource("category"),
             1,
             1,
             List.of(BucketOrder.COUNT_DESCENDING),

@@ -484,7 +484,7 @@ final class SimulatedSearchCluster {
   static SearchRequest createFacetRequest(int size, long minDocCount) {
     AggregationType terms =
         new AggregationType.Terms(
-            new ValueSource("category", null, null, null, null, null),
+            new ValueSource("category"),
             1,
             minDocCount,
             List.of(BucketOrder.COUNT_DESCENDING),

@@ -174,7 +174,10 @@ public final class CollectorGroup {
           new GeoStatsCollector(context, source, "geo_centroid");
       case AggregationType.Composite composite ->
           new CompositeCollector(context, composite, children);
-      case AggregationType.Pipeline _, AggregationType.BucketSort _ -> new PipelineCollector();
+      case AggregationType.Pipeline _,
+          AggregationType.BucketSort _,
+          AggregationType.BucketScript _ ->
+          new PipelineCollector();
       case AggregationType.Cardinality cardinality ->
           new CardinalityCollector(context, cardinality);
     };

@@ -117,9 +117,10 @@ final class BooleanFilter extends Matcher {
   @Override
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
     boolean isSparse = required.length > 1 && selectLead(context) < MAX_SPARSE_SHARE;
-    for (Matcher matcher : required) {
+    int index = 0;
+    for (; index < required.length && required[index].getCost() != Cost.SCRIPT; index++) {
       context.countPass(docs);
-      matcher.retainMatches(context, docs);
+      required[index].retainMatches(context, docs);
       if (!(isSparse ? docs.listBlocks() > 0 : docs.trimSpan()) && !evaluatesAllClauses) {
         return;
       }
@@ -137,6 +138,9 @@ final class BooleanFilter extends Matcher {
         docs.intersectSet(union);
       }
       context.workspace.returnSet(union);
+    }
+    for (; index < required.length; index++) {
+      required[index].retainMatches(context, docs);
     }
   }
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 import wulan.engine.index.DocSet;
 
 /**
- * Evaluates one clause on whole sets of documents. Used by one thread. Unless its cost is {@link
+ * Evaluates one clause on whole sets of documents. Used by one thread. If its cost is below {@link
  * Cost#LUCENE}, a plan can visit a shard or a segment several times, in any order.
  */
 abstract class Matcher {
@@ -18,7 +18,9 @@ abstract class Matcher {
     RANGE,
     /** The positions of a phrase's terms. */
     POSITIONS,
-    LUCENE
+    LUCENE,
+    /** A script can fail on the documents that any other clause excludes. */
+    SCRIPT
   }
 
   abstract Cost getCost();

@@ -31,6 +31,7 @@ import wulan.engine.index.Cancellation;
 import wulan.engine.query.BlendedTerm;
 import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.query.NestedQuery;
+import wulan.engine.query.ScriptQuery;
 import wulan.engine.query.TermUnionQuery;
 import wulan.engine.store.MetaFields;
 
@@ -76,7 +77,12 @@ final class MatcherFactory {
   /** Returns whether rewriting {@code query} reads no index and leaves only known clauses. */
   static boolean isReaderIndependent(Query query) {
     return switch (query) {
-      case TermQuery _, SynonymQuery _, ColumnQuery _, MatchAllDocsQuery _, MatchNoDocsQuery _ ->
+      case TermQuery _,
+          SynonymQuery _,
+          ColumnQuery _,
+          ScriptQuery _,
+          MatchAllDocsQuery _,
+          MatchNoDocsQuery _ ->
           true;
       case MultiTermQuery terms -> terms.getRewriteMethod() == TermUnionQuery.REWRITE;
       case IndexOrDocValuesQuery either -> isReaderIndependent(either.getIndexQuery());
@@ -113,6 +119,7 @@ final class MatcherFactory {
         filteredFields.add(column.getField());
         yield createColumnFilter(column);
       }
+      case ScriptQuery script -> new ScriptFilter(script.getScript());
       case BooleanQuery bool -> createBooleanFilter(bool);
       case DisjunctionMaxQuery disjunction ->
           BooleanFilter.matchAny(createFilters(disjunction.getDisjuncts()));
@@ -211,6 +218,7 @@ final class MatcherFactory {
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
       case ConstantScoreQuery _,
           ColumnQuery _,
+          ScriptQuery _,
           TermUnionQuery _,
           MatchAllDocsQuery _,
           MatchNoDocsQuery _ ->

@@ -16,7 +16,7 @@ final class NestedFilter extends Matcher {
 
   @Override
   Cost getCost() {
-    return child.getCost() == Cost.LUCENE ? Cost.LUCENE : Cost.RANGE;
+    return child.getCost().compareTo(Cost.LUCENE) >= 0 ? child.getCost() : Cost.RANGE;
   }
 
   @Override

@@ -140,7 +140,7 @@ public final class QueryPlan {
    * segment can be visited many times.
    */
   public boolean isIncremental() {
-    return root.getCost() != Matcher.Cost.LUCENE;
+    return root.getCost().compareTo(Matcher.Cost.LUCENE) < 0;
   }
 
   /** Sets {@code docs} to the matches among the live top-level documents of a segment. */

@@ -28,6 +28,10 @@ public final class CombinedScoreQuery extends Query {
   /** Takes doc IDs of one segment, in any order. */
   interface DocumentFunction {
     double computeValue(int doc) throws IOException;
+
+    default double computeValue(int doc, float queryScore) throws IOException {
+      return computeValue(doc);
+    }
   }
 
   interface SegmentFunction {
@@ -100,6 +104,9 @@ public final class CombinedScoreQuery extends Query {
     return switch (query) {
       case BoostQuery boosted -> moveBoostsInside(boosted.getQuery(), boost * boosted.getBoost());
       case Query _ when isProportionalToBoost(query) -> Compilation.applyBoost(query, boost);
+      case CombinedScoreQuery combined when combined.combination.isScriptScore() ->
+          new CombinedScoreQuery(
+              moveBoostsInside(combined.query, 1), combined.combination.multiplyWeight(boost));
       case CombinedScoreQuery combined ->
           new CombinedScoreQuery(moveBoostsInside(combined.query, boost), combined.combination);
       case DisjunctionMaxQuery disjunction ->

@@ -45,6 +45,8 @@ import wulan.api.query.Query.QueryString;
 import wulan.api.query.Query.Range;
 import wulan.api.query.Query.RankFeature;
 import wulan.api.query.Query.Regexp;
+import wulan.api.query.Query.ScriptFilter;
+import wulan.api.query.Query.ScriptScore;
 import wulan.api.query.Query.SimpleQueryString;
 import wulan.api.query.Query.Slice;
 import wulan.api.query.Query.Term;
@@ -57,6 +59,7 @@ import wulan.engine.store.MetaFields;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
+import wulan.script.compiler.ScriptContext;
 import wulan.state.index.IndexSettings;
 import wulan.state.mapping.FieldType;
 
@@ -85,7 +88,9 @@ final class Compilation {
   private final @Nullable String outermostPath;
   private @Nullable String nestedPath;
   private int leafCount;
-  boolean hasMinScore;
+
+  /** Set by a clause whose matches or scores are not proportional to an outer boost. */
+  boolean movesBoostsInside;
 
   /** Describes a part of the query that analysis versions before 3 read differently, or is null. */
   @Nullable String version3Syntax;
@@ -103,7 +108,7 @@ final class Compilation {
   /** Compiles a whole query, whose matches do not depend on whether its scores are needed. */
   Query compileRoot(wulan.api.query.Query query) {
     Query compiled = compileQuery(query);
-    return hasMinScore ? CombinedScoreQuery.moveBoostsInside(compiled, 1) : compiled;
+    return movesBoostsInside ? CombinedScoreQuery.moveBoostsInside(compiled, 1) : compiled;
   }
 
   static Query applyBoost(Query query, float boost) {
@@ -149,6 +154,11 @@ final class Compilation {
       case Boosting boosting -> ScoreFunctions.compileBoosting(this, boosting);
       case Nested nested -> compileNested(nested);
       case FunctionScore functionScore -> ScoreFunctions.compileQuery(this, functionScore);
+      case ScriptScore scriptScore -> ScoreFunctions.compileScriptScore(this, scriptScore);
+      case ScriptFilter filter -> {
+        countLeaf();
+        yield new ScriptQuery(new DocumentScript(filter.script(), ScriptContext.FILTER, compiler));
+      }
       case Term term -> compileTerm(term);
       case Terms terms -> compileTerms(terms.field(), terms.values());
       case Ids ids -> compileTerms(MetaFields.ID, ids.ids());

@@ -1,19 +1,24 @@
 package wulan.engine.query;
 
 import java.math.BigDecimal;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.lucene.search.FuzzyTermsEnum;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
+import wulan.api.script.Script;
 import wulan.engine.document.IndexSchema;
 import wulan.runtime.Limit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.regex.StepBudget;
+import wulan.script.ScriptFailures;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.DateMath;
@@ -26,6 +31,8 @@ import wulan.state.mapping.DateMath;
  * which the caller excludes.
  */
 public final class QueryCompiler {
+  /** Each script is a class, and has caches on each thread that runs it. */
+  private static final int MAX_SCRIPT_COUNT = 128;
 
   /** Shared by all compilations, so that its limits apply to the search as a whole. */
   final PatternQueries patterns = new PatternQueries();
@@ -33,6 +40,7 @@ public final class QueryCompiler {
   private final IndexMetadata index;
   private final IndexSchema schema;
   private final long nowMillis;
+  private @Nullable Set<Script> scripts;
 
   /**
    * @param nowMillis the value of {@code now} in date math, the same on all nodes
@@ -63,7 +71,9 @@ public final class QueryCompiler {
               StepBudget.runInRequestScope(
                   () -> new Compilation(this, nestedPath).compileRoot(query)));
     } catch (WulanException | IllegalArgumentException exception) {
-      if (!isInvalidQuery(exception)) {
+      if (!isInvalidQuery(exception)
+          || (exception instanceof WulanException failure
+              && failure.hasType(ScriptFailures.TYPE))) {
         throw exception;
       }
       String reason =
@@ -128,6 +138,17 @@ public final class QueryCompiler {
           createFailure("failed to create query: " + exception.getMessage());
       default -> exception;
     };
+  }
+
+  /** Counts {@code script} once towards the limit of the search, however often it is compiled. */
+  synchronized void countScript(Script script) {
+    if (scripts == null) {
+      scripts = Collections.newSetFromMap(new IdentityHashMap<>());
+    }
+    if (scripts.add(script) && scripts.size() > MAX_SCRIPT_COUNT) {
+      throw WulanException.createIllegalArgument(
+          "a search can have at most " + MAX_SCRIPT_COUNT + " scripts");
+    }
   }
 
   public IndexSchema getSchema() {

@@ -30,7 +30,15 @@ public final class ScoreCombination {
   /** No document's combined function value is higher. */
   private final double maxFactor;
 
+  /** Whether this is a {@code script_score} query, whose boost multiplies its only function. */
+  private final boolean isScriptScore;
+
   ScoreCombination(List<WeightedFunction> functions, FunctionScore options) {
+    this(functions, options, false);
+  }
+
+  ScoreCombination(List<WeightedFunction> functions, FunctionScore options, boolean isScriptScore) {
+    this.isScriptScore = isScriptScore;
     this.functions = functions;
     this.options = options;
     boolean isSingleFunction = functions.size() == 1 && functions.getFirst().filter() == null;
@@ -38,16 +46,38 @@ public final class ScoreCombination {
     maxFactor = computeMaxFactor();
   }
 
+  boolean isScriptScore() {
+    return isScriptScore;
+  }
+
+  /** Requires {@link #isScriptScore}. */
+  ScoreCombination multiplyWeight(float factor) {
+    WeightedFunction function = functions.getFirst();
+    ScoreFunction request =
+        new ScoreFunction(
+            null, function.request().weight() * factor, function.request().formula(), null);
+    return new ScoreCombination(
+        List.of(
+            new WeightedFunction(null, request, function.description(), function.values(), null)),
+        options,
+        true);
+  }
+
   FunctionScore getOptions() {
     return options;
   }
 
-  /** Each function but a field's value is from 0 to 1, and a document without any has 1. */
+  /**
+   * Each function but a field's or a script's value is from 0 to 1, and a document without any has
+   * 1.
+   */
   private double computeMaxFactor() {
     double bound = 1;
     for (WeightedFunction function : functions) {
       double weight = function.request().weight();
-      if (function.request().formula() instanceof ScoreFunction.FieldValueFactor || weight < 0) {
+      if (function.request().formula() instanceof ScoreFunction.FieldValueFactor
+          || function.request().formula() instanceof ScoreFunction.ScriptValue
+          || weight < 0) {
         return Double.POSITIVE_INFINITY;
       }
       bound =
@@ -159,7 +189,10 @@ public final class ScoreCombination {
         openFilters();
       }
       lastDoc = doc;
-      float score = values.length == 0 ? queryScore : combineScores(queryScore, computeFactor(doc));
+      float score =
+          values.length == 0
+              ? queryScore
+              : combineScores(queryScore, computeFactor(doc, queryScore));
       if (!(score >= 0)) {
         throw WulanException.createIllegalArgument(
             "function score query returned an invalid score: " + score);
@@ -175,7 +208,7 @@ public final class ScoreCombination {
       }
     }
 
-    private double computeFactor(int doc) throws IOException {
+    private double computeFactor(int doc, float queryScore) throws IOException {
       double factor = 1;
       double weightSum = 0;
       boolean isFirst = true;
@@ -184,7 +217,7 @@ public final class ScoreCombination {
           i++) {
         if (filters[i] == null || filters[i].matchesDocument(doc)) {
           float weight = functions.get(i).request().weight();
-          double value = values[i].computeValue(doc) * weight;
+          double value = values[i].computeValue(doc, queryScore) * weight;
           weightSum += weight;
           factor =
               isFirst
@@ -207,15 +240,17 @@ public final class ScoreCombination {
 
     /** Explains the {@code score} of {@code doc}, on which {@code match} explains the query. */
     Explanation explainScore(int doc, float score, Explanation match) throws IOException {
+      float queryScore = match.getValue().floatValue();
       List<Explanation> details = new ArrayList<>();
       for (int i = 0;
           i < values.length && (details.isEmpty() || scoreMode != ScoreFunction.ScoreMode.FIRST);
           i++) {
         if (filters[i] == null || filters[i].matchesDocument(doc)) {
-          details.add(explainFunction(functions.get(i), (float) values[i].computeValue(doc)));
+          details.add(
+              explainFunction(functions.get(i), (float) values[i].computeValue(doc, queryScore)));
         }
       }
-      float factor = (float) computeFactor(doc);
+      float factor = (float) computeFactor(doc, queryScore);
       Explanation combined;
       if (details.isEmpty()) {
         combined = Explanation.match(factor, "No function matched");

@@ -17,6 +17,7 @@ import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.queries.function.FunctionScoreQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DoubleValuesSource;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.Query;
@@ -27,11 +28,13 @@ import wulan.api.query.Distances;
 import wulan.api.query.Query.Boosting;
 import wulan.api.query.Query.DistanceFeature;
 import wulan.api.query.Query.FunctionScore;
+import wulan.api.query.Query.ScriptScore;
 import wulan.api.query.ScoreFunction;
 import wulan.api.query.ScoreFunction.Decay;
 import wulan.api.query.ScoreFunction.FieldValueFactor;
 import wulan.api.query.ScoreFunction.MultiValueMode;
 import wulan.api.query.ScoreFunction.RandomScore;
+import wulan.api.script.Script;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.EncodedPoints;
 import wulan.engine.document.SchemaField;
@@ -40,6 +43,7 @@ import wulan.engine.query.CombinedScoreQuery.SegmentFunction;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
+import wulan.script.compiler.ScriptContext;
 import wulan.state.mapping.FieldType;
 import wulan.state.mapping.GeoPoint;
 
@@ -48,7 +52,7 @@ final class ScoreFunctions {
   private ScoreFunctions() {}
 
   static Query compileQuery(Compilation compilation, FunctionScore request) {
-    compilation.hasMinScore |= request.minScore() != null;
+    compilation.movesBoostsInside |= request.minScore() != null;
     return compileFunctions(compilation, compilation.compileQuery(request.query()), request);
   }
 
@@ -67,6 +71,8 @@ final class ScoreFunctions {
             case FieldValueFactor factor -> compileFactor(compilation, factor);
             case Decay decay -> compileDecay(compilation, decay);
             case RandomScore random -> compileRandom(compilation, random);
+            case ScoreFunction.ScriptValue(Script script) ->
+                bindScript(new DocumentScript(script, ScriptContext.SCORE, compilation.compiler));
           };
       functions.add(
           new CombinedScoreQuery.WeightedFunction(
@@ -77,6 +83,52 @@ final class ScoreFunctions {
               function.formula() instanceof Decay decay ? findWindow(compilation, decay) : null));
     }
     return new CombinedScoreQuery(query, new ScoreCombination(functions, request));
+  }
+
+  static Query compileScriptScore(Compilation compilation, ScriptScore request) {
+    compilation.movesBoostsInside = true;
+    compilation.countLeaf();
+    Query query = compilation.compileQuery(request.query());
+    DocumentScript script =
+        new DocumentScript(request.script(), ScriptContext.SCORE, compilation.compiler);
+    ScoreFunction function =
+        new ScoreFunction(null, 1, new ScoreFunction.ScriptValue(request.script()), null);
+    return new CombinedScoreQuery(
+        script.readsScore() ? query : new ConstantScoreQuery(query),
+        new ScoreCombination(
+            List.of(
+                new CombinedScoreQuery.WeightedFunction(
+                    null, function, () -> describeFunction(function), bindScript(script), null)),
+            new FunctionScore(
+                request.query(),
+                List.of(function),
+                ScoreFunction.ScoreMode.FIRST,
+                ScoreFunction.BoostMode.REPLACE,
+                Float.MAX_VALUE,
+                request.minScore()),
+            true));
+  }
+
+  private static SegmentFunction bindScript(DocumentScript script) {
+    return reader -> {
+      DocumentScript.Evaluator evaluator = script.createEvaluator().bindSegment(reader);
+      return new DocumentFunction() {
+        @Override
+        public double computeValue(int doc) {
+          return computeValue(doc, 0);
+        }
+
+        @Override
+        public double computeValue(int doc, float queryScore) {
+          double value = evaluator.computeNumber(doc, queryScore);
+          if (!(value >= 0)) {
+            throw WulanException.createIllegalArgument(
+                "a scoring script must return at least 0, but returned [" + value + "]");
+          }
+          return value;
+        }
+      };
+    };
   }
 
   static Query compileBoosting(Compilation compilation, Boosting boosting) {
@@ -202,6 +254,8 @@ final class ScoreFunctions {
                   decay.scale(),
                   Objects.toString(decay.offset(), "0"),
                   decay.decay());
+      case ScoreFunction.ScriptValue(Script script) ->
+          "script score function%s, computed with script:\"%s\"".formatted(name, script.source());
       case RandomScore random ->
           "random score function (seed: %s, field: %s)%s"
               .formatted(random.seed(), Objects.toString(random.field(), MetaFields.ID), name);
@@ -373,7 +427,7 @@ final class ScoreFunctions {
         : Double.parseDouble(text);
   }
 
-  private static SegmentFunction compileRandom(Compilation compilation, RandomScore random) {
+  static SegmentFunction compileRandom(Compilation compilation, RandomScore random) {
     long seed =
         DistinctCounter.hashLong(
             random.seed() == null ? compilation.compiler.getNowMillis() : random.seed());

@@ -64,6 +64,8 @@ public final class HitFetcher {
   private final Set<String> metaFields = new LinkedHashSet<>();
 
   private final StoredFields storedFields;
+  private final List<ScriptFieldFetcher> scriptFields;
+  private final boolean scriptsReadSource;
 
   /** The level of the hits; null for top-level documents. */
   private final @Nullable String nestedPath;
@@ -114,6 +116,12 @@ public final class HitFetcher {
       SearchLimits.checkDocValueFieldCount(schema, docValueReaders.size());
     }
     storedFields = new StoredFields(schema, options.storedFields());
+    scriptFields =
+        options.scriptFields().stream()
+            .map(field -> new ScriptFieldFetcher(field, compiler))
+            .toList();
+    scriptsReadSource = scriptFields.stream().anyMatch(ScriptFieldFetcher::readsSource);
+    hasExtras |= !scriptFields.isEmpty();
     requiredValues = selectRequiredValues();
     hasExtras |= nestedPath != null || parsesSource() || !options.storedFields().isEmpty();
     for (SortColumn column : columns) {
@@ -190,6 +198,7 @@ public final class HitFetcher {
         nestedPath != null
             || options.source().enabled()
             || parsesSource()
+            || scriptsReadSource
             || !options.storedFields().isEmpty();
     ShardSnapshot.StoredDocument document =
         snapshot.readDocument(leaf.docBase + rootDoc, readsSource ? requiredValues : null);
@@ -214,6 +223,7 @@ public final class HitFetcher {
     }
     addFormattedSortValues(hit, extras);
     byte[] source = null;
+    byte[] scriptSource = document.source();
     if (nestedPath != null) {
       NestedObject object =
           NestedObject.findObject(
@@ -221,6 +231,7 @@ public final class HitFetcher {
       extras.set("_nested", object.identity());
       byte[] objectSource = Json.toBytes(object.source());
       addSourceExtras(objectSource, extras);
+      scriptSource = objectSource;
       if (options.source().enabled()) {
         JsonNode filtered =
             Json.parseJson(options.source().filterSource(mappingFilter.filterSource(objectSource)));
@@ -235,6 +246,11 @@ public final class HitFetcher {
       if (parsesSource()) {
         addSourceExtras(storedSource, extras);
       }
+    }
+    scriptSource =
+        scriptsReadSource ? mappingFilter.filterSource(requireNonNull(scriptSource)) : null;
+    for (ScriptFieldFetcher field : scriptFields) {
+      field.addField(leaf.reader(), doc, scriptSource, extras);
     }
     return addContent(hit, document.header(), source, extras.isEmpty() ? null : extras);
   }
@@ -254,7 +270,7 @@ public final class HitFetcher {
       // The position of a nested hit is counted among the objects of its outermost ancestor.
       return new PathValues(List.of(nestedPath.split("\\.", 2)[0]));
     }
-    if (options.source().equals(SourceFilter.ALL)) {
+    if (options.source().equals(SourceFilter.ALL) || scriptsReadSource) {
       return ValueSelector.ALL;
     }
     List<String> paths =

@@ -104,7 +104,7 @@ public final class ShardHitsCollector implements Collector {
 
     sortFields.add(new SortField(MetaFields.SEQ_NO, SortField.Type.LONG));
     afterValues.add(after == null ? null : after.getLastSkippedSeqNo(shardOrdinal));
-    if (ranker.getRequest().needsScores()) {
+    if (ranker.getRequest().reportsScores()) {
       sortFields.add(SortField.FIELD_SCORE);
       afterValues.add(Float.NEGATIVE_INFINITY);
     }
@@ -215,7 +215,7 @@ public final class ShardHitsCollector implements Collector {
       values.add(columns.get(i).toHitValue(keys.get(i), shardOrdinal));
     }
     float score =
-        ranker.getRequest().needsScores() ? (Float) keys.get(columns.size() + 1) : Float.NaN;
+        ranker.getRequest().reportsScores() ? (Float) keys.get(columns.size() + 1) : Float.NaN;
     return new Hit(
         shardOrdinal, (Long) keys.get(columns.size()), fieldDoc.doc, score, values, null, null);
   }

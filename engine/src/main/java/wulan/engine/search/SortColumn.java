@@ -19,6 +19,7 @@ sealed interface SortColumn
     permits SortColumn.Score,
         SortColumn.Id,
         NestedSortColumn,
+        ScriptSortColumn,
         NumericSortColumn,
         KeywordSortColumn {
   SortField createSortField(ShardSnapshot snapshot);
@@ -44,6 +45,7 @@ sealed interface SortColumn
     IndexSchema schema = compiler.getSchema();
     return switch (key) {
       case SortKey.Nested nested -> NestedSortColumn.compileColumn(nested, compiler);
+      case SortKey.ScriptValue script -> ScriptSortColumn.compileColumn(script, compiler);
       case SortKey.Score(boolean descending) -> new Score(descending);
       case SortKey.Doc(boolean descending) -> NumericSortColumn.ofSeqNo(descending, false);
       case SortKey.ShardDoc(boolean descending) -> NumericSortColumn.ofSeqNo(descending, true);

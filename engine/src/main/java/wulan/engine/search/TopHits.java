@@ -71,7 +71,7 @@ abstract class TopHits implements BoundedRanker {
               case NumericSortColumn numeric -> numeric.readValue(leaf.reader(), doc);
               case KeywordSortColumn keyword -> keyword.readValue(leaf.reader(), doc);
               case SortColumn.Id _ -> snapshot.getId(leaf, doc);
-              case SortColumn.Score _, NestedSortColumn _ ->
+              case SortColumn.Score _, NestedSortColumn _, ScriptSortColumn _ ->
                   throw new IllegalStateException("cannot read the further sort key " + column);
             });
       }
@@ -152,7 +152,7 @@ abstract class TopHits implements BoundedRanker {
                         || numeric.reducer() == null
                         || numeric.reducer().getVariantCount() == 1);
             case KeywordSortColumn _, SortColumn.Id _ -> i > 0;
-            case NestedSortColumn _ -> false;
+            case NestedSortColumn _, ScriptSortColumn _ -> false;
           };
       if (!supported) {
         return false;

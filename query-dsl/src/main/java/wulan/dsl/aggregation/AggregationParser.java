@@ -18,10 +18,12 @@ import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueSource;
 import wulan.api.query.Distances;
 import wulan.api.query.Query;
+import wulan.api.script.Script;
 import wulan.api.search.SortKey;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.json.UnknownNames;
 import wulan.dsl.query.QueryParser;
+import wulan.dsl.script.ScriptParser;
 import wulan.dsl.search.HitsParser;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.GeoPoint;
@@ -145,6 +147,8 @@ public final class AggregationParser {
               "avg_bucket",
               "stats_bucket" ->
               PipelineParser.parsePipeline(typeName, options);
+          case "bucket_script", "bucket_selector" ->
+              PipelineParser.parseBucketScript(options, typeName.equals("bucket_selector"));
           case "bucket_sort" -> PipelineParser.parseBucketSort(options);
           case "histogram" ->
               HistogramParser.parseHistogram(
@@ -179,12 +183,13 @@ public final class AggregationParser {
 
   static ValueSource parseValueSource(JsonOptions options) {
     String field = options.findString("field");
-    if (field == null) {
+    Script script = ScriptParser.findScript(options);
+    if (field == null && script == null) {
       throw WulanException.createIllegalArgument(
-          "Required one of fields [field], but none were specified; [script] is not supported");
+          "Required one of fields [field, script], but none were specified.");
     }
     return new ValueSource(
-        field,
+        Objects.requireNonNullElse(field, ""),
         options.findScalar("missing"),
         options.findString("format"),
         options.findString("time_zone"),
@@ -199,7 +204,8 @@ public final class AggregationParser {
                       .getChoice("value_type", "date", "ip", "boolean", "string", "long", "double")
                       .toUpperCase(Locale.ROOT));
         },
-        null);
+        null,
+        script);
   }
 
   /** Parses {@code order}, and appends the key order that breaks ties. */

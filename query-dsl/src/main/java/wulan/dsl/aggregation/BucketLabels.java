@@ -51,6 +51,7 @@ public final class BucketLabels {
       case AggregationType.GeoBounds _ -> "geo_bounds";
       case AggregationType.GeoCentroid _ -> "geo_centroid";
       case AggregationType.BucketSort _ -> "bucket_sort";
+      case AggregationType.BucketScript _ -> "simple_value";
       case AggregationType.Pipeline pipeline ->
           switch (pipeline.kind()) {
             case DERIVATIVE -> "derivative";

@@ -1,5 +1,6 @@
 package wulan.dsl.aggregation;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.aggregation.AggregationType;
+import wulan.api.aggregation.AggregationType.BucketScript;
 import wulan.api.aggregation.AggregationType.BucketSort;
 import wulan.api.aggregation.AggregationType.Pipeline;
 import wulan.api.aggregation.BucketOrder;
@@ -16,12 +18,14 @@ import wulan.api.aggregation.BucketPaths;
 import wulan.api.aggregation.DecimalFormats;
 import wulan.api.search.SortKey;
 import wulan.dsl.json.JsonOptions;
+import wulan.dsl.script.ScriptParser;
 import wulan.dsl.search.SortParser;
 import wulan.runtime.WulanException;
 
 /** Parses pipeline aggregations, and checks their paths against their siblings. */
 final class PipelineParser {
   private static final int MAX_PIPELINE_COUNT = 100;
+  private static final int MAX_PATH_COUNT = 100;
 
   private PipelineParser() {}
 
@@ -41,6 +45,29 @@ final class PipelineParser {
         readsSibling ? parts[1] : path,
         !typeName.equals("cumulative_sum") && parseGapPolicy(options),
         format);
+  }
+
+  static BucketScript parseBucketScript(JsonOptions options, boolean isSelector) {
+    JsonNode json = options.getNode("buckets_path");
+    Map<String, String> paths = new LinkedHashMap<>();
+    if (json.isObject()) {
+      json.properties()
+          .forEach(
+              entry ->
+                  paths.put(entry.getKey(), JsonOptions.toText("buckets_path", entry.getValue())));
+    } else {
+      options
+          .getStrings("buckets_path")
+          .forEach(path -> paths.put(json.isArray() ? "_value" + paths.size() : "_value", path));
+    }
+    if (paths.size() > MAX_PATH_COUNT) {
+      throw options.createFailure(
+          "[buckets_path] can have at most " + MAX_PATH_COUNT + " paths, but had " + paths.size());
+    }
+    String format = isSelector ? null : options.findString("format");
+    DecimalFormats.compilePattern(Objects.requireNonNullElse(format, ""));
+    return new BucketScript(
+        ScriptParser.parseScript(options), paths, isSelector, parseGapPolicy(options), format);
   }
 
   static BucketSort parseBucketSort(JsonOptions options) {
@@ -74,6 +101,8 @@ final class PipelineParser {
                 sibling.name(), List.of(checkInput(sibling.name(), pipeline, siblings, parent)));
         case BucketSort sort ->
             inputsByName.put(sibling.name(), checkInputs(sibling.name(), sort, siblings, parent));
+        case BucketScript script ->
+            inputsByName.put(sibling.name(), checkInputs(sibling.name(), script, siblings, parent));
         default -> ordered.add(sibling);
       }
       if (inputsByName.size() > MAX_PIPELINE_COUNT) {
@@ -141,6 +170,20 @@ final class PipelineParser {
         .filter(path -> !path.equals(BucketOrder.KEY))
         .map(path -> checkPath(path, parent, siblings))
         .toList();
+  }
+
+  private static List<String> checkInputs(
+      String name,
+      BucketScript script,
+      List<Aggregation> siblings,
+      @Nullable AggregationType parent) {
+    if (parent == null || BucketPaths.isSingleBucket(parent)) {
+      throw WulanException.createValidationError(
+          "the script of aggregation ["
+              + name
+              + "] must have a multi-bucket aggregation as parent");
+    }
+    return script.paths().values().stream().map(path -> checkPath(path, parent, siblings)).toList();
   }
 
   private static String checkPath(

@@ -38,6 +38,9 @@ final class TermsParser {
             options.getBoolean("show_term_doc_count_error", false),
             size,
             Set.of());
+    if (terms.minDocCount() == 0 && terms.source().script() != null) {
+      throw options.createFailure("a [min_doc_count] of 0 is not supported with a [script]");
+    }
     return withNodeSize(terms, options, children);
   }
 

@@ -10,9 +10,10 @@ import wulan.api.query.ScoreFunction;
 import wulan.api.query.ScoreFunction.Formula;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.json.ShardErrors;
+import wulan.dsl.script.ScriptParser;
 import wulan.runtime.WulanException;
 
-/** Parses {@code function_score}. */
+/** Parses {@code function_score} and {@code script_score}. */
 final class FunctionScoreParser {
   private FunctionScoreParser() {}
 
@@ -33,6 +34,14 @@ final class FunctionScoreParser {
         options.getEnum("score_mode", ScoreFunction.ScoreMode.MULTIPLY),
         options.getEnum("boost_mode", ScoreFunction.BoostMode.MULTIPLY),
         options.getFloat("max_boost", Float.MAX_VALUE, Float.MAX_VALUE),
+        minScore == null ? null : minScore.floatValue());
+  }
+
+  static Query parseScriptScore(JsonOptions options) {
+    Double minScore = options.findDouble("min_score");
+    return new Query.ScriptScore(
+        QueryParser.parseQuery(options.getNode("query")),
+        ScriptParser.parseScript(options),
         minScore == null ? null : minScore.floatValue());
   }
 
@@ -61,7 +70,8 @@ final class FunctionScoreParser {
       JsonOptions options, @Nullable Query filter, @Nullable String entryName) {
     String functionName = entryName;
     List<Formula> formulas = new ArrayList<>();
-    for (String name : List.of("gauss", "exp", "linear", "field_value_factor", "random_score")) {
+    for (String name :
+        List.of("gauss", "exp", "linear", "field_value_factor", "random_score", "script_score")) {
       JsonNode body = options.findNode(name);
       if (body != null) {
         JsonOptions formulaOptions = new JsonOptions(name, body);
@@ -92,6 +102,7 @@ final class FunctionScoreParser {
               (float) options.getDouble("factor", 1),
               options.getEnum("modifier", ScoreFunction.Modifier.NONE),
               options.findDouble("missing"));
+      case "script_score" -> new ScoreFunction.ScriptValue(ScriptParser.parseScript(options));
       case "random_score" -> {
         Object seed = options.findScalar("seed");
         yield new ScoreFunction.RandomScore(

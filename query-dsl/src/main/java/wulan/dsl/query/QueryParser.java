@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.json.UnknownNames;
+import wulan.dsl.script.ScriptParser;
 import wulan.dsl.search.HitsParser;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
@@ -54,6 +55,10 @@ public final class QueryParser {
       case "nested" -> parseOptions(type, body, QueryParser::parseNested);
       case "wrapper" -> parseOptions(type, body, QueryParser::parseWrapper);
       case "function_score" -> parseOptions(type, body, FunctionScoreParser::parseFunctionScore);
+      case "script" ->
+          parseOptions(
+              type, body, options -> new Query.ScriptFilter(ScriptParser.parseScript(options)));
+      case "script_score" -> parseOptions(type, body, FunctionScoreParser::parseScriptScore);
       case "term" -> parseFieldQuery(type, body, "value", QueryParser::parseTerm);
       case "terms" ->
           parseOptions(type, body, options -> options.parseField(QueryParser::parseTerms));

@@ -7,10 +7,13 @@ import wulan.api.search.FetchOptions;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SortKey;
 import wulan.dsl.json.JsonOptions;
+import wulan.dsl.script.ScriptParser;
 import wulan.runtime.WulanException;
 
 /** Parses the options of a page of hits. Malformed input is a 400. */
 public final class HitsParser {
+
+  private static final int MAX_SCRIPT_FIELD_COUNT = 32;
 
   private HitsParser() {}
 
@@ -45,12 +48,15 @@ public final class HitsParser {
     JsonNode sourceJson = options.findNode("_source");
     List<String> storedFields = options.getStrings("stored_fields");
     boolean includeId = !storedFields.contains("_none_");
+    List<FetchOptions.ScriptField> scriptFields =
+        parseScriptFields(options.getObject("script_fields"));
     SourceFilter source;
     if (sourceJson != null) {
       source = SourceFilter.parseFilter(sourceJson);
     } else {
       source =
-          options.findNode("stored_fields") == null || storedFields.contains("_source")
+          (options.findNode("stored_fields") == null && scriptFields.isEmpty())
+                  || storedFields.contains("_source")
               ? SourceFilter.ALL
               : SourceFilter.NONE;
     }
@@ -69,7 +75,29 @@ public final class HitsParser {
         parseFieldList(options, "docvalue_fields"),
         highlight == null ? null : HighlightParser.parseHighlight(highlight),
         parseFieldList(options, "fields"),
-        options.getBoolean("include_named_queries_score", false));
+        options.getBoolean("include_named_queries_score", false),
+        scriptFields);
+  }
+
+  private static List<FetchOptions.ScriptField> parseScriptFields(JsonOptions fields) {
+    List<String> names = fields.listKeys();
+    if (names.size() > MAX_SCRIPT_FIELD_COUNT) {
+      throw fields.createFailure(
+          "can have at most " + MAX_SCRIPT_FIELD_COUNT + " fields, but had " + names.size());
+    }
+    return names.stream()
+        .map(
+            name -> {
+              JsonOptions field = fields.getObject(name);
+              FetchOptions.ScriptField parsed =
+                  new FetchOptions.ScriptField(
+                      name,
+                      ScriptParser.parseScript(field),
+                      field.getBoolean("ignore_failure", false));
+              field.checkFullyRead();
+              return parsed;
+            })
+        .toList();
   }
 
   private static List<FetchOptions.FormattedField> parseFieldList(JsonOptions options, String key) {

@@ -11,6 +11,7 @@ import wulan.api.query.Query;
 import wulan.api.search.SortKey;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.query.QueryParser;
+import wulan.dsl.script.ScriptParser;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.GeoPoint;
@@ -74,8 +75,7 @@ public final class SortParser {
           case "_doc" -> new SortKey.Doc(descending);
           case "_shard_doc" -> new SortKey.ShardDoc(descending);
           case "_geo_distance", "_geoDistance" -> parseGeoDistance(options, descending);
-          case "_script" ->
-              throw WulanException.createIllegalArgument("sorting by [_script] is not supported");
+          case "_script" -> parseScriptKey(options, descending);
           default ->
               new SortKey.Field(
                   name,
@@ -89,6 +89,15 @@ public final class SortParser {
         };
     options.checkFullyRead();
     return nested == null ? key : parseNested(key, nested);
+  }
+
+  private static SortKey parseScriptKey(JsonOptions options, boolean descending) {
+    options.getNode("type");
+    parseMode(options, descending); // Every mode gives the script's only value.
+    return new SortKey.ScriptValue(
+        ScriptParser.parseScript(options),
+        options.getChoice("type", "number", "string").equals("number"),
+        descending);
   }
 
   private static SortKey parseNested(SortKey key, JsonNode json) {

@@ -23,11 +23,17 @@ public final class RequestTable {
   private static final int MIN_BUCKET_COUNT = 16;
   private static final int EVICTED_CAPACITY_FACTOR = 4;
 
+  /**
+   * Marks a delete in {@link #items}, above the index of the item and the bit for {@code existed}.
+   */
+  private static final long DELETE_BIT = 1L << 40;
+
   /** An operation that a request has already caused. */
   public record Match(
       long seqNo,
       int itemIndex,
       boolean existed,
+      boolean deleted,
       long version,
       List<UnwrittenItem> unwrittenItems) {}
 
@@ -186,6 +192,7 @@ public final class RequestTable {
                 seqNo,
                 (int) (item >> 1),
                 (item & 1) != 0,
+                (item & DELETE_BIT) != 0,
                 versions.getValue(seqNo),
                 unwrittenItems.getOrDefault(seqNo, List.of())));
       }
@@ -197,7 +204,9 @@ public final class RequestTable {
     latestTime = Math.max(latestTime, entry.requestTime());
     addOperation(
         entry.requestId(),
-        ((long) entry.itemIndex() << 1) | (entry.existed() ? 1 : 0),
+        ((long) entry.itemIndex() << 1)
+            | (entry.existed() ? 1 : 0)
+            | (entry.operation().isDelete() ? DELETE_BIT : 0),
         entry.operation().version(),
         latestTime,
         entry.unwrittenItems(),

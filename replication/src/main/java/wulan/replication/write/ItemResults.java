@@ -37,7 +37,9 @@ final class ItemResults {
 
   /** Adds the source to the result of a recognized retry, if the store or the log still has it. */
   WriteResult restoreSource(WriteItem item, int itemIndex, WriteResult known) throws IOException {
-    if (getReturnedSource(item).enabled() && known instanceof WriteResult.Success success) {
+    if (getReturnedSource(item).enabled()
+        && known instanceof WriteResult.Success success
+        && success.kind() != Kind.DELETED) {
       StoredDocument latest = records.findLatest(item.id(), true);
       if (latest != null && latest.seqNo() == success.seqNo()) {
         return createSuccess(item, success.kind(), latest);
@@ -87,8 +89,11 @@ final class ItemResults {
     return result;
   }
 
-  static Kind getResultKind(WriteItem item, boolean existed) {
-    if (item.action() instanceof WriteItem.Delete) {
+  /**
+   * {@code deleted} is true if the item's operation is known to be a delete, as a script's can be.
+   */
+  static Kind getResultKind(WriteItem item, boolean deleted, boolean existed) {
+    if (deleted || item.action() instanceof WriteItem.Delete) {
       return existed ? Kind.DELETED : Kind.NOT_FOUND;
     }
     return existed ? Kind.UPDATED : Kind.CREATED;

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import wulan.api.document.SourceFilter;
+import wulan.api.job.JobScript;
 import wulan.api.query.Query;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
@@ -29,6 +31,7 @@ import wulan.replication.version.CopyDecision;
 import wulan.replication.version.DocumentVersions;
 import wulan.replication.version.ReplacedRecord;
 import wulan.replication.version.VersionPolicy;
+import wulan.replication.write.UpdateScriptRunner.Decision;
 import wulan.runtime.Failure;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Feature;
@@ -65,6 +68,10 @@ final class OperationBuilder {
   /** Matching analyzes the source, which costs several times as much as reading it. */
   private static final int MATCH_COST_FACTOR = 4;
 
+  /** The result of a script that writes nothing, and whose document is missing or was not read. */
+  private static final WriteResult NOOP_WITHOUT_DOCUMENT =
+      new WriteResult.Success(Kind.NOOP, -1, -1, 0, 0, 0, null);
+
   /** The operations so far, which are valid only if {@link #patches} is empty. */
   final List<LogEntry> entries = new ArrayList<>();
 
@@ -79,6 +86,8 @@ final class OperationBuilder {
   private final RecordView records;
   private final ItemResults results;
   private final BatchBudget budget;
+  private final UpdateScriptRunner scripts;
+  private final @Nullable JobScript jobScript;
   private final Set<String> unmappedIds = new HashSet<>(0);
   private long firstSeqNo;
   private FilterCompiler.@Nullable Matcher matcher;
@@ -103,6 +112,13 @@ final class OperationBuilder {
     this.results = results;
     this.budget = budget;
     this.firstSeqNo = firstSeqNo;
+    scripts = new UpdateScriptRunner(shard.wallMillis(), budget);
+    jobScript =
+        write.jobId != 0
+                && write.request.items().getFirst().condition()
+                    instanceof WriteItem.AdvanceCursor advance
+            ? advance.script()
+            : null;
     index = shard.index();
     patchedIndex = index;
   }
@@ -116,7 +132,15 @@ final class OperationBuilder {
     return firstSeqNo + entries.size();
   }
 
-  @Nullable WriteResult resolveItem(WriteItem item, int itemIndex) throws IOException {
+  @Nullable WriteResult resolveItem(WriteItem requested, int itemIndex) throws IOException {
+    WriteItem item =
+        jobScript != null && requested.action() instanceof WriteItem.Update
+            ? new WriteItem(
+                requested.id(),
+                requested.routing(),
+                WriteItem.Update.createScripted(jobScript.script(), null, false, SourceFilter.NONE),
+                requested.condition())
+            : requested;
     Operation head = records.readUpdatedHead(item.id(), item.action());
     return resolveAction(
         new Target(
@@ -146,8 +170,38 @@ final class OperationBuilder {
         itemIndex);
   }
 
+  /** The script of a reindex runs first, so that a document that it skips is no conflict. */
   @Nullable WriteResult resolveCopy(
       WriteItem item, int itemIndex, JobBatchResolver.CopyPolicy policy) throws IOException {
+    if (jobScript == null
+        || !(item.action() instanceof WriteItem.Index(byte[] source)
+            && item.condition() instanceof WriteItem.Merged merged)) {
+      return applyPolicy(item, itemIndex, policy, item.action());
+    }
+    UpdateScriptRunner.Output output =
+        scripts.runScript(
+            jobScript.script(),
+            new UpdateScriptRunner.Input(
+                jobScript.sourceIndex(),
+                item.id(),
+                merged.sourceRouting(),
+                merged.version(),
+                source));
+    return switch (output.decision()) {
+      case INDEX -> applyPolicy(item, itemIndex, policy, new WriteItem.Index(output.source()));
+      case NOOP -> NOOP_WITHOUT_DOCUMENT;
+      case DELETE ->
+          resolveItem(
+              new WriteItem(
+                  item.id(), item.routing(), new WriteItem.Delete(), WriteItem.Condition.NONE),
+              itemIndex);
+    };
+  }
+
+  /** {@code action} replaces that of {@code item} if the policy decides to execute that. */
+  private @Nullable WriteResult applyPolicy(
+      WriteItem item, int itemIndex, JobBatchResolver.CopyPolicy policy, WriteItem.Action action)
+      throws IOException {
     ReplacedRecord replaced = records.readReplacedRecord(item.id(), null, getNextSeqNo());
     return switch (policy.decideItem(replaced, () -> records.findReadableSource(item.id()))) {
       case CopyDecision.Skip _ -> JobBatchResolver.SKIPPED;
@@ -155,7 +209,11 @@ final class OperationBuilder {
       case CopyDecision.Write copy -> {
         Target target =
             new Target(
-                new WriteItem(item.id(), copy.routing(), copy.action(), WriteItem.Condition.NONE),
+                new WriteItem(
+                    item.id(),
+                    copy.routing(),
+                    copy.action() == item.action() ? action : copy.action(),
+                    WriteItem.Condition.NONE),
                 itemIndex,
                 replaced,
                 copy.versions());
@@ -228,6 +286,10 @@ final class OperationBuilder {
         yield resolveWrite(target, PartialSource.wrapWhole(source), null);
       }
       case WriteItem.Delete _ -> resolveWrite(target, null, null);
+      case WriteItem.Update update
+          when update.script() != null
+              && (live != null || (update.scriptedUpsert() && update.upsert() != null)) ->
+          resolveScript(target, update, live == null ? null : head);
       case WriteItem.Update update when live != null ->
           resolveUpdate(target, update, requireNonNull(head));
       case WriteItem.Update update when update.upsert() != null ->
@@ -281,6 +343,43 @@ final class OperationBuilder {
     return resolveWrite(target, merged != null ? merged : source, head);
   }
 
+  /** {@code head} is null for an upsert. A script can read any value, so all of them are read. */
+  private @Nullable WriteResult resolveScript(
+      Target target, WriteItem.Update update, @Nullable Operation head) throws IOException {
+    WriteItem item = target.item;
+    checkCondition(target);
+    Operation base =
+        head != null && head.isPatch() ? records.restoreValues(head, ValueSelector.ALL) : head;
+    byte[] source = requireNonNull(base == null ? update.upsert() : base.source());
+    if (!budget.tryReserveUpdate(source.length)) {
+      return null;
+    }
+    UpdateScriptRunner.Output output =
+        scripts.runScript(
+            requireNonNull(update.script()),
+            new UpdateScriptRunner.Input(
+                index.name(),
+                item.id(),
+                target.findRouting(),
+                base == null ? null : base.version(),
+                source));
+    if (output.decision() != Decision.INDEX && base == null) {
+      return NOOP_WITHOUT_DOCUMENT;
+    } else if (output.decision() == Decision.DELETE) {
+      WriteItem delete =
+          new WriteItem(item.id(), target.findRouting(), new WriteItem.Delete(), item.condition());
+      return resolveWrite(new Target(delete, target.itemIndex, target.replaced, null), null, null);
+    } else if (output.decision() == Decision.NOOP
+        && !(item.condition() instanceof WriteItem.ExternalVersion)) {
+      return results.reserveResponse(
+          ItemResults.createSuccess(
+              item, Kind.NOOP, StoredDocument.fromOperation(requireNonNull(base), true)));
+    }
+    DocumentSizes.checkGrowth(
+        item.id(), source.length, output.source().length, DocumentSizes.MAX_SOURCE_BYTES);
+    return resolveWrite(target, PartialSource.wrapWhole(output.source()), head);
+  }
+
   /**
    * The logged operation omits the values of {@code source} that {@code previousHead} omits, except
    * those that {@code item} returns, which a retry reads from the log.
@@ -294,6 +393,7 @@ final class OperationBuilder {
         source != null
             && previousHead != null
             && item.action() instanceof WriteItem.Update update
+            && update.script() == null
             && documents.isValidEdit(patchedIndex, previousHead, update.partial(), source.json());
     JsonNode patch =
         source == null || validEdit
@@ -321,7 +421,7 @@ final class OperationBuilder {
         results.reserveResponse(
             ItemResults.createSuccess(
                 item,
-                ItemResults.getResultKind(item, existed),
+                ItemResults.getResultKind(item, source == null, existed),
                 StoredDocument.fromOperation(operation, true)));
     if (patch != null) {
       patchedIndex = patchedIndex.withMapping(patchedIndex.mapping().mergePatch(patch));
@@ -346,7 +446,10 @@ final class OperationBuilder {
     }
     StoredDocument live = target.replaced.findLive();
     DocumentVersions versions =
-        write.jobId != 0 && live != null && target.item.action() instanceof WriteItem.Update
+        write.jobId != 0
+                && live != null
+                && target.item.action() instanceof WriteItem.Update update
+                && update.script() == null
             ? VersionPolicy.computeRewrite(live)
             : VersionPolicy.computeVersions(target.item, target.findRouting(), target.replaced);
     return Feature.VERSION_STAMPS.isEnabled(shard.state().formatVersion())

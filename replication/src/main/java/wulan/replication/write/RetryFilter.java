@@ -66,7 +66,7 @@ final class RetryFilter {
       WriteItem item = write.request.items().get(match.itemIndex());
       write.knownResults[match.itemIndex()] =
           new WriteResult.Success(
-              ItemResults.getResultKind(item, match.existed()),
+              ItemResults.getResultKind(item, match.deleted(), match.existed()),
               match.version(),
               match.seqNo(),
               log.getTerms().getTerm(match.seqNo()),

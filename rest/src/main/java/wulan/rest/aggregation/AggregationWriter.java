@@ -78,6 +78,9 @@ public final class AggregationWriter {
         case AggregationResult.Centroids centroids ->
             metrics.writePercentiles((AggregationType.Percentiles) aggregation.type(), centroids);
         case AggregationResult.GeoStats stats -> metrics.writeGeoStats(aggregation.type(), stats);
+        case AggregationResult.PipelineValue value
+            when aggregation.type() instanceof AggregationType.BucketScript script ->
+            metrics.writePipelineValue(value, script.format());
         case AggregationResult.PipelineValue value ->
             metrics.writePipeline(
                 (AggregationType.Pipeline) aggregation.type(), value, aggregations, results);

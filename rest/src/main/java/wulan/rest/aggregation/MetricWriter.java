@@ -78,6 +78,15 @@ record MetricWriter(JsonGenerator generator) {
     }
   }
 
+  void writePipelineValue(AggregationResult.PipelineValue result, @Nullable String format)
+      throws IOException {
+    writeValue(
+        "value",
+        result.value(),
+        Double.isFinite(result.value()),
+        new ValuePrinter(new ValueFormat(ValueFormat.Kind.DOUBLE, format, null)));
+  }
+
   /** {@code results} are those of the pipeline's {@code siblings}. */
   void writePipeline(
       AggregationType.Pipeline type,
@@ -85,11 +94,7 @@ record MetricWriter(JsonGenerator generator) {
       List<Aggregation> siblings,
       List<AggregationResult> results)
       throws IOException {
-    writeValue(
-        "value",
-        result.value(),
-        Double.isFinite(result.value()),
-        new ValuePrinter(new ValueFormat(ValueFormat.Kind.DOUBLE, type.format(), null)));
+    writePipelineValue(result, type.format());
     if (type.kind() == AggregationType.PipelineKind.MIN_BUCKET
         || type.kind() == AggregationType.PipelineKind.MAX_BUCKET) {
       int siblingIndex = BucketPaths.findIndex(siblings, requireNonNull(type.siblingName()));

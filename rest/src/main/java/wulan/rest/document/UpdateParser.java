@@ -3,12 +3,15 @@ package wulan.rest.document;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import wulan.api.document.SourceFilter;
+import wulan.api.script.Script;
 import wulan.api.write.WriteItem;
+import wulan.dsl.script.ScriptParser;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
 
@@ -17,6 +20,8 @@ final class UpdateParser {
   private static final List<String> FIELD_NAMES =
       List.of(
           "doc",
+          "script",
+          "scripted_upsert",
           "upsert",
           "doc_as_upsert",
           "detect_noop",
@@ -37,6 +42,8 @@ final class UpdateParser {
     byte[] upsert = null;
     boolean docAsUpsert = spec.docAsUpsert;
     boolean detectNoop = true;
+    Script script = null;
+    boolean scriptedUpsert = false;
     try (JsonParser parser = Json.MAPPER.getFactory().createParser(body)) {
       JsonToken firstToken = parser.nextToken();
       if (firstToken != null && firstToken != JsonToken.START_OBJECT) {
@@ -51,12 +58,9 @@ final class UpdateParser {
           case "detect_noop" -> detectNoop = readBoolean(parser, name);
           case "_source" -> spec.sourceFilter = readSourceFilter(parser);
           case "if_seq_no", "if_primary_term" -> spec.setParameter(name, parser.getText());
-          case "script", "scripted_upsert" -> {
-            if (parser.currentToken() != JsonToken.VALUE_FALSE) {
-              throw WulanException.createIllegalArgument(
-                  "[" + name + "] is not supported: send a partial [doc] instead");
-            }
-          }
+          case "script" ->
+              script = ScriptParser.parseScript(VALUE_READER.<JsonNode>readTree(parser));
+          case "scripted_upsert" -> scriptedUpsert = readBoolean(parser, name);
           default -> throw createError(parser, "unknown field [" + name + "]" + suggestName(name));
         }
       }
@@ -66,14 +70,20 @@ final class UpdateParser {
     } catch (IOException exception) {
       throw Json.toParseFailure(exception);
     }
-    if (partial == null) {
+    SourceFilter returnedSource = spec.sourceFilter == null ? SourceFilter.NONE : spec.sourceFilter;
+    if (script != null) {
+      if (partial != null || docAsUpsert) {
+        throw WulanException.createValidationError(
+            partial != null
+                ? "can't provide both script and doc"
+                : "doc must be specified if doc_as_upsert is enabled");
+      }
+      return WriteItem.Update.createScripted(script, upsert, scriptedUpsert, returnedSource);
+    } else if (partial == null) {
       throw WulanException.createValidationError("script or doc is missing");
     }
     return new WriteItem.Update(
-        partial,
-        docAsUpsert ? partial : upsert,
-        detectNoop,
-        spec.sourceFilter == null ? SourceFilter.NONE : spec.sourceFilter);
+        partial, docAsUpsert ? partial : upsert, detectNoop, returnedSource);
   }
 
   /** Reads the {@code _source} value that starts at the current token. */

@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wulan.api.script.Script;
 import wulan.dsl.json.JsonFields;
 import wulan.dsl.query.QueryParser;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.RecordTrees;
 import wulan.state.admin.AliasAction;
 import wulan.state.index.Alias;
 import wulan.state.index.IndexNames;
@@ -33,8 +35,10 @@ final class AliasParser {
     // Serialization drops the literals of numbers, and every node must compile the same filter.
     JsonNode filter =
         Json.parseJson(Json.toBytes(JsonFields.requireObject(fields.path("filter"), "filter")));
-    if (!filter.isEmpty()) {
-      QueryParser.parseQuery(filter);
+    // A script that fails on one document would fail every search and job of the alias.
+    if (!filter.isEmpty()
+        && RecordTrees.containsRecord(QueryParser.parseQuery(filter), Script.class::isInstance)) {
+      throw WulanException.createIllegalArgument("a script is not supported in an alias filter");
     }
     return new Alias(
         name,

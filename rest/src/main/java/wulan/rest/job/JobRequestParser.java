@@ -9,9 +9,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.WriteOptions;
 import wulan.api.query.Query;
+import wulan.api.script.Script;
 import wulan.api.write.RefreshPolicy;
 import wulan.coordinator.search.SearchScope;
 import wulan.dsl.json.JsonOptions;
+import wulan.dsl.script.ScriptParser;
 import wulan.dsl.search.SortParser;
 import wulan.jobs.JobAction;
 import wulan.jobs.JobParameters;
@@ -24,9 +26,14 @@ import wulan.rest.http.RestResponse;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
+import wulan.script.CompiledScript;
+import wulan.script.compiler.ScriptContext;
 
 /** Reads the parameters that a reindex and the writes by query share. */
 record JobRequestParser(RestRequest request, JsonOptions body) {
+  /** Every node receives the script of a job, and every batch carries it. */
+  private static final int MAX_SCRIPT_BYTES = 4 << 20;
+
   static final int DEFAULT_BATCH_SIZE = 1000;
   private static final int MAX_SLICE_COUNT = 128;
 
@@ -85,6 +92,20 @@ record JobRequestParser(RestRequest request, JsonOptions body) {
                                 .toResponse()
                             : RestResponse.ofJson(
                                 200, Json.createObject().put("task", job.formatTaskId())))));
+  }
+
+  /** Compiles the script of a job, so that an invalid one is a 400 before the job starts. */
+  static @Nullable Script findScript(JsonOptions body) {
+    Script script = ScriptParser.findScript(body);
+    if (script == null) {
+      return null;
+    } else if (script.estimateBytes() > MAX_SCRIPT_BYTES) {
+      throw WulanException.createIllegalArgument(
+          "the [script] of a job can take at most %d bytes with its params, but took %d"
+              .formatted(MAX_SCRIPT_BYTES, script.estimateBytes()));
+    }
+    CompiledScript.compileScript(script.source(), ScriptContext.UPDATE);
+    return script;
   }
 
   /** A null query is usually an unset variable, and would select every document. */

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
+import wulan.api.script.Script;
 import wulan.api.write.CopyRules;
 import wulan.coordinator.search.SearchScope;
 import wulan.dsl.json.JsonOptions;
@@ -33,7 +34,8 @@ record ReindexHandler(JobService jobs) implements RestHandler {
         parseDestination(
             new JsonOptions("dest", body.getNode("dest")),
             parseSourceFilter(source),
-            request.getBoolean("require_alias", false));
+            request.getBoolean("require_alias", false),
+            JobRequestParser.findScript(body));
     String alias = body.findString("swap_alias");
     JsonNode query = JobRequestParser.findQuery(source);
     JobRequestParser parser = new JobRequestParser(request, body);
@@ -74,6 +76,7 @@ record ReindexHandler(JobService jobs) implements RestHandler {
     usedByName.put("routing", !copy.routing().equals("keep"));
     usedByName.put("deletes", copy.deletes() == CopyRules.Deletes.IGNORE);
     usedByName.put("require_alias", copy.requireAlias());
+    usedByName.put("script", copy.script() != null);
     usedByName.forEach(
         (name, used) -> {
           if (used) {
@@ -105,7 +108,7 @@ record ReindexHandler(JobService jobs) implements RestHandler {
   }
 
   private static JobAction.Copy parseDestination(
-      JsonOptions dest, SourceFilter sourceFilter, boolean requireAlias) {
+      JsonOptions dest, SourceFilter sourceFilter, boolean requireAlias, @Nullable Script script) {
     JobAction.Copy copy =
         new JobAction.Copy(
             dest.getString("index"),
@@ -114,7 +117,8 @@ record ReindexHandler(JobService jobs) implements RestHandler {
             parseVersionType(dest),
             dest.getString("routing", "keep"),
             requireAlias,
-            parseDeletes(dest));
+            parseDeletes(dest),
+            script);
     dest.checkFullyRead();
     if (!copy.routing().matches("(?s)keep|discard|=.+")) {
       throw WulanException.createValidationError(

@@ -41,7 +41,9 @@ record WriteByQueryHandler(JobService jobs, boolean deletes) implements RestHand
     return parser.prepareStart(
         jobs,
         parser.parseParameters(
-            deletes ? new JobAction.Delete() : new JobAction.Update(),
+            deletes
+                ? new JobAction.Delete()
+                : new JobAction.Update(JobRequestParser.findScript(body)),
             SearchParameters.parseScope(request),
             SearchBodyParser.applySlice(query, body.findNode("slice")),
             body.findNode("sort"),

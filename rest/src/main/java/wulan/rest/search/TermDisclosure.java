@@ -1,9 +1,6 @@
 package wulan.rest.search;
 
-import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationType;
@@ -12,6 +9,7 @@ import wulan.api.query.MatchOptions;
 import wulan.api.query.Query;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchBody;
+import wulan.runtime.codec.RecordTrees;
 
 /**
  * Detects searches whose response can depend on documents that an alias's filter excludes. It
@@ -25,30 +23,10 @@ final class TermDisclosure {
   /** Lucene's {@code SimpleQueryParser.PHRASE_OPERATOR}. */
   private static final int PHRASE_FLAG_BIT = 1 << 4;
 
-  private static final ClassValue<RecordComponent[]> COMPONENTS =
-      new ClassValue<>() {
-        @Override
-        protected RecordComponent[] computeValue(Class<?> type) {
-          return type.getRecordComponents();
-        }
-      };
-
   private TermDisclosure() {}
 
   static boolean revealsUnmatchedDocuments(SearchBody body) {
-    return containsDisclosure(body);
-  }
-
-  private static boolean containsDisclosure(@Nullable Object value) {
-    return switch (value) {
-      case Collection<?> elements -> elements.stream().anyMatch(TermDisclosure::containsDisclosure);
-      case Map<?, ?> map -> containsDisclosure(map.values());
-      case Record part ->
-          isDisclosure(part)
-              || Arrays.stream(COMPONENTS.get(part.getClass()))
-                  .anyMatch(component -> containsDisclosure(readComponent(part, component)));
-      case null, default -> false;
-    };
+    return RecordTrees.containsRecord(body, TermDisclosure::isDisclosure);
   }
 
   private static boolean isDisclosure(Record part) {
@@ -58,6 +36,7 @@ final class TermDisclosure {
       case HitsRequest hits -> hits.fetch().explain();
       // This evaluates its functions, which can fail, before the filter has excluded a document.
       case Query.FunctionScore score -> score.minScore() != null;
+      case Query.ScriptScore score -> score.minScore() != null;
       // These select a limited number of terms from the whole shard.
       case Query.MoreLikeThis _ -> true;
       case Query.Prefix prefix -> limitsTerms(prefix.rewrite());
@@ -94,13 +73,5 @@ final class TermDisclosure {
 
   private static boolean limitsTerms(String queryString, Fuzziness fuzziness) {
     return limitsTerms(fuzziness) && FUZZY_OPERATOR.matcher(queryString).find();
-  }
-
-  private static @Nullable Object readComponent(Record part, RecordComponent component) {
-    try {
-      return component.getAccessor().invoke(part);
-    } catch (ReflectiveOperationException exception) {
-      throw new IllegalStateException(exception);
-    }
   }
 }

@@ -39,6 +39,8 @@ public enum Feature {
   RELAYED_REPLICATION(4),
   /** The state lists the grantors of a short state lease, and routings have removal fences. */
   SHORT_STATE_LEASE(4),
+  /** Searches and writes can have scripts. */
+  SCRIPTS(4),
   ;
 
   private final int firstVersion;

@@ -43,6 +43,7 @@ public final class StepBudget {
   private final @Nullable StepBudget sharedBudget;
   private long remainingCount;
   private long ungrantedScanStepCount;
+  private long usedStepCount;
   private boolean exceeded;
 
   private StepBudget(Origin origin, @Nullable StepBudget sharedBudget) {
@@ -126,7 +127,13 @@ public final class StepBudget {
         : Math.min(remainingCount, sharedBudget.addText(textLength, patternLength));
   }
 
+  /** Returns the steps of all matches so far. */
+  public long getUsedStepCount() {
+    return usedStepCount;
+  }
+
   void subtractSteps(long stepCount) {
+    usedStepCount += stepCount;
     remainingCount = Math.max(0, remainingCount - stepCount);
     if (sharedBudget != null) {
       sharedBudget.subtractSteps(stepCount);

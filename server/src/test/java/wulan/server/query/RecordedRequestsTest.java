@@ -31,7 +31,8 @@ class RecordedRequestsTest {
         "edge-cases",
         "definitions",
         "diagnosis",
-        "field-types"
+        "field-types",
+        "scripts"
       })
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 2);

@@ -160,7 +160,8 @@ public final class DocumentClient {
             List.of(),
             null,
             List.of(),
-            false);
+            false,
+            List.of());
     SearchRequest request =
         new SearchRequest(
             new SearchScope(List.of(index.name()), IndexOptions.DEFAULT, List.of(), preference),

@@ -18,6 +18,7 @@ import wulan.api.aggregation.GeoFunction;
 import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueFormat.Kind;
 import wulan.api.aggregation.ValueSource;
+import wulan.api.script.Script;
 import wulan.engine.aggregation.AggregationContext;
 import wulan.engine.aggregation.DocumentBatch;
 import wulan.engine.aggregation.Segment;
@@ -83,6 +84,7 @@ public final class ValueReader implements TermsSelection.KeyOrder {
   private final @Nullable TermValues termValues;
 
   private final @Nullable LongUnaryOperator pointConverter;
+  private final @Nullable ScriptValues scriptValues;
 
   /** The current segment, until its values are first read. */
   private @Nullable Segment unopenedSegment;
@@ -106,17 +108,22 @@ public final class ValueReader implements TermsSelection.KeyOrder {
     this.context = context;
     geoFunction = source.geoFunction();
     boolean readsPoints = geoFunction != null || usage == Usage.POINTS;
-    field =
+    Script script = source.script();
+    SchemaField mappedField =
         ValueSources.findField(
             context, source.field(), aggregationType, readsPoints ? Usage.POINTS : usage);
+    field = script == null ? mappedField : null;
 
     // Every document has one string in _index and in _id, as it has in an unmapped field with
     // [missing]. The IDs replace that string unless only its presence matters.
-    boolean isId = source.field().equals(MetaFields.ID);
+    boolean isId = script == null && source.field().equals(MetaFields.ID);
     readsIds = isId && usage != Usage.PRESENCE;
-    boolean isMetaField = isId || source.field().equals("_index");
+    boolean isMetaField = isId || (script == null && source.field().equals("_index"));
     Object missing = isMetaField ? context.compiler.getIndexName() : source.missing();
-    Kind kind = ValueSources.resolveKind(field, source, missing, usage);
+    Kind kind =
+        script != null
+            ? ScriptValues.resolveKind(mappedField, source, usage)
+            : ValueSources.resolveKind(field, source, missing, usage);
     convertsToDouble =
         missing != null
             && !readsPoints
@@ -124,7 +131,7 @@ public final class ValueReader implements TermsSelection.KeyOrder {
                 ? findInteger(missing) == null
                 : kind == Kind.DOUBLE && field != null && field.getType() != FieldType.DOUBLE);
     String pattern = source.format();
-    DateFormat fieldFormat = field == null ? DateFormat.DEFAULT : field.getDateFormat();
+    DateFormat fieldFormat = mappedField == null ? DateFormat.DEFAULT : mappedField.getDateFormat();
     dateFormat = kind == Kind.DATE ? fieldFormat.withRequestPattern(pattern) : DateFormat.DEFAULT;
     if (kind == Kind.DATE) {
       pattern = dateFormat.getPrintPattern();
@@ -150,9 +157,17 @@ public final class ValueReader implements TermsSelection.KeyOrder {
     } else {
       termValues =
           usage == Usage.KEYS
-              ? new TermIds(context, field == null ? source.field() : field.getPath(), partition)
+              ? new TermIds(
+                  context,
+                  script != null ? "" : field == null ? source.field() : field.getPath(),
+                  partition)
               : new TermHashes(context);
     }
+    scriptValues =
+        script == null
+            ? null
+            : new ScriptValues(
+                context, source, script, format.kind(), columnReader, this::convertTerm);
     hasMissingValue = missing != null;
     missingValue =
         missing == null
@@ -232,8 +247,9 @@ public final class ValueReader implements TermsSelection.KeyOrder {
     if (readsIds) {
       return readIds(requireNonNull(unopenedSegment), batch);
     }
-    Column source = openColumn();
-    int length = 0;
+    Column source = scriptValues == null ? openColumn() : null;
+    int length =
+        scriptValues == null ? 0 : scriptValues.readValues(requireNonNull(unopenedSegment), batch);
     if (source != null) {
       length = columnReader.readColumn(source, batch);
       convertValues(columnReader.values, length);
@@ -261,7 +277,9 @@ public final class ValueReader implements TermsSelection.KeyOrder {
 
   /** Returns whether {@link #readValues} has returned at most one value for each entry. */
   public boolean isSingleValued() {
-    return column == null || column.isSingleValued();
+    return scriptValues != null
+        ? scriptValues.isSingleValued()
+        : column == null || column.isSingleValued();
   }
 
   /** Returns the output of {@link #readValues}; the numbers of one document ascend. */

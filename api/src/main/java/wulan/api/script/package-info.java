@@ -1,0 +1,2 @@
+/** The scripts of requests, as immutable values. */
+package wulan.api.script;

@@ -1,0 +1,115 @@
+package wulan.engine.query;
+
+import java.util.function.BiFunction;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
+import wulan.api.script.Script;
+import wulan.engine.index.Cancellation;
+import wulan.runtime.WulanException;
+import wulan.script.CompiledScript;
+import wulan.script.ScriptFailures;
+import wulan.script.ScriptRunner;
+import wulan.script.compiler.ScriptContext;
+import wulan.script.library.Execution;
+import wulan.script.library.FieldValues;
+
+/** A script on documents, compiled for one index. Thread-safe. */
+public final class DocumentScript {
+  private final QueryCompiler compiler;
+  private final CompiledScript compiled;
+
+  /** An invalid script is a 400. */
+  public DocumentScript(Script script, ScriptContext context, QueryCompiler compiler) {
+    this.compiler = compiler;
+    compiler.countScript(script);
+    Cancellation.getCurrent().checkNow(); // A compilation can take milliseconds.
+    compiled =
+        CompiledScript.compileScript(
+            script.source(),
+            context,
+            script.params(),
+            name -> ColumnValues.getKind(compiler.getSchema().findField(name)));
+  }
+
+  public boolean readsScore() {
+    return compiled.readsScore();
+  }
+
+  public boolean readsSource() {
+    return compiled.readsSource();
+  }
+
+  /** Returns an evaluator for the calling thread. */
+  public Evaluator createEvaluator() {
+    return new Evaluator();
+  }
+
+  /** Runs the script on the documents of one segment at a time, in any order. */
+  public final class Evaluator {
+    private final SegmentFields fields = new SegmentFields(compiler);
+    private final ScriptRunner runner =
+        compiled.createRunner(fields, compiler.getNowMillis(), Cancellation.getCurrent()::checkNow);
+
+    private Evaluator() {
+      fields.execution = runner.getVariables();
+    }
+
+    public Evaluator bindSegment(LeafReader reader) {
+      fields.bindSegment(reader);
+      return this;
+    }
+
+    public ScriptRunner getRunner() {
+      return runner;
+    }
+
+    /** Returns the values of {@code field} in {@code doc}. */
+    public FieldValues readField(int doc, String field) {
+      fields.doc = doc;
+      return fields.getField(field);
+    }
+
+    public double computeNumber(int doc, float score) {
+      fields.doc = doc;
+      try {
+        return runner.computeNumber(score);
+      } catch (WulanException failure) {
+        throwIfVisible(failure, doc);
+        return 0;
+      }
+    }
+
+    public boolean matchesDocument(int doc) {
+      fields.doc = doc;
+      try {
+        return runner.computeBoolean();
+      } catch (WulanException failure) {
+        throwIfVisible(failure, doc);
+        return false;
+      }
+    }
+
+    /** Returns the result on the live document {@code doc}, after {@code converter}. */
+    public <T extends @Nullable Object> T computeValue(
+        int doc, float score, BiFunction<Execution, @Nullable Object, T> converter) {
+      fields.doc = doc;
+      runner.getVariables().score = score;
+      return runner.computeValue(converter);
+    }
+
+    /**
+     * A query can visit a document that is deleted, or that the client may not read. Its values
+     * must neither fail the search nor appear in an error.
+     */
+    private void throwIfVisible(WulanException failure, int doc) {
+      if (!failure.hasType(ScriptFailures.TYPE)) {
+        throw failure;
+      }
+      Bits liveDocs = fields.getReader().getLiveDocs();
+      if (liveDocs == null || liveDocs.get(doc)) {
+        throw failure;
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The parser of the JSON form of a script. */
+package wulan.dsl.script;

@@ -1,0 +1,199 @@
+package wulan.script.library;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import wulan.runtime.memory.TaskMemory;
+import wulan.runtime.regex.StepBudget;
+
+/**
+ * The superclass of every compiled script: its variables, and the steps, memory and call depth of
+ * the current run. An instance runs any number of times, on one thread.
+ */
+public abstract class Execution {
+  /** A step is one token of the source that is executed, or one element that a method visits. */
+  public static final long MAX_STEP_COUNT = 50_000_000;
+
+  /** The most bytes that one run allocates, whether or not it keeps them. */
+  public static final long MAX_ALLOCATED_BYTES = 32 << 20;
+
+  /** The most nested calls, and the deepest collection that is compared, printed or returned. */
+  public static final int MAX_DEPTH = 100;
+
+  private static final int STEPS_PER_CHECK = 1 << 16;
+
+  /** A run allocates this much before it reserves memory from its task, and then in such parts. */
+  private static final long RESERVATION_BYTES = 1 << 20;
+
+  private static final int MAX_MEMOIZED_COUNT = 64;
+
+  /** The literals and class constants that are objects. */
+  public Object[] constants = {};
+
+  /** The values of the params that the code reads by index. */
+  public @Nullable Object[] paramValues = {};
+
+  public @Nullable Map<String, @Nullable Object> params;
+  public @Nullable DocumentFields doc;
+  public @Nullable Map<String, @Nullable Object> ctx;
+  public double score;
+
+  /** The variable {@code _value}. */
+  public @Nullable Object value;
+
+  /** The source offset of the current statement. */
+  public int position;
+
+  private List<String> fieldNames = List.of();
+  private @Nullable FieldValues[] fields = {};
+  private long nowMillis;
+  private Runnable check = () -> {};
+
+  /** The steps of all runs. */
+  private long stepCount;
+
+  private long runStartStepCount;
+  private long nextCheckStepCount = STEPS_PER_CHECK;
+  private long allocatedBytes;
+  private long reservedBytes;
+  private int depth;
+  private @Nullable StepBudget regexBudget;
+  private @Nullable Map<String, Object> memoizedValues;
+
+  /**
+   * Prepares the instance for its first run.
+   *
+   * @param fieldNames the fields that the code reads through {@link #getField}
+   * @param check runs regularly, and throws to stop the script
+   */
+  public final void initializeExecution(List<String> fieldNames, long nowMillis, Runnable check) {
+    this.fieldNames = fieldNames;
+    this.fields = new FieldValues[fieldNames.size()];
+    this.nowMillis = nowMillis;
+    this.check = check;
+  }
+
+  /** A compiled script overrides the one of these three methods that its context uses. */
+  public @Nullable Object computeValue() {
+    throw new IllegalStateException("the script was not compiled to return an object");
+  }
+
+  public double computeNumber() {
+    throw new IllegalStateException("the script was not compiled to return a number");
+  }
+
+  public boolean computeBoolean() {
+    throw new IllegalStateException("the script was not compiled to return a boolean");
+  }
+
+  /** Resets the limits. */
+  public final void beginRun() {
+    runStartStepCount = stepCount;
+    allocatedBytes = 0;
+    depth = 0;
+    regexBudget = null;
+  }
+
+  /** Releases the memory of the run. */
+  public final void endRun() {
+    if (reservedBytes != 0) {
+      TaskMemory.reserveBytes(-reservedBytes);
+      reservedBytes = 0;
+    }
+  }
+
+  public final long getStepCount() {
+    return stepCount;
+  }
+
+  public final FieldValues getField(int index) {
+    FieldValues field = fields[index];
+    return field != null ? field : resolveField(index);
+  }
+
+  private FieldValues resolveField(int index) {
+    FieldValues field = requireNonNull(doc).getField(fieldNames.get(index));
+    fields[index] = field;
+    return field;
+  }
+
+  public final void countSteps(long count) {
+    stepCount += count;
+    if (stepCount > nextCheckStepCount) {
+      checkSteps();
+    }
+  }
+
+  private void checkSteps() {
+    if (stepCount - runStartStepCount > MAX_STEP_COUNT) {
+      throw new IllegalArgumentException(
+          "the script exceeds the limit of " + MAX_STEP_COUNT + " steps");
+    }
+    nextCheckStepCount = Math.min(stepCount + STEPS_PER_CHECK, runStartStepCount + MAX_STEP_COUNT);
+    check.run();
+  }
+
+  /** Counts {@code byteCount} before it is allocated. */
+  public final void allocateBytes(long byteCount) {
+    allocatedBytes += byteCount;
+    if (allocatedBytes > reservedBytes + RESERVATION_BYTES) {
+      if (allocatedBytes > MAX_ALLOCATED_BYTES) {
+        throw new IllegalArgumentException(
+            "the script exceeds the limit of " + MAX_ALLOCATED_BYTES + " allocated bytes");
+      }
+      TaskMemory.reserveBytes(allocatedBytes - reservedBytes);
+      reservedBytes = allocatedBytes;
+    }
+    countSteps(byteCount >> 3);
+  }
+
+  /** Enters a function or a nested collection; {@link #leaveLevel} must follow unless it throws. */
+  public final void enterLevel(long levelStepCount) {
+    if (++depth > MAX_DEPTH) {
+      throw new IllegalArgumentException(
+          "the script exceeds the limit of " + MAX_DEPTH + " nested calls or collections");
+    }
+    countSteps(levelStepCount);
+  }
+
+  public final void leaveLevel() {
+    depth--;
+  }
+
+  final long getNowMillis() {
+    return nowMillis;
+  }
+
+  final DocumentFields getDocument() {
+    if (doc == null) {
+      throw new IllegalArgumentException("the function is available only in a script with [doc]");
+    }
+    return doc;
+  }
+
+  /** Returns the budget that all regular expressions of the run share. */
+  final StepBudget getRegexBudget() {
+    if (regexBudget == null) {
+      regexBudget = StepBudget.createShared(StepBudget.Origin.REQUEST);
+    }
+    return regexBudget;
+  }
+
+  /** Returns what {@code parser} gives for {@code text}, which is usually equal in every run. */
+  final <T> T parseOnce(Class<T> type, String text, Function<String, T> parser) {
+    if (memoizedValues == null || memoizedValues.size() > MAX_MEMOIZED_COUNT) {
+      memoizedValues = new HashMap<>();
+    }
+    countSteps(text.length());
+    Object parsed = memoizedValues.get(text);
+    if (!type.isInstance(parsed)) {
+      parsed = parser.apply(StaticMethods.checkParsedText(this, text));
+      memoizedValues.put(text, parsed);
+    }
+    return type.cast(parsed);
+  }
+}

@@ -1,0 +1,2 @@
+/** Compiles and runs scripts in a subset of Painless. */
+package wulan.script;

@@ -1,0 +1,258 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What scripts do beyond the recorded responses of OpenSearch. */
+class ScriptApiTest {
+  private static final String INCREMENT = "'script':'ctx._source.views++'";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 2);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  private static JsonNode sendPost(String path, String body) {
+    return cluster.sendExpecting(200, "POST", path, body);
+  }
+
+  private static void loadIndex(String name, int documentCount) {
+    cluster.sendExpecting(200, "PUT", "/" + name, "{'settings':{'number_of_shards':3}}");
+    sendPost(
+        "/" + name + "/_bulk?refresh=true",
+        IntStream.range(0, documentCount)
+            .mapToObj(id -> "{'index':{'_id':'%d'}}\n{'rank':%d,'views':0}\n".formatted(id, id))
+            .collect(Collectors.joining()));
+  }
+
+  @Test
+  void ignoresTheFailuresOfDeletedDocuments() {
+    cluster.sendExpecting(
+        200, "PUT", "/sold", "{'mappings':{'properties':{'offers':{'type':'nested'}}}}");
+    cluster.sendExpecting(201, "PUT", "/sold/_doc/1", "{'offers':[{'amount':5}],'price':5}");
+    cluster.sendExpecting(201, "PUT", "/sold/_doc/2", "{'offers':[{'by':1}]}");
+    cluster.sendExpecting(
+        201, "PUT", "/sold/_doc/3?refresh=true", "{'offers':[{'amount':5}],'price':5}");
+    String filter = "{'script':{'script':'doc.price.value > 0'}}";
+    cluster.sendExpecting(400, "POST", "/sold/_search", "{'query':" + filter + "}");
+    cluster.sendOk("DELETE", "/sold/_doc/2?refresh=true", null);
+
+    for (String query :
+        List.of(
+            filter,
+            "{'script_score':{'query':{'match_all':{}},'min_score':1,'script':'doc.price.value'}}",
+            "{'nested':{'path':'offers','query':{'script':{'script':{'source':'doc[params.f].value > 0','params':{'f':'offers.amount'}}}}}}")) {
+      assertThat(sendPost("/sold/_search", "{'query':" + query + "}").findValuesAsText("_id"))
+          .as(query)
+          .containsExactlyInAnyOrder("1", "3");
+    }
+  }
+
+  @Test
+  void scrollsInTheOrderOfAScriptAcrossShards() {
+    loadIndex("scrolled", 50);
+    JsonNode page =
+        sendPost(
+            "/scrolled/_search?scroll=1m",
+            "{'size':7,'sort':{'_script':{'type':'number','order':'desc','script':'doc.rank.value / 10'}}}");
+    List<Integer> ranks = new ArrayList<>();
+    while (!page.at("/hits/hits").isEmpty()) {
+      page.findValues("rank").forEach(rank -> ranks.add(rank.asInt()));
+      page =
+          sendPost(
+              "/_search/scroll",
+              "{'scroll':'1m','scroll_id':'" + page.path("_scroll_id").asText() + "'}");
+    }
+
+    assertThat(ranks)
+        .hasSize(50)
+        .doesNotHaveDuplicates()
+        .isSortedAccordingTo((left, right) -> right / 10 - left / 10);
+  }
+
+  @Test
+  void jobsRunTheirScriptOnceOnEachDocument() {
+    loadIndex("counted", 300);
+
+    assertThat(
+            sendPost(
+                    "/counted/_update_by_query?refresh=true&scroll_size=40",
+                    "{'script':'ctx._source.views++; ctx._source.added = 1'}")
+                .path("updated")
+                .asInt())
+        .isEqualTo(300);
+    JsonNode counts =
+        sendPost(
+            "/_reindex?refresh=true",
+            "{'source':{'index':'counted','size':40},'dest':{'index':'halved'},"
+                + "'script':{'source':'if (ctx._source.rank % 2 == 0) { ctx.op = params.skip } ctx._source.views++','params':{'skip':'noop'}}}");
+
+    assertThat(List.of(counts.path("created").asInt(), counts.path("noops").asInt()))
+        .containsExactly(150, 150);
+    Map.of("counted", "{\"key\":1,\"doc_count\":300}", "halved", "{\"key\":2,\"doc_count\":150}")
+        .forEach(
+            (index, bucket) ->
+                assertThat(
+                        sendPost(
+                                "/" + index + "/_search",
+                                "{'aggs':{'v':{'terms':{'field':'views'}}}}")
+                            .at("/aggregations/v/buckets"))
+                    .hasToString("[" + bucket + "]"));
+  }
+
+  @Test
+  void scriptOfAnUpdateByQueryIsNotUndoneByARepeatedEvent() {
+    String event = "/feed/_doc/1?version=5&version_type=external_gte&refresh=true";
+    cluster.sendExpecting(201, "PUT", event, "{'views':0}");
+    sendPost("/feed/_update_by_query", "{" + INCREMENT + "}");
+
+    cluster.sendExpecting(409, "PUT", event, "{'views':0}");
+  }
+
+  @Test
+  void noopStoresItsExternalVersion() {
+    cluster.sendExpecting(201, "PUT", "/events/_doc/1", "{'views':0}");
+    String path = "/events/_update/1?version_type=external&version=";
+
+    sendPost(
+        path + 9,
+        "{'script':{'source':'ctx._source.views++; ctx.op = params.op','params':{'op':'noop'}}}");
+
+    cluster.sendExpecting(409, "POST", path + 8, "{" + INCREMENT + "}");
+    assertThat(cluster.sendOk("GET", "/events/_source/1", null)).hasToString("{\"views\":0}");
+  }
+
+  @Test
+  void updateReadsAndKeepsLargeValuesAndTheRouting() {
+    String photo = "x".repeat(100_000);
+    cluster.sendExpecting(
+        200, "PUT", "/photos", "{'mappings':{'properties':{'photo':{'type':'binary'}}}}");
+    cluster.sendExpecting(
+        201, "PUT", "/photos/_doc/1?routing=r", "{'photo':'" + photo + "','views':0}");
+    sendPost("/photos/_update/1?routing=r", "{'doc':{'views':1}}");
+    sendPost("/photos/_update/1?routing=r", "{" + INCREMENT + "}");
+    sendPost(
+        "/photos/_update/1?routing=r",
+        "{'script':'ctx._source.views += ctx._source.photo.length() + ctx._routing.length()'}");
+
+    JsonNode document = cluster.sendOk("GET", "/photos/_doc/1?routing=r", null);
+    assertThat(document.at("/_source/photo").asText()).isEqualTo(photo);
+    assertThat(document.at("/_source/views").asInt()).isEqualTo(100_003);
+    assertThat(document.path("_routing").asText()).isEqualTo("r");
+  }
+
+  @Test
+  void timeoutStopsASlowScript() {
+    loadIndex("slow", 3000);
+    String script = "double x; for (int i = 0; i < 1000000; i++) { x += Math.tan(i) } x > 0";
+
+    assertThat(
+            cluster
+                .sendRequest(
+                    "POST",
+                    "/slow/_search",
+                    "{\"timeout\":\"200ms\",\"query\":{\"script\":{\"script\":\""
+                        + script
+                        + "\"}}}")
+                .body())
+        .containsAnyOf("\"timed_out\":true", "timeout");
+  }
+
+  @Test
+  void refusesWhatItDoesNotSupportByName() {
+    loadIndex("refused", 3);
+    String buckets =
+        "{'aggs':{'a':{'histogram':{'field':'rank','interval':1},'aggs':{'b':{'bucket_script':{'buckets_path':'_count','script':'%s'}}}}}}";
+    List<List<String>> cases =
+        List.of(
+            List.of(
+                "/refused/_update/1", "{'script':{'id':'a'}}", "stored scripts are not supported"),
+            List.of(
+                "/refused/_update/1",
+                "{'script':'ctx._id = null'}",
+                "changing [ctx._id] is not supported"),
+            List.of("/refused/_update/1", "{'script':'ctx.op += 1'}", "[ctx.op] must be"),
+            List.of("/refused/_update/1", "{'script':'while (true) {}'}", "steps"),
+            List.of("/refused/_update_by_query", "{'script':'ctx.wait()'}", "[wait]"),
+            List.of(
+                "/_reindex",
+                "{'source':{'index':'refused'},'dest':{'index':'b'},'swap_alias':'c',"
+                    + INCREMENT
+                    + "}",
+                "[script]"),
+            List.of(
+                "/refused/_alias/some",
+                "{'filter':{'script':{'script':'true'}}}",
+                "not supported in an alias filter"),
+            List.of(
+                "/refused/_search",
+                "{'sort':{'_script':{'type':'number','script':'params._source.rank'}}}",
+                "[params._source]"),
+            List.of(
+                "/refused/_search",
+                "{'aggs':{'a':{'terms':{'script':'1','min_doc_count':0}}}}",
+                "[min_doc_count]"),
+            List.of(
+                "/refused/_search",
+                buckets.formatted("for (int i = 0; i < 300000; i++) {} 1"),
+                "bucket scripts of a search exceed"),
+            List.of(
+                "/refused/_search",
+                "{'query':{'bool':{'filter':["
+                    + "{'script':{'script':'true'}},".repeat(129)
+                    + "{'match_all':{}}]}}}",
+                "at most 128 scripts"));
+
+    for (List<String> request : cases) {
+      assertThat(cluster.sendExpecting(400, "POST", request.get(0), request.get(1)).toString())
+          .contains(request.get(2));
+    }
+    assertThat(cluster.sendOk("GET", "/refused/_doc/1", null).path("_version").asInt()).isOne();
+  }
+
+  @Test
+  void refusesScriptsBeforeTheFinalization(@TempDir Path directory) throws IOException {
+    try (TestCluster upgraded = ReindexUpgradeTest.startUnfinalizedCluster(directory)) {
+      upgraded.sendExpecting(201, "PUT", "/cars/_doc/1?refresh=true", "{'views':0}");
+      Map<String, String> bodiesByPath =
+          Map.of(
+              "/cars/_update/1", "{" + INCREMENT + "}",
+              "/cars/_update_by_query", "{" + INCREMENT + "}",
+              "/_reindex", "{'source':{'index':'cars'},'dest':{'index':'copy'}," + INCREMENT + "}",
+              "/cars/_count", "{'query':{'script':{'script':'true'}}}",
+              "/cars/_search", "{'script_fields':{'a':{'script':'1'}}}");
+      bodiesByPath.forEach(
+          (path, body) ->
+              assertThat(upgraded.sendExpecting(400, "POST", path, body).toString())
+                  .contains("a script needs cluster format version 4"));
+      String items =
+          "{'update':{'_id':1}}\n{" + INCREMENT + "}\n{'update':{'_id':1}}\n{'doc':{'views':5}}\n";
+      assertThat(
+              upgraded.sendExpecting(200, "POST", "/cars/_bulk", items).findValuesAsText("status"))
+          .containsExactly("400", "200");
+
+      upgraded.sendOk("POST", "/_cluster/upgrade/_finalize", null);
+
+      bodiesByPath.forEach((path, body) -> upgraded.sendExpecting(200, "POST", path, body));
+    }
+  }
+}
