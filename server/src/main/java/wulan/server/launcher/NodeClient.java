@@ -102,6 +102,15 @@ public final class NodeClient {
     }
   }
 
+  /** Returns whether the node answers {@code /_ready} with 200. */
+  public boolean checkReadiness(NodeProcess node) throws InterruptedException {
+    try {
+      return sendRequest("GET", node.http() + "/_ready", null, Duration.ofSeconds(2)).status == 200;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Returns the node's view of cluster health, or nothing while it cannot answer. */
   public Optional<JsonNode> fetchHealth(NodeProcess node) throws IOException, InterruptedException {
     Response response;

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -21,6 +22,17 @@ import wulan.runtime.Units;
         "Restarts the nodes one at a time with SIGTERM, each once the previous one reports green.")
 final class RestartCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** What a restarted node must report. */
+  enum Condition {
+    GREEN,
+    READY;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   @Option(
       names = "--dir",
@@ -43,19 +55,25 @@ final class RestartCommand implements Callable<Integer> {
   private boolean kill;
 
   @Option(
+      names = "--wait-for",
+      paramLabel = "CONDITION",
+      description = "green, or ready for a 200 of /_ready. Default: ${DEFAULT-VALUE}.")
+  private Condition condition = Condition.GREEN;
+
+  @Option(
       names = "--timeout",
       paramLabel = "TIME",
       defaultValue = "30m",
-      description = "How long to wait for green. Default: ${DEFAULT-VALUE}.")
+      description = "How long to wait for that condition. Default: ${DEFAULT-VALUE}.")
   private String timeout = "";
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Duration greenTimeout = Duration.ofNanos(Units.parseNanos("--timeout", timeout));
+    Duration waitTimeout = Duration.ofNanos(Units.parseNanos("--timeout", timeout));
     List<NodeProcess> nodes = selectNodes(Manifest.readManifest(directory).nodes());
     for (List<NodeProcess> group :
         together ? List.of(nodes) : nodes.stream().map(List::of).toList()) {
-      restartNodes(group, greenTimeout);
+      restartNodes(group, waitTimeout);
     }
     return 0;
   }
@@ -71,7 +89,7 @@ final class RestartCommand implements Callable<Integer> {
         .toList();
   }
 
-  private void restartNodes(List<NodeProcess> nodes, Duration greenTimeout)
+  private void restartNodes(List<NodeProcess> nodes, Duration waitTimeout)
       throws IOException, InterruptedException {
     Instant signalTime = Instant.now();
     for (NodeProcess node : nodes) {
@@ -85,23 +103,31 @@ final class RestartCommand implements Callable<Integer> {
     }
     NodeClient client = nodes.getFirst().createClient();
     for (NodeProcess node : nodes) {
-      while (client
-          .fetchHealth(node)
-          .filter(health -> health.path("status").asText().equals("green"))
-          .isEmpty()) {
+      while (!meetsCondition(client, node)) {
         checkRunning(processes);
-        if (Instant.now().isAfter(exitTime.plus(greenTimeout))) {
+        if (Instant.now().isAfter(exitTime.plus(waitTimeout))) {
           throw new IOException(
-              node.name() + " has not reported green within --timeout " + timeout);
+              node.name() + " is not " + condition + " within --timeout " + timeout);
         }
         Thread.sleep(POLL_INTERVAL);
       }
     }
     System.out.printf(
-        "%s: stopped in %d ms, green %d ms after the start%n",
+        "%s: stopped in %d ms, %s %d ms after the start%n",
         nodes.stream().map(NodeProcess::name).collect(Collectors.joining(", ")),
         Duration.between(signalTime, exitTime).toMillis(),
+ condition,
         Duration.between(exitTime, Instant.now()).toMillis());
+  }
+
+  private boolean meetsCondition(NodeClient client, NodeProcess node)
+      throws IOException, InterruptedException {
+    return condition == Condition.READY
+        ? client.checkReadiness(node)
+        : client
+            .fetchHealth(node)
+            .filter(health -> health.path("status").asText().equals("green"))
+            .isPresent();
   }
 
   private static void checkRunning(Map<NodeProcess, Process> processes) throws IOException {
