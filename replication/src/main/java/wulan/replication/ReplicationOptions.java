@@ -25,10 +25,10 @@ public record ReplicationOptions(
       new ReplicationOptions(
           WriteAheadLog.DEFAULT_SEGMENT_BYTES, 16, 128 << 20, 48 << 20, 128 << 20, 16_384);
 
-  /** Returns the defaults with the limits of {@code memory}. */
-  public static ReplicationOptions createForMemory(NodeMemory memory) {
+  /** Returns the defaults with the limits of {@code memory}, and WAL segments of that size. */
+  public static ReplicationOptions createForMemory(NodeMemory memory, int segmentBytes) {
     return new ReplicationOptions(
-        DEFAULT.segmentBytes,
+        segmentBytes,
         DEFAULT.retainedSegmentCount,
         memory.getInFlightWriteBytes(),
         memory.getBacklogBytes(),

@@ -48,10 +48,13 @@ public final class Node implements Closeable {
         options.securityDirectory == null ? null : new SecurityDirectory(options.securityDirectory);
     runtime =
         new ProcessRuntime(
-            DataDirectory.openDirectory(options.dataDirectory),
+            options.isTemporary()
+                ? DataDirectory.openTemporaryDirectory(options.dataDirectory)
+                : DataDirectory.openDirectory(options.dataDirectory),
             options.transportAddress,
             options.isMasterEligible(),
             security == null ? ChannelSecurity.PLAINTEXT : security.createChannelSecurity(),
+            options.sockets,
             haltAction);
     new WarmUp(options).runWarmUp();
     LoopScheduler dataLoop = runtime.getScheduler(Lane.Kind.DATA);
@@ -96,7 +99,7 @@ public final class Node implements Closeable {
         runtime.getTransport().bindAddress(options.getTransportBindAddress());
     ChannelFuture httpBinding =
         httpServer.bindAddress(
-            options.getHttpBindAddress(), EventLoops.createServerBootstrap(httpLoops));
+            options.sockets.createServerBootstrap(httpLoops, options.getHttpBindAddress()));
     gracefulStop =
         new GracefulStop(
             assembly.getServices(),

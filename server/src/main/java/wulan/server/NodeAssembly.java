@@ -48,6 +48,7 @@ import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
+import wulan.wal.WriteAheadLog;
 
 /** Connects a node's deterministic modules to Lucene and to the REST routes. */
 final class NodeAssembly implements Closeable {
@@ -87,7 +88,11 @@ final class NodeAssembly implements Closeable {
                 new SourceProcessor(schemas),
                 new SourceMatcher(schemas),
                 createSearcher(stores, schemas),
-                ReplicationOptions.createForMemory(memory),
+                ReplicationOptions.createForMemory(
+                    memory,
+                    options.isTemporary()
+                        ? WarmUp.WAL_SEGMENT_BYTES
+                        : WriteAheadLog.DEFAULT_SEGMENT_BYTES),
                 memory.getSnapshotBytes());
     services =
         new NodeServices(

@@ -20,6 +20,7 @@ import wulan.runtime.memory.NodeMemory;
 import wulan.runtime.network.NodeAddress;
 import wulan.server.security.SecurityDirectory;
 import wulan.state.ClusterState;
+import wulan.transport.Sockets;
 
 /** The options of {@code wulan node}. Each can also come from the environment or a YAML file. */
 public final class NodeOptions {
@@ -156,6 +157,14 @@ public final class NodeOptions {
           "How long the node serves generated requests before it joins, so that the JVM compiles its code."
               + " auto is 20s for a data node that has 256 MB of shards or a master on another machine, unless it is the only master.")
   String warmUp = "auto";
+
+  /** No option: only the temporary nodes of a {@link WarmUp} use other sockets. */
+  Sockets sockets = Sockets.TCP;
+
+  /** Returns whether the node belongs to a {@link WarmUp}, so that its data need not be durable. */
+  boolean isTemporary() {
+    return sockets.directory() != null;
+  }
 
   /** Returns null for {@code auto}. */
   @Nullable Duration getWarmUpDuration() {

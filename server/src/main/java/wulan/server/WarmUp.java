@@ -4,9 +4,6 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import java.io.Closeable;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -22,25 +18,34 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
+import wulan.bench.http.ClientSettings;
 import wulan.rest.security.CredentialGuard;
-import wulan.runtime.Unit;
+import wulan.runtime.Nanos;
 import wulan.runtime.memory.NodeMemory;
 import wulan.runtime.network.NodeAddress;
 import wulan.server.security.CertificateAuthority;
-import wulan.server.security.SecurityDirectory;
+import wulan.transport.Sockets;
 
 /**
- * Has the JVM compile the paths of writes and searches before a node joins its cluster. It runs two
- * temporary nodes in this process, on loopback ports and in a subdirectory of the data directory,
- * and sends them a {@link WarmUpLoad}. See journal/decisions/cold-processes.md.
+ * Has the JVM compile the paths of writes and searches before a node joins its cluster. It runs
+ * three temporary nodes in this process, on Unix domain sockets and in a subdirectory of the data
+ * directory, and sends them a {@link WarmUpLoad}. See journal/decisions/cold-processes.md.
  */
 final class WarmUp {
+  /** A node fills two WAL segments with zeros when it starts. */
+  static final int WAL_SEGMENT_BYTES = 1 << 20;
+
   private static final org.slf4j.Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final String DIRECTORY_NAME = "warm-up";
-  private static final int NODE_COUNT = 2;
+  private static final String HOST = "127.0.0.1";
+  private static final int NODE_COUNT = 3;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration AUTOMATIC_DURATION = Duration.ofSeconds(20);
 
   /** A local node with less data is taken for a developer's, which should start at once. */
@@ -80,7 +85,12 @@ final class WarmUp {
         throw new IOException("the disk has less than " + MIN_FREE_BYTES + " bytes free");
       }
       LOG.info("warming up for {} s before joining; see --warm-up", duration.toSeconds());
-      runSilently(duration);
+      long startNanos = System.nanoTime();
+      long operationCount = runSilently(duration);
+      LOG.info(
+          "the warm-up has served {} operations in {} ms",
+          operationCount,
+          Nanos.toMillis(System.nanoTime() - startNanos));
       return true;
     } catch (IOException | ExecutionException | TimeoutException | InterruptedException exception) {
       LOG.warn("the warm-up did not complete: {}", exception.toString());
@@ -110,8 +120,11 @@ final class WarmUp {
     }
   }
 
-  /** The elections and joins of the temporary nodes would look like those of the real cluster. */
-  private void runSilently(Duration duration)
+  /**
+   * The elections and joins of the temporary nodes would look like those of the real cluster.
+   * Returns the number of successful operations.
+   */
+  private long runSilently(Duration duration)
       throws IOException, ExecutionException, TimeoutException, InterruptedException {
     Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
     Level level = rootLogger.getLevel();
@@ -121,66 +134,79 @@ final class WarmUp {
     resources.push(() -> IOUtils.rm(directory));
     try (Closeable _ = () -> IOUtils.close(resources)) {
       Instant end = Instant.now().plus(duration);
-      WarmUpLoad load = startNodes(resources);
-      FutureTask<Unit> task =
-          new FutureTask<>(
-              () -> {
-                load.sendLoad(end);
-                return Unit.INSTANCE;
-              });
+      // The path of a socket is limited to about 100 bytes, which a data directory can exceed.
+      Path socketDirectory = Files.createTempDirectory("wulan");
+      resources.push(() -> IOUtils.rm(socketDirectory));
+      Sockets sockets = new Sockets(socketDirectory);
+      ClientSettings settings = createClientSettings(sockets);
+      Closeable lastNode = startNodes(sockets, resources);
+      WarmUpLoad load = new WarmUpLoad(settings);
+      resources.push(load::close);
+      FutureTask<Long> task = new FutureTask<>(() -> load.sendLoad(end, lastNode));
       Thread.ofPlatform().name("warm-up").daemon().start(task);
-      task.get(duration.plus(overrunTimeout).toNanos(), TimeUnit.NANOSECONDS);
+      return task.get(duration.plus(overrunTimeout).toNanos(), TimeUnit.NANOSECONDS);
     }
   }
 
   /** The temporary nodes of a secured node have a CA and a credential of their own. */
-  private WarmUpLoad startNodes(Deque<Closeable> resources) throws IOException {
-    SecurityDirectory security = null;
+  private ClientSettings createClientSettings(Sockets sockets) throws IOException {
+    Path caCertificate = null;
     String credential = null;
     if (options.securityDirectory != null) {
-      CertificateAuthority authority = new CertificateAuthority(directory.resolve("security"));
+      CertificateAuthority authority = createAuthority();
       credential =
           CredentialGuard.ADMIN_NAME
               + ":"
-              + authority.createFiles(List.of("127.0.0.1"), Duration.ofDays(365)).orElseThrow();
-      security = authority.getNodeDirectory();
+              + authority.createFiles(List.of(HOST), Duration.ofDays(365)).orElseThrow();
+      caCertificate = authority.getNodeDirectory().getCaCertificate();
     }
-    List<URI> urls = new ArrayList<>();
-    List<NodeAddress> addresses = reserveAddresses(2 * NODE_COUNT, resources);
-    for (int i = 0; i < NODE_COUNT; i++) {
+    String scheme = caCertificate == null ? "http://" : "https://";
+    return new ClientSettings(
+        IntStream.range(0, NODE_COUNT)
+            .mapToObj(index -> URI.create(scheme + getHttpAddress(index)))
+            .toList(),
+        REQUEST_TIMEOUT,
+        caCertificate,
+        credential,
+        (loop, url) ->
+            sockets
+                .createBootstrap(loop)
+                .remoteAddress(sockets.resolveAddress(new NodeAddress(HOST, url.getPort()))));
+  }
+
+  /** The first node is the master. Returns what closes the last one, at most once. */
+  private Closeable startNodes(Sockets sockets, Deque<Closeable> resources) throws IOException {
+    for (int index = 0; index < NODE_COUNT; index++) {
       NodeOptions temporary = new NodeOptions();
-      temporary.name = DIRECTORY_NAME + "-" + i;
+      temporary.name = DIRECTORY_NAME + "-" + index;
       temporary.clusterName = DIRECTORY_NAME;
-      temporary.roles = i == 0 ? Set.of(NodeOptions.Role.values()) : Set.of(NodeOptions.Role.DATA);
+      temporary.roles =
+          index == 0 ? Set.of(NodeOptions.Role.values()) : Set.of(NodeOptions.Role.DATA);
       temporary.dataDirectory = directory.resolve(temporary.name);
-      temporary.transportAddress = addresses.get(i);
-      temporary.httpAddress = addresses.get(NODE_COUNT + i);
-      temporary.masterAddresses = addresses.subList(0, 1);
-      temporary.securityDirectory = security == null ? null : security.path();
+      temporary.sockets = sockets;
+      temporary.transportAddress = getTransportAddress(index);
+      temporary.httpAddress = getHttpAddress(index);
+      temporary.masterAddresses = List.of(getTransportAddress(0));
+      temporary.securityDirectory =
+          options.securityDirectory == null ? null : createAuthority().getNodeDirectory().path();
       temporary.blockCacheSize = NodeMemory.MIN_BLOCK_CACHE_BYTES + "b";
       temporary.warmUp = "0";
       // A temporary node that fails only ends the load early.
-      resources.push(new Node(temporary, () -> {}));
-      urls.add(URI.create((security == null ? "http://" : "https://") + temporary.httpAddress));
+      AtomicReference<@Nullable Node> node = new AtomicReference<>(new Node(temporary, () -> {}));
+      resources.push(() -> IOUtils.close(node.getAndSet(null)));
     }
-    return new WarmUpLoad(urls, security == null ? null : security.getCaCertificate(), credential);
+    return resources.element();
   }
 
-  /**
-   * Returns loopback addresses that stay bound until {@code resources} are closed, so that Linux
-   * gives their ports to no other socket. A server with {@code SO_REUSEADDR} can still listen on
-   * them, because these sockets do not.
-   */
-  static List<NodeAddress> reserveAddresses(int count, Deque<Closeable> resources)
-      throws IOException {
-    List<NodeAddress> addresses = new ArrayList<>();
-    while (addresses.size() < count) {
-      Socket socket = new Socket();
-      resources.push(socket);
-      socket.setReuseAddress(true);
-      socket.bind(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
-      addresses.add(new NodeAddress("127.0.0.1", socket.getLocalPort()));
-    }
-    return addresses;
+  private CertificateAuthority createAuthority() {
+    return new CertificateAuthority(directory.resolve("security"));
+  }
+
+  private static NodeAddress getTransportAddress(int index) {
+    return new NodeAddress(HOST, 1 + index);
+  }
+
+  private static NodeAddress getHttpAddress(int index) {
+    return new NodeAddress(HOST, 1 + NODE_COUNT + index);
   }
 }

@@ -1,22 +1,14 @@
 package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.net.BindException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Set;
-import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,18 +37,6 @@ class WarmUpTest {
     assertThat(new WarmUp(options, Duration.ofMinutes(3)).runWarmUp()).isTrue();
 
     assertThat(directory).isEmptyDirectory();
-  }
-
-  @Test
-  void keepsItsPortsFromOtherSockets() throws IOException {
-    Deque<Closeable> resources = new ArrayDeque<>();
-    try (Closeable _ = () -> IOUtils.close(resources);
-        Socket other = new Socket()) {
-      NodeAddress address = WarmUp.reserveAddresses(1, resources).getFirst();
-
-      assertThatThrownBy(() -> other.bind(new InetSocketAddress(address.host(), address.port())))
-          .isInstanceOf(BindException.class);
-    }
   }
 
   @Test

@@ -1,24 +1,16 @@
 package wulan.transport;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.UnaryOperator;
 
-/** Creates Netty event loops and matching channel types: epoll where available, NIO elsewhere. */
+/** Creates Netty event loops: epoll where available, NIO elsewhere. */
 public final class EventLoops {
   /** When a loop polls its sockets. Timers and tasks are never delayed. */
   public enum Polling {
@@ -27,8 +19,6 @@ public final class EventLoops {
     /** Up to 3 ms later while the machine is short of CPU; see {@link CoalescingIoHandler}. */
     COALESCED
   }
-
-  private static final int MAX_ACCEPTS_PER_ITERATION = 256;
 
   private EventLoops() {}
 
@@ -45,25 +35,5 @@ public final class EventLoops {
         polling == Polling.IMMEDIATE
             ? factory
             : executor -> new CoalescingIoHandler(factory.newHandler(executor)));
-  }
-
-  /**
-   * Returns a bootstrap that accepts many connections in one loop iteration. Netty's default with
-   * epoll is one, so a busy loop would leave new clients waiting for many seconds.
-   */
-  public static ServerBootstrap createServerBootstrap(EventLoopGroup loops) {
-    return new ServerBootstrap()
-        .group(loops)
-        .channel(
-            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-        .option(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new ServerChannelRecvByteBufAllocator()
-                .respectMaybeMoreData(false)
-                .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
-  }
-
-  static Class<? extends Channel> getChannelType() {
-    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
   }
 }

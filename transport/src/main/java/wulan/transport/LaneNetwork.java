@@ -2,7 +2,6 @@ package wulan.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,6 +10,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,6 +55,7 @@ public final class LaneNetwork implements Network {
 
   private final Lane.Kind lane;
   private final ChannelSecurity security;
+  private final Sockets sockets;
   private final long idleTimeoutNanos;
 
   /** The connection on which messages to each address are sent. */
@@ -76,7 +77,9 @@ public final class LaneNetwork implements Network {
       Lane.Kind lane,
       LoopScheduler scheduler,
       ChannelSecurity security,
+      Sockets sockets,
       long idleTimeoutNanos) {
+    this.sockets = sockets;
     this.idleTimeoutNanos = idleTimeoutNanos;
     this.identity = identity;
     this.format = format;
@@ -242,8 +245,7 @@ public final class LaneNetwork implements Network {
     // Deferred, because a refusal can be reported inline, before the connection is in the map.
     Runnable resolveAndConnect =
         () -> {
-          InetSocketAddress resolved =
-              new InetSocketAddress(destination.host(), destination.port());
+          SocketAddress resolved = sockets.resolveAddress(destination);
           scheduler.executeTask(() -> connectChannel(connection, resolved));
         };
     if (NetUtil.createByteArrayFromIpAddressString(destination.host()) != null) {
@@ -255,15 +257,14 @@ public final class LaneNetwork implements Network {
     return connection;
   }
 
-  private void connectChannel(Connection connection, InetSocketAddress address) {
-    if (address.isUnresolved()) {
+  private void connectChannel(Connection connection, SocketAddress address) {
+    if (address instanceof InetSocketAddress inet && inet.isUnresolved()) {
       connection.close();
       return;
     }
     ChannelFuture connecting =
-        new Bootstrap()
-            .group(scheduler.getLoop())
-            .channel(EventLoops.getChannelType())
+        sockets
+            .createBootstrap(scheduler.getLoop())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(new ChannelInboundHandlerAdapter())
             .connect(address);

@@ -31,13 +31,15 @@ public final class Transport {
   private static final long IDLE_TIMEOUT_NANOS = Nanos.ofSeconds(120);
 
   private final Map<Lane.Kind, LaneNetwork> networks = new EnumMap<>(Lane.Kind.class);
+  private final Sockets sockets;
 
   public Transport(
       NodeIdentity identity,
       NodeFormat format,
       Function<Lane.Kind, LoopScheduler> schedulers,
-      ChannelSecurity security) {
-    this(identity, format, schedulers, security, IDLE_TIMEOUT_NANOS);
+      ChannelSecurity security,
+      Sockets sockets) {
+    this(identity, format, schedulers, security, sockets, IDLE_TIMEOUT_NANOS);
   }
 
   Transport(
@@ -45,12 +47,14 @@ public final class Transport {
       NodeFormat format,
       Function<Lane.Kind, LoopScheduler> schedulers,
       ChannelSecurity security,
+      Sockets sockets,
       long idleTimeoutNanos) {
+    this.sockets = sockets;
     for (Lane.Kind kind : Lane.Kind.values()) {
       networks.put(
           kind,
           new LaneNetwork(
-              identity, format, kind, schedulers.apply(kind), security, idleTimeoutNanos));
+              identity, format, kind, schedulers.apply(kind), security, sockets, idleTimeoutNanos));
     }
   }
 
@@ -60,7 +64,8 @@ public final class Transport {
 
   /** Starts to accept connections. The port closes with the control lane's loop. */
   public ChannelFuture bindAddress(NodeAddress address) {
-    return EventLoops.createServerBootstrap(getNetwork(Lane.Kind.CONTROL).scheduler.getLoop())
+    return sockets
+        .createServerBootstrap(getNetwork(Lane.Kind.CONTROL).scheduler.getLoop(), address)
         .childHandler(
             new ChannelInitializer<>() {
               @Override
@@ -68,6 +73,6 @@ public final class Transport {
                 channel.pipeline().addLast(new Preamble(Transport.this));
               }
             })
-        .bind(address.host(), address.port());
+        .bind();
   }
 }

@@ -113,6 +113,7 @@ class TransportTest {
             format,
             kind -> kind == Lane.Kind.DATA ? data : control,
             ChannelSecurity.PLAINTEXT,
+            Sockets.TCP,
             idleTimeoutNanos);
     LaneNetwork network = transport.getNetwork(laneKind);
     network.addDisconnectListener(disconnectedAddresses::add);
@@ -290,7 +291,8 @@ class TransportTest {
     NodeAddress address = findFreeAddress();
     CompletableFuture<Integer> firstBatchSize = new CompletableFuture<>();
     Channel server =
-        EventLoops.createServerBootstrap(scheduler.getLoop())
+        Sockets.TCP
+            .createServerBootstrap(scheduler.getLoop(), address)
             .option(ChannelOption.AUTO_READ, false)
             .handler(
                 new ChannelInboundHandlerAdapter() {
@@ -312,7 +314,7 @@ class TransportTest {
                   @Override
                   protected void initChannel(Channel child) {}
                 })
-            .bind(address.host(), address.port())
+            .bind()
             .syncUninterruptibly()
             .channel();
     for (int i = 0; i < 50; i++) {

@@ -1,5 +1,7 @@
 package wulan.bench.http;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.EventLoop;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,9 +13,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caFile PEM certificates to trust for HTTPS instead of the JDK's trust store
  * @param credentials {@code USER:PASSWORD} for basic authentication
+ * @param connector null for TCP connections to the host and port of each URL
  */
 public record ClientSettings(
-    List<URI> urls, Duration timeout, @Nullable Path caFile, @Nullable String credentials) {
+    List<URI> urls,
+    Duration timeout,
+    @Nullable Path caFile,
+    @Nullable String credentials,
+    @Nullable Connector connector) {
+  /** Opens connections of another kind than TCP. */
+  public interface Connector {
+    /** {@code loop} uses epoll where that is available, and otherwise NIO. */
+    Bootstrap createBootstrap(EventLoop loop, URI url);
+  }
+
+  public ClientSettings(
+      List<URI> urls, Duration timeout, @Nullable Path caFile, @Nullable String credentials) {
+    this(urls, timeout, caFile, credentials, null);
+  }
+
   public ClientSettings {
     urls = List.copyOf(urls);
     if (urls.isEmpty()) {

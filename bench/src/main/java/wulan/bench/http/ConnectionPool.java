@@ -113,11 +113,7 @@ final class ConnectionPool {
     }
     Connection connection = new Connection();
     connections.add(connection);
-    ChannelFuture future =
-        bootstrap
-            .clone()
-            .handler(createInitializer(connection))
-            .connect(url.getHost(), url.getPort());
+    ChannelFuture future = bootstrap.clone().handler(createInitializer(connection)).connect();
     connection.channel = future.channel();
     future.addListener(
         _ -> {

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -62,11 +63,8 @@ public final class HttpClient implements AutoCloseable {
             hasEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     eventLoop = group.next();
     timeoutNanos = settings.timeout().toNanos();
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(eventLoop)
-            .channel(hasEpoll ? EpollSocketChannel.class : NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    ClientSettings.Connector connector =
+        Objects.requireNonNullElse(settings.connector(), HttpClient::createTcpBootstrap);
     String credentials = settings.credentials();
     String authorization =
         credentials == null
@@ -78,7 +76,9 @@ public final class HttpClient implements AutoCloseable {
       pools.add(
           new ConnectionPool(
               url,
-              bootstrap,
+              connector
+                  .createBootstrap(eventLoop, url)
+                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS),
               isHttps(url) ? sslContext : null,
               authorization,
               connectionsPerNode,
@@ -161,6 +161,13 @@ public final class HttpClient implements AutoCloseable {
       }
     }
     exchange.failExchange(HttpResult.NOT_SENT, isClosed ? "the client is closed" : failureCause);
+  }
+
+  private static Bootstrap createTcpBootstrap(EventLoop loop, URI url) {
+    return new Bootstrap()
+        .group(loop)
+        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        .remoteAddress(url.getHost(), url.getPort());
   }
 
   private static boolean isHttps(URI url) {

@@ -4,7 +4,6 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -12,7 +11,6 @@ import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.memory.MemoryBudgets;
-import wulan.runtime.network.NodeAddress;
 import wulan.runtime.task.Scheduler;
 
 /**
@@ -51,11 +49,10 @@ public record HttpServer(
   private static final int MAX_PIPELINED_REQUEST_COUNT = 8192;
 
   /** Starts to accept connections. The port closes with the loops of {@code bootstrap}. */
-  public ChannelFuture bindAddress(NodeAddress address, ServerBootstrap bootstrap) {
+  public ChannelFuture bindAddress(ServerBootstrap bootstrap) {
     BodyBudget budget = new BodyBudget(memory, maxBodyBytes);
     ConnectionLimit connectionLimit = new ConnectionLimit();
     return bootstrap
-        .childOption(ChannelOption.SO_KEEPALIVE, true)
         .childHandler(
             new ChannelInitializer<>() {
               @Override
@@ -81,6 +78,6 @@ public record HttpServer(
                         new HttpConnection(HttpServer.this, budget, new ConnectionTimer(channel)));
               }
             })
-        .bind(address.host(), address.port());
+        .bind();
   }
 }

@@ -116,7 +116,7 @@ final class RestartCommand implements Callable<Integer> {
         "%s: stopped in %d ms, %s %d ms after the start%n",
         nodes.stream().map(NodeProcess::name).collect(Collectors.joining(", ")),
         Duration.between(signalTime, exitTime).toMillis(),
- condition,
+        condition,
         Duration.between(exitTime, Instant.now()).toMillis());
   }
 

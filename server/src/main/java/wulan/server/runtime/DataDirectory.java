@@ -21,16 +21,26 @@ public record DataDirectory(FileDisk disk, NodeFormat format, FileChannel lockCh
     return openDirectory(path, FileStore::type);
   }
 
+  /** As {@link #openDirectory(Path)}, for data that is never synced and needs no reserve. */
+  public static DataDirectory openTemporaryDirectory(Path path) throws IOException {
+    return lockDirectory(
+        path, new FileDisk(Files.createDirectories(path.toAbsolutePath()), null, false), _ -> "");
+  }
+
   static DataDirectory openDirectory(Path path, Function<FileStore, String> typeReader)
       throws IOException {
-    FileDisk disk = FileDisk.createDisk(path);
+    return lockDirectory(path, FileDisk.createDisk(path), typeReader);
+  }
+
+  private static DataDirectory lockDirectory(
+      Path path, FileDisk plainDisk, Function<FileStore, String> typeReader) throws IOException {
     FileChannel lockChannel =
         FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       if (lockChannel.tryLock() == null) {
         throw new IOException("it is in use by another process");
       }
-      disk = disk.attachReserve(typeReader.apply(Files.getFileStore(path)));
+      FileDisk disk = plainDisk.attachReserve(typeReader.apply(Files.getFileStore(path)));
       return new DataDirectory(disk, NodeFormat.recordBoot(disk, new SecureRandom()), lockChannel);
     } catch (IOException | OverlappingFileLockException exception) {
       lockChannel.close();

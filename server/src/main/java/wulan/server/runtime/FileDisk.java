@@ -22,13 +22,15 @@ import wulan.runtime.disk.DiskReserve;
  * A directory of the real file system.
  *
  * @param reserve null unless an overwrite needs free space
+ * @param durable false for temporary data, which is never synced
  */
-public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements Disk {
+public record FileDisk(Path directory, @Nullable DiskReserve reserve, boolean durable)
+    implements Disk {
   private static final Set<String> COPY_ON_WRITE_TYPES = Set.of("apfs", "bcachefs", "btrfs", "zfs");
   private static final int RESERVE_FILE_COUNT = 64;
 
   public FileDisk(Path directory) {
-    this(directory, null);
+    this(directory, null, true);
   }
 
   /** Durably creates {@code directory} and its missing ancestors. */
@@ -50,7 +52,7 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements
     }
     DiskReserve created = new DiskReserve(openDirectory("reserve"));
     created.allocateFiles(RESERVE_FILE_COUNT, new SplittableRandom());
-    return new FileDisk(directory, created);
+    return new FileDisk(directory, created, durable);
   }
 
   /** It includes a file whose attributes are unreadable, so that no caller takes it for absent. */
@@ -77,7 +79,8 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements
                 directory.resolve(name),
                 StandardOpenOption.CREATE,
                 StandardOpenOption.READ,
-                StandardOpenOption.WRITE));
+                StandardOpenOption.WRITE),
+            durable);
     return reserve == null ? file : reserve.wrapFile(file);
   }
 
@@ -103,6 +106,9 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements
 
   @Override
   public void syncDirectory() throws IOException {
+    if (!durable) {
+      return;
+    }
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
       channel.force(true);
     }
@@ -113,7 +119,7 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements
     Files.createDirectories(directory.resolve(name));
     // Also when it exists: an earlier process may have been killed before this sync.
     syncDirectory();
-    return new FileDisk(directory.resolve(name), reserve);
+    return new FileDisk(directory.resolve(name), reserve, durable);
   }
 
   @Override
@@ -133,7 +139,7 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements
     }
   }
 
-  private record ChannelFile(FileChannel channel) implements DiskFile {
+  private record ChannelFile(FileChannel channel, boolean durable) implements DiskFile {
     /** The JDK copies a heap buffer through a cached direct buffer of the same size. */
     private static final int MAX_TRANSFER_BYTES = 256 * 1024;
 
@@ -179,7 +185,9 @@ public record FileDisk(Path directory, @Nullable DiskReserve reserve) implements
     /** This is fdatasync, which also covers the file's size. */
     @Override
     public void syncFile() throws IOException {
-      channel.force(false);
+      if (durable) {
+        channel.force(false);
+      }
     }
 
     @Override

@@ -36,6 +36,7 @@ import wulan.transport.ChannelSecurity;
 import wulan.transport.CrossLoopNetwork;
 import wulan.transport.EventLoops.Polling;
 import wulan.transport.LoopScheduler;
+import wulan.transport.Sockets;
 import wulan.transport.Transport;
 
 /**
@@ -68,6 +69,7 @@ public final class ProcessRuntime implements NodeRuntime {
       NodeAddress address,
       boolean masterEligible,
       ChannelSecurity security,
+      Sockets sockets,
       Runnable haltAction) {
     this.dataDirectory = dataDirectory;
     this.haltAction = haltAction;
@@ -87,7 +89,8 @@ public final class ProcessRuntime implements NodeRuntime {
     getScheduler(Lane.Kind.RECOVERY)
         .executeTask(
             () -> ThreadPriorities.lowerPriority(ThreadPriorities.RECOVERY_NICE_INCREMENT));
-    transport = new Transport(identity, dataDirectory.format(), this::getScheduler, security);
+    transport =
+        new Transport(identity, dataDirectory.format(), this::getScheduler, security, sockets);
     schedulers.forEach(
         (kind, scheduler) ->
             lanes.put(
