@@ -164,6 +164,18 @@ public final class LuceneShardStore implements ShardStore {
     }
   }
 
+  /** Sets the order of new segments until searches have shown one; see {@link OrderInheritance}. */
+  void inheritOrder(List<OrderInheritance.Model> models) {
+    IndexSchema schema = schemas.getSchema(index);
+    try (StoreSnapshot snapshot = state.acquireSnapshot()) {
+      if (snapshot != null) {
+        filterStatistics.adoptShares(
+            OrderInheritance.selectShares(
+                snapshot.getViews(), path -> schema.findField(path) != null, models));
+      }
+    }
+  }
+
   FilterStatistics getFilterStatistics() {
     return filterStatistics;
   }

@@ -187,6 +187,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
               corruptShards.contains(shardId),
               closed -> removeStore(shardId, closed));
       corruptShards.remove(shardId);
+      store.inheritOrder(listOrderModels(shardId));
       openStores.put(shardId, store);
       openListener.accept(shardId, index);
       return store;
@@ -213,6 +214,16 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     } catch (IOException exception) {
       throw classifyFailure(shardId, exception);
     }
+  }
+
+  private List<OrderInheritance.Model> listOrderModels(ShardId shardId) {
+    return openStores.entrySet().stream()
+        .map(
+            entry ->
+                new OrderInheritance.Model(
+                    entry.getKey().index().equals(shardId.index()),
+                    entry.getValue().getFilterStatistics()))
+        .toList();
   }
 
   private static IOException classifyFailure(ShardId shardId, IOException exception) {

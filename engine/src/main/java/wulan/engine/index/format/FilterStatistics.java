@@ -39,6 +39,7 @@ public final class FilterStatistics {
   private final Runnable changeListener;
   private final Map<String, Integer> searchCountsByField = new TreeMap<>();
   private int searchCount;
+  private long sampleCount;
   private long changeIntervalNanos = MIN_CHANGE_INTERVAL_NANOS;
   private long nextChangeNanos;
   private volatile boolean sampling;
@@ -52,6 +53,16 @@ public final class FilterStatistics {
     this.clock = clock;
     this.changeListener = changeListener;
     nextChangeNanos = clock.getAsLong();
+  }
+
+  /** Publishes {@code initialShares} until searches differ from them. Precedes the first search. */
+  public void adoptShares(Map<String, Float> initialShares) {
+    shares = Collections.unmodifiableMap(new TreeMap<>(initialShares));
+  }
+
+  /** Returns the number of searches that were recorded. */
+  public synchronized long getSampleCount() {
+    return sampleCount;
   }
 
   /** Returns whether the calling search should be passed to {@link #recordSearch}. */
@@ -68,6 +79,7 @@ public final class FilterStatistics {
 
   /** Returns whether the shares have changed. */
   private synchronized boolean addToWindow(Set<String> fields) {
+    sampleCount++;
     fields.forEach(field -> searchCountsByField.merge(field, 1, Integer::sum));
     if (++searchCount < (sampling ? WINDOW_LENGTH : FIRST_WINDOW_LENGTH)) {
       return false;
