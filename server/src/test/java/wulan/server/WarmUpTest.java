@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +41,25 @@ class WarmUpTest {
     assertThat(new WarmUp(options, Duration.ofMinutes(3)).runWarmUp()).isTrue();
 
     assertThat(directory).isEmptyDirectory();
+  }
+
+  /** Linux charges a page again after each sync, so a durable WAL would count over 1 GB. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void dirtiesLessThanAHundredMegabytes() throws IOException {
+    NodeOptions options = createOptions();
+    options.warmUp = "5s";
+    long startBytes = readWrittenBytes();
+
+    assertThat(new WarmUp(options, Duration.ofMinutes(3)).runWarmUp()).isTrue();
+
+    assertThat(readWrittenBytes() - startBytes).isLessThan(100_000_000);
+  }
+
+  private static long readWrittenBytes() throws IOException {
+    Properties counters = new Properties();
+    counters.load(new StringReader(Files.readString(Path.of("/proc/self/io"))));
+    return Long.parseLong(counters.getProperty("write_bytes"));
   }
 
   @Test
