@@ -35,3 +35,5 @@ The destination deletes such an orphan only if its origin names the source index
 A client's own write in such a destination can be a conflict, and an ID with records in several source shards can count once for each.
 
 **Tests.** `ReindexUpgradeTest`; 7 of its cases fail without the fix.
+40 random feeds were copied by the real 0.3.0, edited before and after the upgrade, and copied again with `apply`. The 17 versioned feeds without a live reindex were exact.
+No feed lost a document, and each had at least as many conflicts as leftover documents.
