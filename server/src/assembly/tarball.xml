@@ -20,7 +20,9 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>config/*</include>
+        <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/**</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -9,6 +9,7 @@
   <logger name="io.netty" level="WARN"/>
   <!-- The thresholds of each index decide which of these lines exist. -->
   <logger name="wulan.coordinator.search.SlowQueryLog" level="TRACE"/>
+  <logger name="wulan.rest.security.AuditLog" level="INFO"/>
   <root level="${WULAN_LOG_LEVEL:-INFO}">
     <appender-ref ref="console"/>
   </root>

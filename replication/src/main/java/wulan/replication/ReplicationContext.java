@@ -93,6 +93,13 @@ public final class ReplicationContext {
   public long writtenOperationCount;
   public long rejectedWriteCount;
 
+  /**
+   * The confirmations that this node's primaries have received, and the sum of their round trips.
+   */
+  public long replicaReplyCount;
+
+  public long replicaReplyNanos;
+
   ReplicationContext(
       NodeRuntime runtime,
       ClusterView clusterView,

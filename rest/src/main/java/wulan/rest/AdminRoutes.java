@@ -81,7 +81,7 @@ public final class AdminRoutes {
     router.registerRoute("DELETE", Access.ADMIN, new DeleteIndexHandler(context), "/{index}");
     router.registerRoute(
         "GET",
-        Access.READ,
+        Access.MONITOR,
         new IndexStatsHandler(context),
         "/_stats",
         "/_stats/{metric}",
@@ -114,7 +114,7 @@ public final class AdminRoutes {
         "/{index}/_mappings");
     router.registerRoute(
         "GET",
-        Access.READ,
+        Access.MONITOR,
         new GetIndexHandler(context, List.of(Section.SETTINGS)),
         "/_settings",
         "/_settings/{name}",
@@ -201,7 +201,7 @@ public final class AdminRoutes {
   private static void registerClusterRoutes(RestRouter router, AdminContext context) {
     router.registerRoute(
         "GET",
-        Access.READ,
+        Access.MONITOR,
         RestHandler.markDiagnostic(new HealthHandler(context)),
         "/_cluster/health",
         "/_cluster/health/{index}");
@@ -213,12 +213,12 @@ public final class AdminRoutes {
         "/_cluster/state/{metric}",
         "/_cluster/state/{metric}/{index}");
     router.registerRoute(
-        "GET", Access.READ, new GetClusterSettingsHandler(context), "/_cluster/settings");
+        "GET", Access.MONITOR, new GetClusterSettingsHandler(context), "/_cluster/settings");
     router.registerRoute(
         "PUT", Access.ADMIN, new PutClusterSettingsHandler(context), "/_cluster/settings");
     router.registerRoute(
         "GET,POST",
-        Access.READ,
+        Access.MONITOR,
         new AllocationExplainHandler(context),
         "/_cluster/allocation/explain");
     router.registerRoute("POST", Access.ADMIN, new RerouteHandler(context), "/_cluster/reroute");
@@ -233,8 +233,9 @@ public final class AdminRoutes {
         "PUT,DELETE", Access.ADMIN, new DrainNodeHandler(context), "/_cluster/drain/{node}");
     router.registerRoute(
         "GET", Access.ADMIN, new DrainStatusHandler(context), "/_cluster/drain/{node}");
-    router.registerRoute("GET", Access.READ, new StopCheckHandler(context), "/_cluster/stop_check");
     router.registerRoute(
-        "GET", Access.READ, new UpgradeStatusHandler(context), "/_cluster/upgrade");
+        "GET", Access.MONITOR, new StopCheckHandler(context), "/_cluster/stop_check");
+    router.registerRoute(
+        "GET", Access.MONITOR, new UpgradeStatusHandler(context), "/_cluster/upgrade");
   }
 }

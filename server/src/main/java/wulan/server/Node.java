@@ -13,6 +13,7 @@ import wulan.rest.http.Authorizer;
 import wulan.rest.http.HttpServer;
 import wulan.rest.http.OriginGuard;
 import wulan.rest.http.RequestGuard;
+import wulan.rest.security.AuditLog;
 import wulan.rest.security.CredentialGuard;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
@@ -20,6 +21,7 @@ import wulan.runtime.network.NodeAddress;
 import wulan.server.runtime.DataDirectory;
 import wulan.server.runtime.ProcessRuntime;
 import wulan.server.security.HandshakeExecutors;
+import wulan.server.security.NodeCredentials;
 import wulan.server.security.SecurityDirectory;
 import wulan.transport.ChannelSecurity;
 import wulan.transport.EventLoops;
@@ -44,8 +46,10 @@ public final class Node implements Closeable {
   public Node(NodeOptions options, Runnable haltAction) throws IOException {
     options.validateOptions();
 
-    SecurityDirectory security =
-        options.securityDirectory == null ? null : new SecurityDirectory(options.securityDirectory);
+    NodeCredentials security =
+        options.securityDirectory == null
+            ? null
+            : new NodeCredentials(new SecurityDirectory(options.securityDirectory));
     runtime =
         new ProcessRuntime(
             options.isTemporary()
@@ -53,7 +57,7 @@ public final class Node implements Closeable {
                 : DataDirectory.openDirectory(options.dataDirectory),
             options.transportAddress,
             options.isMasterEligible(),
-            security == null ? ChannelSecurity.PLAINTEXT : security.createChannelSecurity(),
+            security == null ? ChannelSecurity.PLAINTEXT : security,
             options.sockets,
             haltAction);
     new WarmUp(options).runWarmUp();
@@ -80,8 +84,11 @@ public final class Node implements Closeable {
             : new OriginGuard(
                 false,
                 ReadinessHandler.exemptProbe(
-                    new CredentialGuard(
-                        security.readAdminSecretHash(), assembly.getClusterView())));
+                    new CredentialGuard(security::getAdminSecretHash, assembly.getClusterView())));
+    if (security != null) {
+      assembly.getMetrics().addCertificateExpiry(security::getCertificateExpiry);
+      runtime.scheduleMaintenance(NodeCredentials.RELOAD_INTERVAL, security::reloadIfChanged);
+    }
     ActiveRequests activeRequests = new ActiveRequests(ReadinessHandler.PATH);
     HttpServer httpServer =
         new HttpServer(
@@ -90,9 +97,11 @@ public final class Node implements Closeable {
             runtime.getMemory(),
             runtime.getPool(NodeRuntime.Pool.REQUEST),
             guard,
-            assembly.getMetrics(),
+            options.isTemporary()
+                ? assembly.getMetrics()
+                : assembly.getMetrics().addObserver(new AuditLog(dataLoop, security != null)),
             activeRequests,
-            security == null ? null : security.createHttpContext(),
+            security == null ? null : security::getHttpContext,
             HandshakeExecutors.createExecutor("http-tls"),
             options.getMaxBodyBytes());
     ChannelFuture transportBinding =

@@ -41,9 +41,9 @@ import wulan.runtime.Limit;
 import wulan.runtime.memory.NodeMemory;
 import wulan.runtime.network.Lane;
 import wulan.server.metrics.NodeMetrics;
+import wulan.server.metrics.NodeStatsRoutes;
 import wulan.server.runtime.FileDisk;
 import wulan.server.runtime.ProcessRuntime;
-import wulan.server.security.SecurityDirectory;
 import wulan.state.ClusterView;
 import wulan.state.MasterClient;
 import wulan.state.node.NodeInfo;
@@ -126,14 +126,10 @@ final class NodeAssembly implements Closeable {
             services.getAdminClient(),
             clusterService::getStats);
     registerRoutes(runtime, options, schemas, adminContext);
-    metrics = new NodeMetrics(runtime);
+    metrics = new NodeMetrics(runtime, adminContext);
+    new NodeStatsRoutes(adminContext, runtime, metrics).registerRoutes(router);
     metrics.registerRoute(router);
     metrics.addClusterMetrics(clusterService::getStats);
-    metrics.addHealthMetrics(adminContext);
-    if (options.securityDirectory != null) {
-      metrics.addCertificateExpiry(
-          new SecurityDirectory(options.securityDirectory).readCertificateExpiry());
-    }
     MasterService masterService = services.getMasterService();
     if (masterService != null) {
       metrics.addMasterMetrics(masterService::getStats);

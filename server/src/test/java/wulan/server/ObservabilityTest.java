@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,68 @@ class ObservabilityTest {
     assertThat(readMetrics().keySet())
         .noneMatch(key -> key.contains("chosen") || key.contains("PATCH"));
     TestCluster.waitUntil(() -> readMetrics().get("wulan_shard_copies_in_sync") == 3);
+  }
+
+  @Test
+  void reportsEachIndexUntilItIsDeleted() throws Exception {
+    cluster.sendOk("PUT", "/bikes", "{\"settings\": {\"number_of_shards\": 2}}");
+    cluster.waitForGreen();
+    for (int id = 0; id < 20; id++) {
+      cluster.sendOk("PUT", "/bikes/_doc/" + id, "{}");
+    }
+    cluster.sendOk("POST", "/bikes/_search", "{}");
+    cluster.sendRequest("POST", "/absent/_search", "{}");
+
+    Map<String, Double> samples = readMetrics();
+    assertThat(samples)
+        .containsEntry(
+            "wulan_index_request_duration_seconds_count{index=\"bikes\",kind=\"write\"}", 20.0)
+        .containsEntry(
+            "wulan_index_request_duration_seconds_count{index=\"bikes\",kind=\"search\"}", 1.0);
+    assertThat(samples.get("wulan_index_store_bytes{index=\"bikes\"}")).isNotNull();
+    assertThat(samples.get("wulan_disk_capacity_bytes"))
+        .isGreaterThan(samples.get("wulan_disk_free_bytes"));
+    TestCluster.waitUntil(
+        () ->
+            readMetrics().get("wulan_wal_sync_seconds_total") > 0
+                && readMetrics().get("wulan_replica_reply_seconds_total") > 0);
+    JsonNode stats = cluster.sendOk("GET", "/_nodes/_local/stats/indices,jvm", null).path("nodes");
+    assertThat(stats)
+        .singleElement()
+        .satisfies(
+            node -> {
+              assertThat(node.at("/indices/docs/count").asInt()).isEqualTo(21);
+              assertThat(node.at("/jvm/mem/heap_used_in_bytes").asLong()).isPositive();
+              assertThat(node.has("fs")).isFalse();
+            });
+
+    cluster.sendOk("DELETE", "/bikes", null);
+    assertThat(readMetrics().keySet())
+        .noneMatch(key -> key.contains("bikes") || key.contains("absent"));
+  }
+
+  @Test
+  void documentsEachAlertAndEachMetricThatRulesAndPanelsUse() throws IOException {
+    Path home = Path.of(System.getProperty("wulan.home"));
+    String rules = Files.readString(home.resolve("deploy/prometheus/alerts.yml"));
+    String manual = Files.readString(home.resolve("docs/observability.md"));
+    String runbook = Files.readString(home.resolve("docs/guide/runbook.md"));
+
+    assertThat(
+            Pattern.compile("wulan_[a-z_]+")
+                .matcher(rules + Files.readString(home.resolve("deploy/grafana/dashboard.json")))
+                .results())
+        .isNotEmpty()
+        .allSatisfy(
+            name ->
+                assertThat(
+                        manual.contains(
+                            "`" + name.group().replaceFirst("_(bucket|count|sum)$", "") + "`"))
+                    .as(name.group())
+                    .isTrue());
+    assertThat(Pattern.compile("alert: (\\w+)").matcher(rules).results())
+        .isNotEmpty()
+        .allSatisfy(alert -> assertThat(runbook).contains("## " + alert.group(1) + "\n"));
   }
 
   @Test

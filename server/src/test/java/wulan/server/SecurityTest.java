@@ -99,6 +99,75 @@ class SecurityTest {
   }
 
   @Test
+  void showsAMonitorNoDocumentAndAuditsItsRefusal() throws Exception {
+    startCluster(1);
+    sendRequest(adminCredential, "PUT", "/cars/_doc/1", "{\"phone\":\"0812\"}");
+    String secret =
+        sendRequest(
+                adminCredential, "PUT", "/_security/credentials/scraper", "{\"monitor\":[\"*\"]}")
+            .body()
+            .path("secret")
+            .asText();
+    String key = "scraper:" + secret;
+
+    for (String path :
+        List.of(
+            "/_cluster/health",
+            "/_nodes/stats",
+            "/_stats",
+            "/_settings",
+            "/_ui/status",
+            "/_cat/shards?format=json",
+            "/_snapshot")) {
+      assertThat(sendRequest(key, "GET", path, null).status()).as(path).isEqualTo(200);
+    }
+    for (String path :
+        List.of(
+            "/cars/_doc/1",
+            "/cars/_search?q=0812",
+            "/_cat/count",
+            "/_cluster/state",
+            "/cars/_mapping")) {
+      assertThat(sendRequest(key, "GET", path, null).status()).as(path).isEqualTo(403);
+    }
+    sendRequest(
+        adminCredential,
+        "POST",
+        "/_aliases",
+        "{\"actions\":[{\"remove_index\":{\"index\":\"cars\"}}]}");
+
+    assertThat(Files.readString(Path.of(manifest.nodes().getFirst().logFile().toString())))
+        .contains(
+            "change: credential=\"admin\" client=127.0.0.1 method=\"PUT\" path=\"/_security/credentials/scraper\" status=200 opaque_id=\"\" detail=\"monitor:*\"",
+            "refused: credential=\"scraper\" client=127.0.0.1 method=\"GET\" path=\"/cars/_doc/1\" status=403",
+            "detail=\"remove_index [cars]\"")
+        .doesNotContain(secret, "q=0812", "method=\"PUT\" path=\"/cars/_doc/1\"");
+  }
+
+  @Test
+  void adoptsANewCertificateAndAdminSecretWithoutARestart() throws Exception {
+    startCluster(1);
+    Files.delete(authority.getNodeDirectory().path().resolve("admin.sha256"));
+    String newCredential =
+        "admin:"
+            + authority
+                .createFiles(List.of("127.0.0.1", "localhost"), Duration.ofDays(2))
+                .orElseThrow();
+
+    TestCluster.waitUntil(
+        () ->
+            Files.readString(Path.of(manifest.nodes().getFirst().logFile().toString()))
+                .contains("reloaded"));
+    TestCluster.waitUntil(() -> sendRequest(newCredential, "GET", "/", null).status() == 200);
+
+    assertThat(sendRequest(adminCredential, "GET", "/", null).status()).isEqualTo(401);
+    NodeClient client =
+        new NodeClient(authority.getNodeDirectory().getCaCertificate(), newCredential);
+    String newHostUrl = manifest.nodes().getFirst().http().replace("127.0.0.1", "localhost");
+    assertThat(client.sendRequest("GET", newHostUrl + "/", null, TIMEOUT).status()).isEqualTo(200);
+  }
+
+  @Test
   void letsAFeedFindItsIndexAndAliasWithTheWriteRole() throws Exception {
     startCluster(1);
     sendRequest(adminCredential, "PUT", "/feed-1", "{\"aliases\":{\"feed\":{},\"other\":{}}}");

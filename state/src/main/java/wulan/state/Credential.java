@@ -1,6 +1,7 @@
 package wulan.state;
 
 import java.util.List;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -11,6 +12,9 @@ import wulan.runtime.codec.TypeId;
 public record Credential(String secretHash, List<Grant> grants) {
   /** What a credential may do; each role includes those before it. */
   public enum Role {
+    @TypeId(3)
+    @Since(4)
+    MONITOR,
     @TypeId(0)
     READ,
     @TypeId(1)

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -88,6 +89,7 @@ public final class WriteAheadLog {
   private boolean recycling;
   private boolean recyclingRequested;
   private long syncCount;
+  private final AtomicLong totalSyncNanos = new AtomicLong();
   private volatile long durablePosition;
   private volatile long syncStartNanos;
   private volatile boolean writeFailing;
@@ -284,6 +286,11 @@ public final class WriteAheadLog {
     return writeFailing;
   }
 
+  /** Returns the time that all groups have waited for their write and fsync. */
+  public long getTotalSyncNanos() {
+    return totalSyncNanos.get();
+  }
+
   public long getSyncCount() {
     return syncCount;
   }
@@ -324,7 +331,9 @@ public final class WriteAheadLog {
           boolean synced = writeAndSync(group);
           if (synced) {
             // Not in the callback, or a busy loop would be reported as a stalled disk.
+            long syncNanos = getOldestPendingSyncNanos();
             syncStartNanos = 0;
+            totalSyncNanos.addAndGet(syncNanos);
           }
           return synced;
         },

@@ -1,5 +1,7 @@
 package wulan.coordinator.search;
 
+import static wulan.runtime.LogLimiter.quoteText;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -13,6 +15,7 @@ import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
+import wulan.runtime.LogLimiter;
 import wulan.runtime.Nanos;
 import wulan.runtime.task.Scheduler;
 import wulan.state.index.IndexMetadata;
@@ -27,11 +30,6 @@ import wulan.state.settings.Settings;
  */
 final class SlowQueryLog {
   private static final Logger LOG = LoggerFactory.getLogger(SlowQueryLog.class);
-
-  /** An overloaded node finds every search slow; further lines are counted and not written. */
-  private static final int MAX_LINES_PER_SECOND = 10;
-
-  private static final int MAX_TEXT_LENGTH = 1_000;
 
   private static final JsonNode MASK = TextNode.valueOf("?");
 
@@ -76,9 +74,9 @@ final class SlowQueryLog {
           new Threshold(Level.TRACE, IndexSettings.SLOW_QUERY_TRACE));
 
   private final Scheduler scheduler;
-  private long windowStartNanos;
-  private int windowLineCount;
-  private long suppressedCount;
+
+  /** An overloaded node finds every search slow. */
+  private final LogLimiter limiter = new LogLimiter();
 
   SlowQueryLog(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -106,7 +104,8 @@ final class SlowQueryLog {
     for (Threshold threshold : THRESHOLDS) {
       for (SearchTargets.Index index : targets.indices()) {
         if (threshold.isReached(index.metadata(), elapsedNanos)) {
-          if (acquireLinePermit()) {
+          long suppressedCount = limiter.acquireLine(scheduler.getNanos());
+          if (suppressedCount >= 0) {
             LOG.atLevel(threshold.level())
                 .log(
                     "slow query: index={} took_millis={} shards={} outcome={} suppressed={} search={}",
@@ -116,9 +115,6 @@ final class SlowQueryLog {
                     outcome,
                     suppressedCount,
                     quoteText(describeSearch(targets, index.metadata(), request)));
-            suppressedCount = 0;
-          } else {
-            suppressedCount++;
           }
           return;
         }
@@ -176,19 +172,5 @@ final class SlowQueryLog {
             && mapping.getField(node.asText().replaceFirst("\\^[0-9.]+$", "")) != null
         ? node
         : MASK;
-  }
-
-  private boolean acquireLinePermit() {
-    long nowNanos = scheduler.getNanos();
-    if (windowLineCount == 0 || nowNanos - windowStartNanos >= Nanos.ofSeconds(1)) {
-      windowStartNanos = nowNanos;
-      windowLineCount = 0;
-    }
-    return ++windowLineCount <= MAX_LINES_PER_SECOND;
-  }
-
-  /** Returns the start of {@code text} as a JSON string, so that it cannot forge a log line. */
-  private static String quoteText(String text) {
-    return TextNode.valueOf(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH))).toString();
   }
 }

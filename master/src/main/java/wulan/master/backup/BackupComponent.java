@@ -22,6 +22,7 @@ import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.MasterRequest;
 import wulan.state.StateBuilder;
@@ -293,10 +294,14 @@ public final class BackupComponent implements MasterComponent {
                   .map(outcome -> "[" + run.snapshotName() + "] is partial: " + outcome.failure())
                   .findFirst()
                   .orElse(null);
+      SnapshotPolicy ended = policy.withLastStart(policy.lastStartMillis(), failure);
+      boolean recordsSuccess =
+          failure == null
+              && Feature.POLICY_SUCCESS_TIMES.isEnabled(builder.getState().formatVersion());
       applyChange(
           builder,
           new BackupChange.PutPolicy(
-              policy.name(), policy.withLastStart(policy.lastStartMillis(), failure)));
+              policy.name(), recordsSuccess ? ended.withLastSuccess(run.startMillis()) : ended));
     }
   }
 

@@ -48,6 +48,10 @@ final class ReplicaStream {
       recovery.handleMatch(ack.lastSeqNo());
     }
     if (progress.isStreaming()) {
+      if (ack.sendTime() > progress.getConfirmedSendTime()) {
+        context.replicaReplyCount++;
+        context.replicaReplyNanos += Math.max(0, context.scheduler.getNanos() - ack.sendTime());
+      }
       progress.recordAck(ack);
       progress.checkInvariants(log.getLastSeqNo());
     }

@@ -36,7 +36,9 @@ public final class CatRoutes {
         (paths, table) ->
             router.registerRoute(
                 "GET",
-                Access.READ,
+                table instanceof AliasesTable || table instanceof CountTable
+                    ? Access.READ
+                    : Access.MONITOR,
                 new CatHandler<>(context, table),
                 paths.toArray(String[]::new)));
     RestResponse listing =

@@ -53,10 +53,7 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
     return context.prepareRead(
         request,
         state -> {
-          List<NodeInfo> nodes =
-              Nodes.listOnlineNodes(state).stream()
-                  .filter(node -> matchFilters(state, node, filters))
-                  .toList();
+          List<NodeInfo> nodes = selectNodes(context, state, filters);
           ObjectNode json = Json.createObject();
           json.putObject("_nodes")
               .put("total", nodes.size())
@@ -71,7 +68,16 @@ public record NodesInfoHandler(AdminContext context, long maxBodyBytes) implemen
         });
   }
 
-  private boolean matchFilters(ClusterState state, NodeInfo node, List<String> filters) {
+  /** Returns the online nodes that {@code filters} select; all of them if there is no filter. */
+  public static List<NodeInfo> selectNodes(
+      AdminContext context, ClusterState state, List<String> filters) {
+    return Nodes.listOnlineNodes(state).stream()
+        .filter(node -> matchFilters(context, state, node, filters))
+        .toList();
+  }
+
+  private static boolean matchFilters(
+      AdminContext context, ClusterState state, NodeInfo node, List<String> filters) {
     boolean selected = filters.isEmpty();
     for (String filter : filters) {
       selected =

@@ -4,6 +4,8 @@ package wulan.rest.http;
 public enum Access {
   /** Reading that applies the filter of an alias, or that returns nothing about documents. */
   SEARCH,
+  /** Reading health, statistics and settings, which show no document. */
+  MONITOR,
   READ,
   WRITE,
   ADMIN,

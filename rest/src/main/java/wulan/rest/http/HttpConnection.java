@@ -96,7 +96,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (message instanceof HttpRequest request) {
-      HttpExchange exchange = new HttpExchange(server, budget, request);
+      HttpExchange exchange =
+          new HttpExchange(server, budget, request, context.channel().remoteAddress());
       UnconfirmedRefusalException refusal = mayDefer ? exchange.findProvisionalRefusal() : null;
       if (refusal != null) {
         exchange.releaseMemory();

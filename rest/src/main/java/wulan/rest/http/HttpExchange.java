@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.util.AsciiString;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,17 +54,24 @@ final class HttpExchange {
   private final IndexShares indexShares;
   private final List<FairShares<String>.Claim> claims = new ArrayList<>(0);
   private final HttpRequest request;
+  private final @Nullable SocketAddress clientAddress;
   private final long startNanos;
   private Map<String, String> parameters = Map.of();
   private String path = "";
   private String firstIndex = "";
+  private String auditDetail = "";
   private RestRouter.@Nullable Route route;
   private Authorizer authorizer = Authorizer.ANONYMOUS;
   private ResponseFormat format = ResponseFormat.DEFAULT;
   private @Nullable WulanException failure;
   private volatile boolean cancelled;
 
-  HttpExchange(HttpServer server, BodyBudget budget, HttpRequest request) {
+  HttpExchange(
+      HttpServer server,
+      BodyBudget budget,
+      HttpRequest request,
+      @Nullable SocketAddress clientAddress) {
+    this.clientAddress = clientAddress;
     this.server = server;
     this.responseMemory = server.memory().responses.createReservation();
     this.body = new RequestBody(budget);
@@ -252,6 +260,7 @@ final class HttpExchange {
     RestHandler.Action action = handler.prepareAction(restRequest);
     restRequest.checkFullyRead();
     firstIndex = restRequest.getFirstIndex();
+    auditDetail = restRequest.getAuditDetail();
     // A request without an index can be the one that ends a fault.
     if (!firstIndex.isEmpty() && content.length > 0) {
       claims.add(indexShares.claimBody(firstIndex, body.getReservedBytes()));
@@ -296,10 +305,18 @@ final class HttpExchange {
       server
           .observer()
           .onRequestCompleted(
-              request.method().name(),
-              route == null ? "" : route.path(),
-              response,
-              server.dataLoop().getNanos() - startNanos);
+              new CompletedRequest(
+                  request.method().name(),
+                  route == null ? "" : route.path(),
+                  route == null ? null : route.access(),
+                  request.uri(),
+                  firstIndex,
+                  auditDetail,
+                  authorizer,
+                  clientAddress,
+                  request.headers().get(OPAQUE_ID),
+                  response,
+                  server.dataLoop().getNanos() - startNanos));
       return rendered;
     } catch (IOException | RuntimeException | OutOfMemoryError exception) {
       // Exhausted direct memory does not end the JVM, and the client must still get a response.

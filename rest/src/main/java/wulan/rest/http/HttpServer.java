@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.task.Scheduler;
@@ -30,7 +31,7 @@ public record HttpServer(
     RequestGuard guard,
     RequestObserver observer,
     ActiveRequests activeRequests,
-    @Nullable SslContext sslContext,
+    @Nullable Supplier<SslContext> sslContext,
     Executor handshakeExecutor,
     long maxBodyBytes) {
 
@@ -62,7 +63,8 @@ public record HttpServer(
                   return;
                 }
                 if (sslContext != null) {
-                  SslHandler handler = sslContext.newHandler(channel.alloc(), handshakeExecutor);
+                  SslHandler handler =
+                      sslContext.get().newHandler(channel.alloc(), handshakeExecutor);
                   handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
                   channel.pipeline().addLast(handler);
                 }

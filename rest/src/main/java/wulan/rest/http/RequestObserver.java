@@ -3,8 +3,12 @@ package wulan.rest.http;
 /** Sees each completed request, on an HTTP thread. */
 @FunctionalInterface
 public interface RequestObserver {
-  /**
-   * {@code route} is the path template, such as {@code /{index}/_search}; empty if none matched.
-   */
-  void onRequestCompleted(String method, String route, RestResponse response, long durationNanos);
+  void onRequestCompleted(CompletedRequest request);
+
+  default RequestObserver addObserver(RequestObserver other) {
+    return request -> {
+      onRequestCompleted(request);
+      other.onRequestCompleted(request);
+    };
+  }
 }

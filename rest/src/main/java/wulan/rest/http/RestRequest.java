@@ -31,6 +31,7 @@ public final class RestRequest {
   private final BooleanSupplier cancelled;
   private boolean bodyRead;
   private @Nullable String firstIndex;
+  private String auditDetail = "";
 
   public RestRequest(
       String method,
@@ -77,6 +78,18 @@ public final class RestRequest {
   /** Returns the index expression that the request counts toward; empty if it has none. */
   String getFirstIndex() {
     return firstIndex != null ? firstIndex : parameters.getOrDefault("index", "");
+  }
+
+  /**
+   * Has the audit log record the request, with {@code detail}, which holds no secret and no
+   * document's value.
+   */
+  public void setAuditDetail(String detail) {
+    auditDetail = detail;
+  }
+
+  String getAuditDetail() {
+    return auditDetail;
   }
 
   public String getMethod() {

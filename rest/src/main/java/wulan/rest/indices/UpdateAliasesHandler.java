@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import wulan.dsl.json.JsonFields;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.http.Access;
@@ -22,6 +23,10 @@ public record UpdateAliasesHandler(
   @Override
   public Action prepareAction(RestRequest request) {
     List<AliasAction> actions = parser.apply(request);
+    request.setAuditDetail(
+        actions.stream()
+            .map(UpdateAliasesHandler::describeAction)
+            .collect(Collectors.joining("; ")));
     for (AliasAction action : actions) {
       request
           .getAuthorizer()
@@ -42,6 +47,15 @@ public record UpdateAliasesHandler(
               .forEach(action -> IndexParameters.checkDestructive(state, action.indexExpression()));
           return new MetadataRequest.UpdateAliases(context.generateId(), actions);
         });
+  }
+
+  private static String describeAction(AliasAction action) {
+    return switch (action) {
+      case AliasAction.Add add -> "add " + add.alias().name() + " to " + action.indexExpression();
+      case AliasAction.Remove remove ->
+          "remove " + remove.aliasPatterns() + " from " + action.indexExpression();
+      case AliasAction.RemoveIndex _ -> "remove_index " + action.indexExpression();
+    };
   }
 
   /** Parses {@code POST /_aliases}. */

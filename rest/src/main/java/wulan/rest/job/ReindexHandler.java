@@ -52,6 +52,7 @@ record ReindexHandler(JobService jobs) implements RestHandler {
             source.getInt("size", JobRequestParser.DEFAULT_BATCH_SIZE, 1));
     source.checkFullyRead();
     Authorizer authorizer = request.getAuthorizer();
+    request.setAuditDetail("copy " + scope.toIndexExpression() + " to " + copy.destination());
     authorizer.authorizeRequest(Access.READ, scope.toIndexExpression());
     authorizer.authorizeRequest(Access.WRITE, copy.destination());
     if (alias != null) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import java.util.Base64;
+import java.util.function.Supplier;
 import wulan.rest.http.Authorizer;
 import wulan.rest.http.RequestGuard;
 import wulan.runtime.WulanException;
@@ -15,7 +16,7 @@ import wulan.state.ClusterView;
  * the Base64 of {@code name:secret}. The built-in {@value #ADMIN_NAME} works without a cluster
  * state.
  */
-public record CredentialGuard(String adminSecretHash, ClusterView clusterView)
+public record CredentialGuard(Supplier<String> adminSecretHash, ClusterView clusterView)
     implements RequestGuard {
   public static final String ADMIN_NAME = "admin";
 
@@ -39,7 +40,7 @@ public record CredentialGuard(String adminSecretHash, ClusterView clusterView)
     String secret = nameAndSecret.length < 2 ? "" : nameAndSecret[1];
     if (!name.equals(ADMIN_NAME)) {
       return new CredentialAuthorizer(name, secret, clusterView);
-    } else if (!Secrets.matchesHash(secret, adminSecretHash)) {
+    } else if (!Secrets.matchesHash(secret, adminSecretHash.get())) {
       throw createUnauthenticated(WRONG_SECRET);
     }
     return Authorizer.UNRESTRICTED;

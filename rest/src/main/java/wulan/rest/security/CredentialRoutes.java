@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestHandler;
@@ -47,6 +48,10 @@ public record CredentialRoutes(
     String secret = Secrets.generateSecret();
     Credential credential =
         new Credential(Secrets.hashSecret(secret), parseGrants(request.getJsonBody()));
+    request.setAuditDetail(
+        credential.grants().stream()
+            .map(grant -> grant.role().name().toLowerCase(Locale.ROOT) + ":" + grant.indexPattern())
+            .collect(Collectors.joining(",")));
     JsonNode response =
         Json.createObject()
             .put("name", name)
@@ -124,7 +129,7 @@ public record CredentialRoutes(
     List<Credential.Grant> grants = new ArrayList<>();
     body.forEachEntry(
         (role, patterns) -> {
-          if (!role.matches("read|write|admin")
+          if (!role.matches("monitor|read|write|admin")
               || !patterns.isArray()
               || !patterns
                   .valueStream()
@@ -133,7 +138,7 @@ public record CredentialRoutes(
             throw WulanException.createParsingError(
                 "["
                     + role
-                    + "] must be read, write or admin, with an array of index patterns without commas or spaces");
+                    + "] must be monitor, read, write or admin, with an array of index patterns without commas or spaces");
           }
           patterns.forEach(pattern -> checkPattern(pattern.asText()));
           patterns.forEach(
@@ -145,7 +150,7 @@ public record CredentialRoutes(
         });
     if (grants.isEmpty()) {
       throw WulanException.createValidationError(
-          "a credential needs at least one index pattern under read, write or admin");
+          "a credential needs at least one index pattern under monitor, read, write or admin");
     }
     return grants;
   }

@@ -55,6 +55,7 @@ record GrantChecker(String name, Credential credential, ClusterState state) {
 
   private static Credential.Role getRole(Access access) {
     return switch (access) {
+      case MONITOR -> Credential.Role.MONITOR;
       case SEARCH, READ -> Credential.Role.READ;
       case WRITE -> Credential.Role.WRITE;
       case ADMIN, ADMIN_OF_INDICES -> Credential.Role.ADMIN;

@@ -33,7 +33,7 @@ record PolicyRoutes(AdminContext context) {
   void registerRoutes(RestRouter router) {
     router.registerRoute("POST,PUT", Access.ADMIN, this::preparePut, PATH + "/{policy}");
     router.registerRoute("DELETE", Access.ADMIN, this::prepareDelete, PATH + "/{policy}");
-    router.registerRoute("GET", Access.READ, this::prepareGet, PATH, PATH + "/{policy}");
+    router.registerRoute("GET", Access.MONITOR, this::prepareGet, PATH, PATH + "/{policy}");
   }
 
   /** {@code POST} creates a policy, and {@code PUT} also replaces one. */

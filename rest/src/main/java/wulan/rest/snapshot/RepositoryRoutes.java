@@ -27,7 +27,7 @@ record RepositoryRoutes(AdminContext context, SnapshotService service) {
   void registerRoutes(RestRouter router) {
     String path = "/_snapshot/{repository}";
     router.registerRoute("PUT,POST", Access.ADMIN, this::preparePut, path);
-    router.registerRoute("GET", Access.READ, this::prepareGet, "/_snapshot", path);
+    router.registerRoute("GET", Access.MONITOR, this::prepareGet, "/_snapshot", path);
     router.registerRoute("DELETE", Access.ADMIN, this::prepareDelete, path);
     router.registerRoute("POST", Access.ADMIN, this::prepareVerify, path + "/_verify");
     router.registerRoute("POST", Access.ADMIN, this::prepareCleanup, path + "/_cleanup");

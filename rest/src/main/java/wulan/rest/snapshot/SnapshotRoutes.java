@@ -44,19 +44,20 @@ public final class SnapshotRoutes {
     router.registerRoute(
         "PUT,POST", Access.ADMIN, new CreateSnapshotHandler(context, service), snapshotPath);
     router.registerRoute(
-        "GET", Access.READ, new GetSnapshotsHandler(context, service), snapshotPath);
+        "GET", Access.MONITOR, new GetSnapshotsHandler(context, service), snapshotPath);
     router.registerRoute(
         "DELETE", Access.ADMIN, request -> prepareDelete(context, service, request), snapshotPath);
     router.registerRoute(
         "POST", Access.ADMIN, new RestoreHandler(context, service), snapshotPath + "/_restore");
     router.registerRoute(
         "GET",
-        Access.READ,
+        Access.MONITOR,
         new SnapshotStatusHandler(context, service),
         "/_snapshot/_status",
         "/_snapshot/{repository}/_status",
         snapshotPath + "/_status");
-    router.registerRoute("GET", Access.READ, new ProgressHandler(context), "/_snapshot/_progress");
+    router.registerRoute(
+        "GET", Access.MONITOR, new ProgressHandler(context), "/_snapshot/_progress");
     router.registerRoute(
         "POST",
         Access.ADMIN,

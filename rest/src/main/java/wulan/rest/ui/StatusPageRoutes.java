@@ -35,10 +35,13 @@ public final class StatusPageRoutes {
     ASSET_NAMES.forEach(name -> registerAsset(router, "/_ui/" + name, name));
     StatusCollector collector = new StatusCollector(context);
     router.registerRoute(
-        "GET", Access.READ, RestHandler.markDiagnostic(_ -> collector::sendStatus), "/_ui/status");
+        "GET",
+        Access.MONITOR,
+        RestHandler.markDiagnostic(_ -> collector::sendStatus),
+        "/_ui/status");
     router.registerRoute(
         "GET",
-        Access.READ,
+        Access.MONITOR,
         RestHandler.markDiagnostic(_ -> collector::sendShardMap),
         "/_ui/shards");
   }
@@ -47,7 +50,7 @@ public final class StatusPageRoutes {
     RestResponse response = new RestResponse.RawBody(200, getContentType(name), readAsset(name));
     router.registerRoute(
         "GET",
-        Access.READ,
+        Access.MONITOR,
         RestHandler.markDiagnostic(_ -> callback -> callback.onSuccess(response)),
         path);
   }

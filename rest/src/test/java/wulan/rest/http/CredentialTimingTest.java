@@ -134,8 +134,8 @@ class CredentialTimingTest {
             memory,
             Runnable::run,
             ReadinessHandler.exemptProbe(
-                new CredentialGuard(Secrets.hashSecret(SECRET), new ScriptedView())),
-            (_, _, _, _) -> {},
+                new CredentialGuard(() -> Secrets.hashSecret(SECRET), new ScriptedView())),
+            _ -> {},
             new ActiveRequests(ReadinessHandler.PATH),
             null,
             Runnable::run,
@@ -199,7 +199,8 @@ class CredentialTimingTest {
                 + Base64.getEncoder()
                     .encodeToString(("site:" + SECRET).getBytes(StandardCharsets.UTF_8)));
     Authorizer authorizer =
-        new CredentialGuard(Secrets.hashSecret(SECRET), new ScriptedView()).admitRequest(request);
+        new CredentialGuard(() -> Secrets.hashSecret(SECRET), new ScriptedView())
+            .admitRequest(request);
     deleteCredential();
     leased = false;
 

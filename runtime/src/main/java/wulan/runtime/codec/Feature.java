@@ -31,6 +31,10 @@ public enum Feature {
   JOB_CREDENTIALS(4),
   /** Nodes report lost documents and a missing vote in {@code NodeInfo.problems}. */
   NODE_PROBLEMS(4),
+  /** Nodes answer the request behind {@code _nodes/stats}. */
+  NODE_STATISTICS(4),
+  /** A snapshot policy records its last success. */
+  POLICY_SUCCESS_TIMES(4),
   /** Every master refuses a node whose zone is not in {@code cluster.zones}. */
   DECLARED_ZONES(4),
   /** The cluster state holds the owner tokens without which no policy expires a snapshot. */

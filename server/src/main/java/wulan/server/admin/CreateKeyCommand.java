@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,6 +23,14 @@ final class CreateKeyCommand implements Callable<Integer> {
 
   @Parameters(paramLabel = "NAME", description = "The credential's name.")
   private String name = "";
+
+  @Option(
+      names = "--monitor",
+      split = ",",
+      paramLabel = "PATTERN",
+      description =
+          "Indices whose health and statistics to read; * also shows the cluster and its metrics.")
+  private List<String> monitorPatterns = new ArrayList<>();
 
   @Option(
       names = "--read",
@@ -46,9 +55,19 @@ final class CreateKeyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JsonNode grants =
-        Json.MAPPER.valueToTree(
-            Map.of("read", readPatterns, "write", writePatterns, "admin", adminPatterns));
+    Map<String, List<String>> patternsByRole =
+        new TreeMap<>(
+            Map.of(
+                "monitor",
+                monitorPatterns,
+                "read",
+                readPatterns,
+                "write",
+                writePatterns,
+                "admin",
+                adminPatterns));
+    patternsByRole.values().removeIf(List::isEmpty);
+    JsonNode grants = Json.MAPPER.valueToTree(patternsByRole);
     System.out.println(
         client
             .sendRequest("PUT", "/_security/credentials/" + AdminClient.encodeSegment(name), grants)

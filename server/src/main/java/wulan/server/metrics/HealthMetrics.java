@@ -6,11 +6,14 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.ClusterWarnings;
 import wulan.rest.admin.Health;
+import wulan.snapshot.service.SnapshotSchedules;
 import wulan.state.ClusterState;
+import wulan.state.backup.SnapshotPolicy;
 import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
 
@@ -53,6 +56,28 @@ final class HealthMetrics implements MultiCollector {
         statuses.build(),
         copies,
         nodes,
+        createPolicyGauge(
+            state,
+            "snapshot_last_success_timestamp_seconds",
+            "The start of a policy's last complete snapshot, or 0",
+            policy -> policy.lastSuccessMillis() / 1000),
+        createPolicyGauge(
+            state,
+            "snapshot_failed",
+            "1 if a policy's last snapshot has failed",
+            policy -> policy.lastFailure() == null ? 0 : 1),
+        createPolicyGauge(
+            state,
+            "snapshot_due_timestamp_seconds",
+            "When the second snapshot after a policy's last complete one is due",
+            policy ->
+                SnapshotSchedules.computeLaterStartMillis(
+                        policy,
+                        policy.lastSuccessMillis() > 0
+                            ? policy.lastSuccessMillis()
+                            : policy.lastStartMillis(),
+                        2)
+                    / 1000),
         createGauge("red_shards", "Shards without an active primary", figures.redCount()),
         createGauge(
             "damaged_shards", "Shards with a lost or corrupt document", figures.damagedCount()),
@@ -95,6 +120,19 @@ final class HealthMetrics implements MultiCollector {
       ClusterState state, String label, Predicate<NodeInfo> condition) {
     return createPoint(
         Labels.of("state", label), state.nodes().values().stream().filter(condition).count());
+  }
+
+  private static GaugeSnapshot createPolicyGauge(
+      ClusterState state, String name, String help, ToLongFunction<SnapshotPolicy> figure) {
+    GaugeSnapshot.Builder gauge = startGauge(name, help);
+    state
+        .backups()
+        .policies()
+        .forEach(
+            (policyName, policy) ->
+                gauge.dataPoint(
+                    createPoint(Labels.of("policy", policyName), figure.applyAsLong(policy))));
+    return gauge.build();
   }
 
   private static GaugeSnapshot createGauge(String name, String help, long value) {

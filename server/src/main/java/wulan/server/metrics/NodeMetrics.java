@@ -11,18 +11,25 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import wulan.coordinator.cluster.ClusterStats;
 import wulan.coordinator.search.shard.ShardSearchService;
 import wulan.engine.store.file.BlockCache;
 import wulan.master.service.MasterStats;
 import wulan.replication.ReplicationStats;
 import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.NodeStats;
 import wulan.rest.http.Access;
+import wulan.rest.http.CompletedRequest;
 import wulan.rest.http.PartialFailure;
 import wulan.rest.http.RequestObserver;
 import wulan.rest.http.RestHandler;
@@ -62,7 +69,33 @@ public final class NodeMetrics implements RequestObserver {
           .withoutExemplars()
           .register(registry);
 
-  public NodeMetrics(ProcessRuntime runtime) {
+  private final LongAdder searchCount = new LongAdder();
+  private final LongAdder searchNanos = new LongAdder();
+  private final AdminContext context;
+  private final IndexMetrics indexMetrics;
+  private volatile LongSupplier writtenOperationCount = () -> 0;
+
+  /** As of the current scrape. */
+  private volatile @Nullable NodeStats processStats;
+
+  public NodeMetrics(ProcessRuntime runtime, AdminContext context) {
+    this.context = context;
+    indexMetrics = new IndexMetrics(registry, context.clusterView());
+    registry.register(new HealthMetrics(context));
+    addProcessGauge(
+        "disk_free_bytes",
+        "Usable space on the data directory's file system",
+        stats -> stats.diskUsage().freeBytes());
+    addProcessGauge(
+        "disk_capacity_bytes",
+        "The size of that file system",
+        stats -> stats.diskUsage().totalBytes());
+    addGauge(
+        "heap_max_bytes", "The limit of the heap", () -> (double) Runtime.getRuntime().maxMemory());
+    addCounter(
+        "loop_stalls",
+        "Times that an event loop was over 500 ms late",
+        () -> (double) runtime.getLoopStallCount());
     GaugeWithCallback.builder()
         .name("wulan_pool_queued_tasks")
         .help("Tasks waiting for a thread")
@@ -104,16 +137,30 @@ public final class NodeMetrics implements RequestObserver {
     addCounter(
         "process_cpu_seconds",
         "CPU time of the process",
-        () ->
-            (double) ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()
-                / NANOS_PER_SECOND);
+        () -> (double) getCpuTime().toNanos() / NANOS_PER_SECOND);
   }
 
-  public void addCertificateExpiry(Instant expiry) {
+  static Duration getCpuTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+  }
+
+  long getSearchCount() {
+    return searchCount.sum();
+  }
+
+  long getSearchNanos() {
+    return searchNanos.sum();
+  }
+
+  long getWrittenOperationCount() {
+    return writtenOperationCount.getAsLong();
+  }
+
+  public void addCertificateExpiry(Supplier<Instant> expiry) {
     addGauge(
         "certificate_expiry_timestamp_seconds",
         "When the node certificate expires",
-        () -> (double) expiry.getEpochSecond());
+        () -> (double) expiry.get().getEpochSecond());
   }
 
   public void addClusterMetrics(Supplier<ClusterStats> stats) {
@@ -143,10 +190,6 @@ public final class NodeMetrics implements RequestObserver {
         () -> (double) (stats.get().applyNanos() + stats.get().listenerNanos()) / NANOS_PER_SECOND);
     addCounter(
         "state_snapshots", "Full states fetched", () -> (double) stats.get().snapshotCount());
-  }
-
-  public void addHealthMetrics(AdminContext context) {
-    registry.register(new HealthMetrics(context));
   }
 
   public void addMasterMetrics(Supplier<MasterStats> stats) {
@@ -195,6 +238,19 @@ public final class NodeMetrics implements RequestObserver {
   }
 
   public void addDataMetrics(Supplier<ReplicationStats> stats, ShardSearchService search) {
+    writtenOperationCount = () -> stats.get().writtenOperationCount();
+    addCounter(
+        "wal_sync_seconds",
+        "Time that the fsyncs of the WAL have taken",
+        () -> (double) stats.get().walSyncNanos() / NANOS_PER_SECOND);
+    addCounter(
+        "replica_replies",
+        "Confirmations that this node's primaries have received",
+        () -> (double) stats.get().replicaReplyCount());
+    addCounter(
+        "replica_reply_seconds",
+        "Time from the primaries' messages to those confirmations",
+        () -> (double) stats.get().replicaReplyNanos() / NANOS_PER_SECOND);
     addGauge("shard_copies", "Shard copies on this node", () -> stats.get().copyCount());
     addGauge(
         "shard_copies_in_sync",
@@ -249,19 +305,34 @@ public final class NodeMetrics implements RequestObserver {
   public void registerRoute(RestRouter router) {
     router.registerRoute(
         "GET",
-        Access.READ,
+        Access.MONITOR,
         RestHandler.markDiagnostic(
             _ ->
                 callback ->
-                    callback.onSuccess(
-                        new RestResponse.RawBody(
-                            200, PrometheusTextFormatWriter.CONTENT_TYPE, renderMetrics()))),
+                    LocalUsage.fetchUsage(
+                        context,
+                        AdminContext.continueWith(
+                            callback,
+                            usage ->
+                                callback.onSuccess(
+                                    new RestResponse.RawBody(
+                                        200,
+                                        PrometheusTextFormatWriter.CONTENT_TYPE,
+                                        renderMetrics(usage)))))),
         "/_metrics");
   }
 
   @Override
-  public void onRequestCompleted(
-      String method, String route, RestResponse response, long durationNanos) {
+  public void onRequestCompleted(CompletedRequest request) {
+    String method = request.method();
+    String route = request.route();
+    RestResponse response = request.response();
+    long durationNanos = request.durationNanos();
+    indexMetrics.recordRequest(request);
+    if ("search".equals(IndexMetrics.findKind(method, route))) {
+      searchCount.increment();
+      searchNanos.add(durationNanos);
+    }
     // Without a route the method is the client's text, and would make the label set unbounded.
     requestDurations
         .labelValues(route.isEmpty() ? "" : method, route, Integer.toString(response.status()))
@@ -275,7 +346,9 @@ public final class NodeMetrics implements RequestObserver {
     }
   }
 
-  private byte[] renderMetrics() {
+  private byte[] renderMetrics(LocalUsage usage) {
+    processStats = usage.process();
+    indexMetrics.prepareScrape(usage.copies());
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(output, registry.scrape());
@@ -290,6 +363,21 @@ public final class NodeMetrics implements RequestObserver {
         .name("wulan_" + name)
         .help(help)
         .callback(callback -> callback.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  /** The gauge has no value while the disk does not answer. */
+  private void addProcessGauge(String name, String help, ToLongFunction<NodeStats> figure) {
+    GaugeWithCallback.builder()
+        .name("wulan_" + name)
+        .help(help)
+        .callback(
+            callback -> {
+              NodeStats stats = processStats;
+              if (stats != null) {
+                callback.call((double) figure.applyAsLong(stats));
+              }
+            })
         .register(registry);
   }
 

@@ -5,16 +5,20 @@ import static java.util.Objects.requireNonNull;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.SectionReaderPool;
@@ -62,6 +66,9 @@ public final class ProcessRuntime implements NodeRuntime {
   private final BackgroundBudget backgroundBudget = new BackgroundBudget(System::nanoTime);
   private final Transport transport;
   private final SearchPool searchPool;
+  private final LoopWatchdog watchdog;
+  private final ScheduledExecutorService maintenance =
+      Executors.newScheduledThreadPool(2, new DefaultThreadFactory("maintenance", true));
 
   /** Only a master gives its state lane a thread of its own, because only there is it busy. */
   public ProcessRuntime(
@@ -99,6 +106,13 @@ public final class ProcessRuntime implements NodeRuntime {
                     ? new Lane(
                         data, new CrossLoopNetwork(transport.getNetwork(kind), data), identity)
                     : new Lane(scheduler, transport.getNetwork(kind), identity)));
+    // The recovery loop has a low priority, so it is late whenever the processors are busy.
+    watchdog =
+        new LoopWatchdog(
+            schedulers.values().stream()
+                .filter(scheduler -> scheduler != getScheduler(Lane.Kind.RECOVERY))
+                .toList());
+    scheduleMaintenance(LoopWatchdog.CHECK_INTERVAL, watchdog::checkLoops);
     int processorCount = Runtime.getRuntime().availableProcessors();
     createPool(Pool.SYNC, SYNC_THREAD_COUNT);
     // Lookups can wait for the disk, so there are threads to spare on a small machine.
@@ -128,6 +142,17 @@ public final class ProcessRuntime implements NodeRuntime {
 
   public void startLoops() {
     started.complete(Unit.INSTANCE);
+  }
+
+  /** Runs {@code task}, which can block, off the loops with {@code interval} between its runs. */
+  public void scheduleMaintenance(Duration interval, Runnable task) {
+    var _ =
+        maintenance.scheduleWithFixedDelay(
+            task, interval.toNanos(), interval.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  public long getLoopStallCount() {
+    return watchdog.getStallCount();
   }
 
   public Transport getTransport() {
@@ -210,6 +235,7 @@ public final class ProcessRuntime implements NodeRuntime {
 
   /** Stops the loops, lets running tasks finish without interrupting them, and unlocks the disk. */
   public void close() throws IOException {
+    maintenance.close();
     try {
       var terminations = schedulers.values().stream().map(LoopScheduler::shutDown).toList();
       startLoops();

@@ -6,6 +6,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -14,13 +15,12 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.Executor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
-import wulan.transport.ChannelSecurity;
 
 /**
  * The files that secure a node: the cluster's CA certificate, a node certificate with its key, and
@@ -32,13 +32,16 @@ public record SecurityDirectory(Path path) {
   static final String NODE_KEY = "node-key.pem";
   static final String ADMIN_HASH = "admin.sha256";
 
+  private static final List<String> FILE_NAMES =
+      List.of(CA_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, ADMIN_HASH);
+
   public Path getCaCertificate() {
     return path.resolve(CA_CERTIFICATE);
   }
 
   /** Throws unless all files are readable and the node certificate is unexpired at {@code now}. */
   public void validateFiles(Instant now) throws IOException {
-    for (String name : List.of(CA_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, ADMIN_HASH)) {
+    for (String name : FILE_NAMES) {
       if (!Files.isReadable(path.resolve(name))) {
         throw new IOException(
             "cannot read "
@@ -75,12 +78,21 @@ public record SecurityDirectory(Path path) {
     }
   }
 
+  /** Returns the text of each file. */
+  List<String> readTexts() throws IOException {
+    List<String> texts = new ArrayList<>();
+    for (String name : FILE_NAMES) {
+      texts.add(Files.readString(path.resolve(name), StandardCharsets.ISO_8859_1));
+    }
+    return texts;
+  }
+
   public String readAdminSecretHash() throws IOException {
     return Files.readString(path.resolve(ADMIN_HASH)).strip();
   }
 
   /** Clients get the JDK's TLS, which the JDK's own updates keep secure. */
-  public SslContext createHttpContext() throws SSLException {
+  SslContext createHttpContext() throws SSLException {
     return createServerBuilder().sslProvider(SslProvider.JDK).build();
   }
 
@@ -88,24 +100,21 @@ public record SecurityDirectory(Path path) {
    * Both ends must present a certificate of the cluster's own CA, which is what makes a node a
    * member. Nodes use BoringSSL if it is available; see journal/decisions/file-transfer.md.
    */
-  public ChannelSecurity createChannelSecurity() throws SSLException {
-    SslContext server =
-        createServerBuilder()
-            .trustManager(getCaCertificate().toFile())
-            .clientAuth(ClientAuth.REQUIRE)
-            .protocols("TLSv1.3")
-            .build();
-    SslContext client =
-        SslContextBuilder.forClient()
-            .keyManager(path.resolve(NODE_CERTIFICATE).toFile(), path.resolve(NODE_KEY).toFile())
-            .trustManager(getCaCertificate().toFile())
-            .endpointIdentificationAlgorithm(null)
-            .protocols("TLSv1.3")
-            .build();
-    Executor handshakeExecutor = HandshakeExecutors.createExecutor("node-tls");
-    return (pipeline, outbound) ->
-        pipeline.addLast(
-            (outbound ? client : server).newHandler(pipeline.channel().alloc(), handshakeExecutor));
+  SslContext createServerContext() throws SSLException {
+    return createServerBuilder()
+        .trustManager(getCaCertificate().toFile())
+        .clientAuth(ClientAuth.REQUIRE)
+        .protocols("TLSv1.3")
+        .build();
+  }
+
+  SslContext createClientContext() throws SSLException {
+    return SslContextBuilder.forClient()
+        .keyManager(path.resolve(NODE_CERTIFICATE).toFile(), path.resolve(NODE_KEY).toFile())
+        .trustManager(getCaCertificate().toFile())
+        .endpointIdentificationAlgorithm(null)
+        .protocols("TLSv1.3")
+        .build();
   }
 
   /** Returns a client context that trusts only the CA in {@code caCertificate}. */

@@ -75,7 +75,7 @@ public final class SnapshotSchedules {
   /**
    * Returns the {@code count}-th scheduled time after {@code millis}, or {@link Long#MAX_VALUE}.
    */
-  static long computeLaterStartMillis(SnapshotPolicy policy, long millis, int count) {
+  public static long computeLaterStartMillis(SnapshotPolicy policy, long millis, int count) {
     long startMillis = millis;
     try {
       for (int index = 0; index < count; index++) {

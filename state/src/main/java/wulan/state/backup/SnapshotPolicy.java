@@ -14,6 +14,8 @@ import wulan.runtime.codec.Since;
  * @param lastFailure why the last scheduled snapshot failed, or null if it did not
  * @param starts read only by release 0.3.0. Each start clears it, so that after a rollback that
  *     release takes no snapshot of this one for another cluster's
+ * @param lastSuccessMillis the start of the last complete snapshot since the policy's definition,
+ *     or 0
  */
 public record SnapshotPolicy(
     String name,
@@ -26,7 +28,8 @@ public record SnapshotPolicy(
     long maxAgeMillis,
     long lastStartMillis,
     @Nullable String lastFailure,
-    @Since(3) List<Start> starts) {
+    @Since(3) List<Start> starts,
+    @Since(4) long lastSuccessMillis) {
   /** An element of {@link #starts}. */
   public record Start(long runId, long millis) {}
 
@@ -52,7 +55,8 @@ public record SnapshotPolicy(
         maxAgeMillis,
         lastStartMillis,
         lastFailure,
-        List.of());
+        List.of(),
+        0);
   }
 
   public SnapshotPolicy withLastStart(long startMillis, @Nullable String failure) {
@@ -66,6 +70,24 @@ public record SnapshotPolicy(
         maxCount,
         maxAgeMillis,
         startMillis,
-        failure);
+        failure,
+        List.of(),
+        lastSuccessMillis);
+  }
+
+  public SnapshotPolicy withLastSuccess(long startMillis) {
+    return new SnapshotPolicy(
+        name,
+        description,
+        spec,
+        cron,
+        timeZone,
+        minCount,
+        maxCount,
+        maxAgeMillis,
+        lastStartMillis,
+        lastFailure,
+        starts,
+        startMillis);
   }
 }

@@ -1,0 +1,81 @@
+package wulan.server.security;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeCredentialsTest {
+  @TempDir Path directory;
+
+  private CertificateAuthority authority;
+  private Path installedDirectory;
+  private NodeCredentials credentials;
+  private Instant firstExpiry;
+
+  @BeforeEach
+  void installFiles() throws IOException {
+    authority = new CertificateAuthority(directory.resolve("certs"));
+    authority.createFiles(List.of("127.0.0.1"), Duration.ofDays(1));
+    installedDirectory = Files.createDirectory(directory.resolve("installed"));
+    copyFiles(authority, "ca.pem", "node.pem", "node-key.pem", "admin.sha256");
+    credentials = new NodeCredentials(new SecurityDirectory(installedDirectory));
+    firstExpiry = credentials.getCertificateExpiry();
+  }
+
+  @Test
+  void adoptsARenewedCertificateOnlyWithItsKey() throws IOException {
+    authority.createFiles(List.of("127.0.0.1"), Duration.ofDays(90));
+
+    copyFiles(authority, "node.pem");
+    assertThat(reloadExpiry()).isEqualTo(firstExpiry);
+
+    copyFiles(authority, "node-key.pem");
+    assertThat(reloadExpiry()).isAfter(firstExpiry.plus(Duration.ofDays(88)));
+  }
+
+  @Test
+  void keepsItsCertificateInsteadOfOneOfAnotherAuthority() throws IOException {
+    CertificateAuthority other = new CertificateAuthority(directory.resolve("other"));
+    other.createFiles(List.of("127.0.0.1"), Duration.ofDays(90));
+    copyFiles(other, "node.pem", "node-key.pem");
+
+    assertThat(reloadExpiry()).isEqualTo(firstExpiry);
+  }
+
+  @Test
+  void keepsItsContentsWhileAFileIsEmptyOrMissing() throws IOException {
+    String hash = credentials.getAdminSecretHash();
+    authority.createFiles(List.of("127.0.0.1"), Duration.ofDays(90));
+    for (String name : List.of("ca.pem", "node.pem", "node-key.pem", "admin.sha256")) {
+      copyFiles(authority, "ca.pem", "node.pem", "node-key.pem", "admin.sha256");
+      Files.writeString(installedDirectory.resolve(name), "");
+      assertThat(reloadExpiry()).as(name).isEqualTo(firstExpiry);
+      Files.delete(installedDirectory.resolve(name));
+      assertThat(reloadExpiry()).as(name).isEqualTo(firstExpiry);
+    }
+    assertThat(credentials.getAdminSecretHash()).isEqualTo(hash);
+  }
+
+  private Instant reloadExpiry() {
+    credentials.reloadIfChanged();
+    return credentials.getCertificateExpiry();
+  }
+
+  private void copyFiles(CertificateAuthority source, String... names) throws IOException {
+    for (String name : names) {
+      Files.copy(
+          source.getNodeDirectory().path().resolve(name),
+          installedDirectory.resolve(name),
+          REPLACE_EXISTING);
+    }
+  }
+}
