@@ -26,7 +26,8 @@ public interface HitLoader {
 
     int getMaxWindowSize();
 
-    Hits rescoreHits(IndexSearcher searcher, Hits candidates) throws IOException;
+    /** Returns the best {@code limit} of the rescored {@code candidates}. */
+    Hits rescoreHits(IndexSearcher searcher, Hits candidates, int limit) throws IOException;
   }
 
   /** Returns {@code hit} with its content. */

@@ -237,16 +237,21 @@ public final class DocSet {
 
   /** Intersects with a bit set that starts at block 0 and is empty after its last word. */
   public void intersectWords(long[] other) {
-    narrowSpan(0, other.length);
+    intersectWords(other, 0);
+  }
+
+  /** Intersects with a bit set whose words start at {@code firstBlock}, and that has no others. */
+  public void intersectWords(long[] other, int firstBlock) {
+    narrowSpan(firstBlock, firstBlock + other.length);
     long[] target = words;
     if (isSparse()) {
       for (int i = 0; i < blockCount; i++) {
-        target[blocks[i]] &= other[blocks[i]];
+        target[blocks[i]] &= other[blocks[i] - firstBlock];
       }
       return;
     }
     for (int block = start; block < end; block++) {
-      target[block] &= other[block];
+      target[block] &= other[block - firstBlock];
     }
   }
 

@@ -1,6 +1,8 @@
 package wulan.engine.index;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.IndexOptions;
@@ -88,6 +90,19 @@ public abstract class FieldTerms extends Terms {
   public final TermsEnum intersectContaining(CompiledAutomaton compiled, BytesRef literal)
       throws IOException {
     return new AutomatonScan(skipToLiteral(literal), compiled, null);
+  }
+
+  /** Passes the postings of each term that starts with {@code prefix}, in any order. */
+  public abstract void visitPrefix(BytesRef prefix, Consumer<Postings> consumer);
+
+  /** Returns the terms that {@code matcher} accepts, in ascending order. */
+  public abstract List<FuzzyMatcher.Match> findSimilarTerms(FuzzyMatcher matcher);
+
+  /** Returns null unless {@code terms}, or the terms that they restrict, are of this class. */
+  public static @Nullable FieldTerms unwrapTerms(Terms terms) {
+    return (terms instanceof LiveTerms live ? live.getAllTerms() : terms) instanceof FieldTerms all
+        ? all
+        : null;
   }
 
   /** Returns an iterator whose {@code next} may skip the terms that lack {@code literal}. */

@@ -32,6 +32,10 @@ final class LiveTerms extends FilterLeafReader.FilterTerms {
     this.liveDocs = liveDocs;
   }
 
+  Terms getAllTerms() {
+    return in;
+  }
+
   @Override
   public TermsEnum iterator() throws IOException {
     return new LiveTermsEnum(in.iterator());

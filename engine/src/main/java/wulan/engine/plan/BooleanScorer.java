@@ -21,7 +21,7 @@ final class BooleanScorer extends CompositeScorer {
   private final boolean termConjunction;
 
   /** The matches among the last candidates; not kept for these two kinds. */
-  private final DocSet matches = new DocSet();
+  private final HeldSet matches = new HeldSet();
 
   BooleanScorer(
       List<ScoringMatcher> required,
@@ -55,7 +55,7 @@ final class BooleanScorer extends CompositeScorer {
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
     super.retainMatches(context, docs);
     if (!pureDisjunction && !termConjunction) {
-      matches.copyFrom(docs);
+      matches.copyFrom(context, docs);
     }
   }
 
@@ -149,7 +149,7 @@ final class BooleanScorer extends CompositeScorer {
         scores[i] = NO_MATCH;
         indexes[matchCount] = i;
         matchedDocs[matchCount] = docs[i];
-        matchCount += matches.containsDoc(docs[i]) ? 1 : 0;
+        matchCount += matches.getDocs().containsDoc(docs[i]) ? 1 : 0;
       }
       sumScores(required, context, matchedDocs, matchCount, buffers);
       for (int i = 0; i < matchCount; i++) {

@@ -7,7 +7,7 @@ import wulan.engine.index.DocSet;
 final class ConstantScorer extends ScoringMatcher.Leaf {
   private final Matcher filter;
   private final float score;
-  private final DocSet matches = new DocSet();
+  private final HeldSet matches = new HeldSet();
 
   ConstantScorer(Matcher filter, float score) {
     this.filter = filter;
@@ -45,23 +45,23 @@ final class ConstantScorer extends ScoringMatcher.Leaf {
   @Override
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
     filter.retainMatches(context, docs);
-    matches.copyFrom(docs);
+    matches.copyFrom(context, docs);
   }
 
   @Override
   void retainKnownMatches(PlanContext context, DocSet docs) {
-    docs.intersectSet(matches);
+    docs.intersectSet(matches.getDocs());
   }
 
   @Override
   void resetMaxScore(PlanContext context, DocSet docs) {
-    maxScore = matches.trimSpan() ? score : NO_MATCH;
+    maxScore = matches.getDocs().trimSpan() ? score : NO_MATCH;
   }
 
   @Override
   void computeScores(PlanContext context, int[] docs, int count, float[] scores) {
     for (int i = 0; i < count; i++) {
-      scores[i] = matches.containsDoc(docs[i]) ? score : NO_MATCH;
+      scores[i] = matches.getDocs().containsDoc(docs[i]) ? score : NO_MATCH;
     }
   }
 }

@@ -1,5 +1,7 @@
 package wulan.engine.plan;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,13 @@ final class PlanContext {
 
   SearchGroup group;
 
+  /** The last span that the plan has found, in which it probably evaluates that segment next. */
+  @Nullable SearchSegment spanSegment;
+
+  int spanStart;
+  int spanEnd;
+
+  private final List<DocSet> heldSets = new ArrayList<>(0);
   private final Function<ShardSnapshot, IndexSearcher> searcherFactory;
   private @Nullable IndexSearcher searcher;
 
@@ -61,6 +70,18 @@ final class PlanContext {
   void bindSegment(int index) {
     segmentIndex = index;
     segment = group.getSegments()[index];
+  }
+
+  /** Returns an empty set that the caller keeps until {@link #releaseSets}. */
+  DocSet acquireHeldSet() {
+    heldSets.add(workspace.acquireSet());
+    heldSets.getLast().resetSpan(0, 0);
+    return heldSets.getLast();
+  }
+
+  void releaseSets() {
+    heldSets.forEach(workspace::returnSet);
+    heldSets.clear();
   }
 
   /** Reports one clause's pass over {@code docs} to the cancellation. */

@@ -112,6 +112,11 @@ public final class QueryPlan {
     }
   }
 
+  /** Returns the plan's sets to the thread's workspace. It is optional, and ends the plan's use. */
+  public void releaseSets() {
+    context.releaseSets();
+  }
+
   /** Returns whether {@link #bindGroup} accepts only one shard at a time. */
   public boolean isShardDependent() {
     return shardDependentQuery != null;
@@ -128,6 +133,8 @@ public final class QueryPlan {
     factory.bindGroup(group, context.cancellation);
     if (shardDependentQuery != null) {
       context.bindShard(0);
+      // Only scorers hold sets, and those of the previous shard are replaced.
+      context.releaseSets();
       MatcherFactory shardFactory = new MatcherFactory();
       buildRoot(shardFactory.createScorer(context.getSearcher().rewrite(shardDependentQuery), 1));
       shardFactory.bindGroup(group, context.cancellation);
@@ -177,6 +184,9 @@ public final class QueryPlan {
     bindSegment(segmentIndex);
     docs.resetSpan(0, DocSet.countBlocks(context.segment.getMaxDoc()));
     root.narrowSpan(context, docs);
+    context.spanSegment = context.segment;
+    context.spanStart = docs.getStart();
+    context.spanEnd = docs.getEnd();
     return docs.getStart() < docs.getEnd();
   }
 

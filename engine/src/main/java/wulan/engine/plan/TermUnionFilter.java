@@ -2,7 +2,7 @@ package wulan.engine.plan;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
@@ -17,20 +17,30 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.query.ShortPrefixQuery;
 
 /**
  * Matches a pattern or a large set of terms. It finds a segment's matches when the plan first has
  * candidates there, and keeps them for the rest of the search.
  */
 final class TermUnionFilter extends Matcher {
+  /**
+   * The matches in the blocks {@code [start, end)}, of whose documents they are {@code share}.
+   *
+   * @param words the words from {@code firstBlock} on; the other blocks have no match
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Union(int start, int end, int firstBlock, long[] words, float share) {}
+
   /** Looking a term up again costs less than iterating over this many postings. */
   private static final int MAX_ITERATED_DOC_COUNT = 64;
 
   private final MultiTermQuery query;
   private final List<GroupTerm> listedTerms = new ArrayList<>();
-  private final IdentityHashMap<SearchSegment, DocSet> matchesBySegment = new IdentityHashMap<>();
+  private @Nullable Union[] unionsBySegment = {};
   private @Nullable SearchGroup group;
 
   TermUnionFilter(MultiTermQuery query) {
@@ -39,30 +49,67 @@ final class TermUnionFilter extends Matcher {
 
   @Override
   Cost getCost() {
-    return Cost.RANGE;
+    // A pattern can scan a whole dictionary, which an earlier clause without a match avoids.
+    return query instanceof ShortPrefixQuery ? Cost.POINTS : Cost.RANGE;
+  }
+
+  @Override
+  float estimateShare(PlanContext context) {
+    Union union = findUnion(context);
+    return union == null ? 1 : union.share;
   }
 
   @Override
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
+    if (!docs.trimSpan()) {
+      return;
+    }
+    Union union = findUnion(context);
+    if (union == null || docs.getStart() < union.start || docs.getEnd() > union.end) {
+      boolean isInSpan =
+          union == null
+              && context.spanSegment == context.segment
+              && docs.getStart() >= context.spanStart
+              && docs.getEnd() <= context.spanEnd;
+      union =
+          isInSpan
+              ? computeUnion(context, context.spanStart, context.spanEnd)
+              : computeUnion(context, 0, DocSet.countBlocks(context.segment.getMaxDoc()));
+      unionsBySegment[context.segmentIndex] = union;
+    }
+    docs.intersectWords(union.words, union.firstBlock);
+  }
+
+  private @Nullable Union findUnion(PlanContext context) {
     if (group != context.group) {
       group = context.group;
-      matchesBySegment.clear();
+      unionsBySegment = new Union[group.getSegments().length];
     }
-    DocSet matches = matchesBySegment.get(context.segment);
-    if (matches == null && docs.trimSpan()) {
-      matches = new DocSet();
-      matches.resetSpan(0, DocSet.countBlocks(context.segment.getMaxDoc()));
-      if (query instanceof TermInSetQuery termSet) {
-        addListedTerms(context, termSet, matches);
-      } else {
-        addMatchingTerms(context, matches);
-      }
-      matches.trimSpan();
-      matchesBySegment.put(context.segment, matches);
+    return unionsBySegment[context.segmentIndex];
+  }
+
+  private Union computeUnion(PlanContext context, int start, int end) throws IOException {
+    DocSet matches = context.workspace.acquireSet();
+    matches.resetSpan(start, end);
+    matches.clearWithSpan(matches);
+    if (query instanceof TermInSetQuery termSet) {
+      addListedTerms(context, termSet, matches);
+    } else if (query instanceof ShortPrefixQuery prefix
+        && context.segment.getIndex().findTerms(query.getField()) instanceof FieldTerms terms) {
+      terms.visitPrefix(prefix.getPrefix(), postings -> addPostings(context, postings, matches));
+    } else {
+      addMatchingTerms(context, matches);
     }
-    if (matches != null) {
-      docs.intersectSet(matches);
-    }
+    matches.trimSpan();
+    Union union =
+        new Union(
+            start,
+            end,
+            matches.getStart(),
+            Arrays.copyOfRange(matches.getShrinkableWords(), matches.getStart(), matches.getEnd()),
+            (float) matches.countDocs() / DocSet.BLOCK_SIZE / (end - start));
+    context.workspace.returnSet(matches);
+    return union;
   }
 
   private void addListedTerms(PlanContext context, TermInSetQuery termSet, DocSet matches)
@@ -94,7 +141,10 @@ final class TermUnionFilter extends Matcher {
       }
       PostingsEnum postings = matchingTerms.postings(null, PostingsEnum.NONE);
       while (postings.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-        matches.addDoc(postings.docID());
+        int block = postings.docID() >> DocSet.BLOCK_SHIFT;
+        if (block >= matches.getStart() && block < matches.getEnd()) {
+          matches.addDoc(postings.docID());
+        }
       }
     }
   }

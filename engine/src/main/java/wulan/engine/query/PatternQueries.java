@@ -112,9 +112,12 @@ final class PatternQueries {
       return createCaseInsensitiveQuery(
           field, escapeWildcard(term.utf8ToString()) + "*", prefix.rewrite());
     }
-    return countBytes(
-        new PrefixQuery(
-            new Term(field.getPath(), field.addKey(term)), parseRewrite(field, prefix.rewrite())));
+    Term keyed = new Term(field.getPath(), field.addKey(term));
+    RewriteMethod rewrite = parseRewrite(field, prefix.rewrite());
+    return rewrite == TermUnionQuery.REWRITE
+            && keyed.bytes().length <= ShortPrefixQuery.MAX_PREFIX_BYTES
+        ? new ShortPrefixQuery(keyed)
+        : countBytes(new PrefixQuery(keyed, rewrite));
   }
 
   Query createCaseInsensitiveTermQuery(SchemaField field, String value) {

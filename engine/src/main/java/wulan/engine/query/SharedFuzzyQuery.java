@@ -1,6 +1,9 @@
 package wulan.engine.query;
 
 import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.lucene.index.FilterLeafReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
@@ -9,15 +12,46 @@ import org.apache.lucene.search.FuzzyQuery;
 import org.apache.lucene.search.MaxNonCompetitiveBoostAttribute;
 import org.apache.lucene.util.AttributeImpl;
 import org.apache.lucene.util.AttributeSource;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Fuzziness;
+import wulan.engine.index.FieldTerms;
+import wulan.engine.index.FuzzyMatcher;
 
 /**
- * A fuzzy query that builds its automata once for all shards. Lucene keeps them in an attribute of
- * each rewrite, which this query passes on to the next one. Thread-safe, because an attribute is
- * published only after its automata are built, and never changes afterwards.
+ * A fuzzy query that all shards share. A {@link FuzzyMatcher} finds its terms, unless the query
+ * term is long or Lucene's code has written the dictionary.
+ *
+ * <p>Otherwise it builds its automata once. Lucene keeps them in an attribute of each rewrite,
+ * which this query passes on to the next one. Thread-safe, because an attribute is published only
+ * after its automata are built, and never changes afterwards.
  */
 final class SharedFuzzyQuery extends FuzzyQuery {
+  /** Iterates over those of {@code matches} that {@code terms} has. */
+  private static final class MatchEnum extends FilterLeafReader.FilterTermsEnum {
+    private final Iterator<FuzzyMatcher.Match> matches;
+    private final BoostAttribute boost = attributes().addAttribute(BoostAttribute.class);
+
+    MatchEnum(TermsEnum terms, List<FuzzyMatcher.Match> matches) {
+      super(terms);
+      this.matches = matches.iterator();
+    }
+
+    @Override
+    public @Nullable BytesRef next() throws IOException {
+      while (matches.hasNext()) {
+        FuzzyMatcher.Match match = matches.next();
+        if (in.seekExact(match.term())) {
+          boost.setBoost(match.similarity());
+          return match.term();
+        }
+      }
+      return null;
+    }
+  }
+
+  private final @Nullable FuzzyMatcher matcher;
   private volatile @Nullable AttributeImpl automata;
 
   SharedFuzzyQuery(Term term, int maxEdits, Fuzziness fuzziness, RewriteMethod rewrite) {
@@ -28,10 +62,20 @@ final class SharedFuzzyQuery extends FuzzyQuery {
         fuzziness.maxExpansions(),
         fuzziness.transpositions(),
         rewrite);
+    int length = UnicodeUtil.codePointCount(term.bytes());
+    // The similarities of an empty term are infinite, so its expansion depends on Lucene's pruning.
+    matcher =
+        maxEdits == 0 || length == 0 || length > FuzzyMatcher.MAX_LENGTH
+            ? null
+            : new FuzzyMatcher(term.bytes(), maxEdits, getPrefixLength(), getTranspositions());
   }
 
   @Override
   protected TermsEnum getTermsEnum(Terms terms, AttributeSource attributes) throws IOException {
+    FieldTerms allTerms = FieldTerms.unwrapTerms(terms);
+    if (matcher != null && allTerms != null) {
+      return new MatchEnum(terms.iterator(), allTerms.findSimilarTerms(matcher));
+    }
     AttributeImpl builtAutomata = automata;
     if (builtAutomata != null) {
       attributes.addAttributeImpl(builtAutomata);

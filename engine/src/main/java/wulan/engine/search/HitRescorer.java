@@ -1,14 +1,16 @@
 package wulan.engine.search;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
@@ -16,7 +18,6 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.Weight;
 import wulan.api.search.Hit;
-import wulan.api.search.HitComparator;
 import wulan.api.search.Hits;
 import wulan.api.search.Rescore;
 import wulan.engine.aggregation.HitLoader;
@@ -54,16 +55,16 @@ final class HitRescorer implements HitLoader.Rescorer {
   }
 
   @Override
-  public Hits rescoreHits(IndexSearcher searcher, Hits candidates) throws IOException {
-    List<Hit> hits = new ArrayList<>(candidates.hits());
-    for (int i = 0; i < queries.size() && !hits.isEmpty(); i++) {
-      applyStage(
+  public Hits rescoreHits(IndexSearcher searcher, Hits candidates, int limit) throws IOException {
+    Ranking ranking = new Ranking(candidates.hits());
+    for (int i = 0; i < queries.size() && !candidates.hits().isEmpty(); i++) {
+      ranking.applyStage(
           rescore.stages().get(i),
           searcher.createWeight(searcher.rewrite(queries.get(i)), ScoreMode.COMPLETE, 1),
-          searcher.getIndexReader().leaves(),
-          hits);
-      hits.sort(new HitComparator(List.of()));
+          searcher.getIndexReader().leaves());
+      ranking.sortHits(i == queries.size() - 1 ? limit : Integer.MAX_VALUE);
     }
+    List<Hit> hits = ranking.listHits(limit);
     return new Hits(
         candidates.totalCount(), hits.isEmpty() ? Float.NaN : hits.getFirst().score(), hits);
   }
@@ -89,29 +90,82 @@ final class HitRescorer implements HitLoader.Rescorer {
     return Explanation.match(score, "rescored, from:", details);
   }
 
-  private static void applyStage(
-      Rescore.Stage stage, Weight weight, List<LeafReaderContext> leaves, List<Hit> hits)
-      throws IOException {
-    int windowSize = Math.min(stage.windowSize(), hits.size());
-    hits.subList(0, windowSize).sort(Comparator.comparingInt(Hit::doc));
-    LeafReaderContext leaf = null;
-    Scorer scorer = null;
-    for (int i = 0; i < hits.size(); i++) {
-      Hit hit = hits.get(i);
-      float score = hit.score() * stage.queryWeight();
-      if (i < windowSize) {
-        if (leaf == null || hit.doc() >= leaf.docBase + leaf.reader().maxDoc()) {
-          leaf = leaves.get(ReaderUtil.subIndex(hit.doc(), leaves));
-          scorer = weight.scorer(leaf);
-        }
-        int doc = hit.doc() - leaf.docBase;
-        if (scorer != null
-            && (scorer.docID() < doc ? scorer.iterator().advance(doc) : scorer.docID()) == doc) {
-          score = stage.mode().combineScores(score, scorer.score() * stage.rescoreWeight());
+  /** The candidates of one shard, with their scores after the stages so far. */
+  private static final class Ranking {
+    private final List<Hit> hits;
+    private final float[] scores;
+
+    /** Indexes of {@link #hits}, and a sort key for each. */
+    private final int[] order;
+
+    private final long[] keys;
+    private final KeySorter sorter = new KeySorter();
+
+    Ranking(List<Hit> hits) {
+      this.hits = hits;
+      scores = new float[hits.size()];
+      order = new int[hits.size()];
+      keys = new long[hits.size()];
+      for (int i = 0; i < order.length; i++) {
+        scores[i] = hits.get(i).score();
+        order[i] = i;
+      }
+    }
+
+    void applyStage(Rescore.Stage stage, Weight weight, List<LeafReaderContext> leaves)
+        throws IOException {
+      int windowSize = Math.min(stage.windowSize(), hits.size());
+      for (int i = 0; i < order.length; i++) {
+        scores[i] *= stage.queryWeight();
+        keys[i] = hits.get(order[i]).doc();
+      }
+      sorter.sortRange(keys, order, 0, windowSize);
+      for (int i = 0; i < windowSize; ) {
+        LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex((int) keys[i], leaves));
+        Scorer scorer = weight.scorer(leaf);
+        DocIdSetIterator matches = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();
+        for (int end = leaf.docBase + leaf.reader().maxDoc();
+            i < windowSize && keys[i] < end;
+            i++) {
+          int doc = (int) keys[i] - leaf.docBase;
+          if ((matches.docID() < doc ? matches.advance(doc) : matches.docID()) == doc) {
+            float stageScore = requireNonNull(scorer).score() * stage.rescoreWeight();
+            scores[order[i]] = stage.mode().combineScores(scores[order[i]], stageScore);
+          }
         }
       }
-      hits.set(
-          i, new Hit(hit.shardOrdinal(), hit.seqNo(), hit.doc(), score, List.of(), null, null));
+    }
+
+    /** Sorts by score, and breaks the ties among the best {@code limit} hits. */
+    void sortHits(int limit) {
+      for (int i = 0; i < order.length; i++) {
+        keys[i] = TopHits.toRankKey(scores[order[i]]);
+      }
+      sorter.sortRange(keys, order, 0, order.length);
+      for (int start = 0, end; start < Math.min(limit, order.length); start = end) {
+        end = KeySorter.findRunEnd(keys, start, order.length);
+        for (int i = start; i < end; i++) {
+          keys[i] = hits.get(order[i]).seqNo();
+        }
+        sorter.sortRange(keys, order, start, end);
+      }
+    }
+
+    List<Hit> listHits(int limit) {
+      List<Hit> best = new ArrayList<>();
+      for (int i = 0; i < Math.min(limit, order.length); i++) {
+        Hit hit = hits.get(order[i]);
+        best.add(
+            new Hit(
+                hit.shardOrdinal(),
+                hit.seqNo(),
+                hit.doc(),
+                scores[order[i]],
+                List.of(),
+                null,
+                null));
+      }
+      return best;
     }
   }
 }

@@ -169,13 +169,12 @@ final class IndexSearch {
       return executor.findHits(shards, matchQuery, limit, aggregator);
     }
     List<Hits> shardHits = new ArrayList<>(shards.size());
-    for (Shard shard : shards) {
-      shardHits.add(
-          rescorer.rescoreHits(
-              createSearcher(shard),
-              executor.findHits(
-                  List.of(shard), matchQuery, rescorer.getCandidateCount(), aggregator)));
-    }
+    executor.findHitsByShard(
+        shards,
+        matchQuery,
+        rescorer.getCandidateCount(),
+        aggregator,
+        (shard, hits) -> shardHits.add(rescorer.rescoreHits(createSearcher(shard), hits, limit)));
     return Hits.mergeHits(shardHits, body.hits().sort(), limit);
   }
 

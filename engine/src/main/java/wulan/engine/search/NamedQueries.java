@@ -15,7 +15,22 @@ final class NamedQueries {
               || mayContainName(bool.filter())
               || mayContainName(bool.should())
               || mayContainName(bool.mustNot());
+      case Query.ConstantScore constant -> mayContainName(constant.filter());
+      case Query.DisMax disMax -> mayContainName(disMax.queries());
+      case Query.FunctionScore functionScore ->
+          mayContainName(functionScore.query())
+              || functionScore.functions().stream()
+                  .anyMatch(
+                      function -> function.filter() != null && mayContainName(function.filter()));
       case Query.MatchAll _,
+          Query.Ids _,
+          Query.Prefix _,
+          Query.Wildcard _,
+          Query.Regexp _,
+          Query.Fuzzy _,
+          Query.QueryString _,
+          Query.SimpleQueryString _,
+          Query.GeoBoundingBox _,
           Query.Term _,
           Query.Terms _,
           Query.Range _,

@@ -24,6 +24,28 @@ interface SearchExecutor {
   Hits findHits(List<Shard> shards, Query query, int limit, @Nullable Aggregator aggregator)
       throws IOException;
 
+  /** Receives the hits of one shard. */
+  @FunctionalInterface
+  interface ShardHitsConsumer {
+    void acceptHits(Shard shard, Hits hits) throws IOException;
+  }
+
+  /**
+   * As {@link #findHits} for each shard by itself, except that only the sum of the counts is exact
+   * up to {@code track_total_hits}.
+   */
+  default void findHitsByShard(
+      List<Shard> shards,
+      Query query,
+      int limit,
+      @Nullable Aggregator aggregator,
+      ShardHitsConsumer consumer)
+      throws IOException {
+    for (Shard shard : shards) {
+      consumer.acceptHits(shard, findHits(List.of(shard), query, limit, aggregator));
+    }
+  }
+
   /** Returns whether {@code terminate_after} has excluded a match of a searched shard. */
   boolean isTerminatedEarly();
 }

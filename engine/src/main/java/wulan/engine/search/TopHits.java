@@ -7,12 +7,9 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
-import wulan.api.search.HitComparator;
 import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
@@ -31,56 +28,8 @@ import wulan.engine.store.ShardSnapshot;
  * subclass offers documents with the rank keys of their first sort values.
  */
 abstract class TopHits implements BoundedRanker {
-  /** A hit whose further sort values are read only to break a tie or to return it. */
-  private final class Candidate {
-    final long rankKey;
-    final int shardOrdinal = currentOrdinal;
-    final ShardSnapshot snapshot = requireNonNull(currentSnapshot);
-    final LeafReaderContext leaf = getSegment().getLeaf();
-    final Column seqNos = getSeqNos();
-    final @Nullable Column secondValues = currentSecondValues;
-    final int doc;
-    private @Nullable List<@Nullable Object> furtherValues;
-    private long seqNo;
-
-    Candidate(long rankKey, int doc, long seqNo) {
-      this.seqNo = seqNo;
-      this.rankKey = rankKey;
-      this.doc = doc;
-    }
-
-    long getSeqNo() {
-      if (seqNo == UNREAD) {
-        seqNo = seqNos.readValue(doc);
-      }
-      return seqNo;
-    }
-
-    List<@Nullable Object> getFurtherValues() throws IOException {
-      if (furtherValues == null) {
-        furtherValues = columns.size() == 1 ? List.of() : readFurtherValues();
-      }
-      return furtherValues;
-    }
-
-    private List<@Nullable Object> readFurtherValues() throws IOException {
-      List<@Nullable Object> values = new ArrayList<>(columns.size() - 1);
-      for (SortColumn column : columns.subList(1, columns.size())) {
-        values.add(
-            switch (column) {
-              case NumericSortColumn numeric -> numeric.readValue(leaf.reader(), doc);
-              case KeywordSortColumn keyword -> keyword.readValue(leaf.reader(), doc);
-              case SortColumn.Id _ -> snapshot.getId(leaf, doc);
-              case SortColumn.Score _, NestedSortColumn _, ScriptSortColumn _ ->
-                  throw new IllegalStateException("cannot read the further sort key " + column);
-            });
-      }
-      return values;
-    }
-  }
-
-  /** The sequence number of a document until it is read. */
-  private static final long UNREAD = -1;
+  /** A longer page gets a new threshold only when its buffer is full, and not after each batch. */
+  private static final int MAX_EAGER_LIMIT = 128;
 
   /** A batch with fewer competitive documents reads a sequence number only when it needs it. */
   private static final int MIN_EAGER_COUNT = 4;
@@ -98,10 +47,7 @@ abstract class TopHits implements BoundedRanker {
   /** The lowest rank key that can be on the page. */
   private final long firstKey;
 
-  /** A binary heap with the worst hit at index 0. */
-  private Candidate[] heap;
-
-  private int size;
+  private final HitBuffer candidates;
 
   /** The highest rank key with which a document of the current shard can be on the page. */
   private long lastKey = Long.MAX_VALUE;
@@ -111,13 +57,14 @@ abstract class TopHits implements BoundedRanker {
   private @Nullable SearchSegment currentSegment;
   private @Nullable Column currentSeqNos;
   private @Nullable Column currentSecondValues;
+  private HitBuffer.@Nullable Source currentSource;
 
   TopHits(HitRanker ranker, int limit, @Nullable SearchAfter requestedPosition) {
     this.request = ranker.getRequest();
     this.columns = ranker.getColumns();
     this.limit = limit;
     this.after = ranker.resolvePosition(requestedPosition);
-    this.heap = new Candidate[Math.min(limit, 128)];
+    candidates = new HitBuffer(ranker, limit);
     secondColumn =
         columns.size() > 1
                 && columns.get(1) instanceof NumericSortColumn column
@@ -186,6 +133,7 @@ abstract class TopHits implements BoundedRanker {
     currentSnapshot = snapshot;
     currentSegment = segment;
     currentSeqNos = null;
+    currentSource = null;
     currentSecondValues =
         secondColumn == null ? null : segment.getIndex().findColumn(secondColumn.path());
     updateLastKey();
@@ -212,7 +160,7 @@ abstract class TopHits implements BoundedRanker {
 
   @Override
   public final long getThreshold() {
-    return isFull() ? heap[0].rankKey : Long.MAX_VALUE;
+    return isFull() ? candidates.getRankKey(limit - 1) : Long.MAX_VALUE;
   }
 
   /** Returns whether equal first sort values are in the order of shards and sequence numbers. */
@@ -227,8 +175,10 @@ abstract class TopHits implements BoundedRanker {
     if (rankKey < firstKey || rankKey > lastKey) {
       return -1;
     }
-    return hasOneKey() && isTieWithWorst(rankKey) && heap[0].shardOrdinal == currentOrdinal
-        ? heap[0].getSeqNo()
+    return hasOneKey()
+            && isTieWithWorst(rankKey)
+            && getWorstSource().shardOrdinal() == currentOrdinal
+        ? candidates.getSeqNo(limit - 1)
         : Long.MAX_VALUE;
   }
 
@@ -247,14 +197,18 @@ abstract class TopHits implements BoundedRanker {
 
   /** Returns whether a further hit displaces one. */
   final boolean isFull() {
-    return size == limit;
+    return candidates.isFull();
+  }
+
+  private HitBuffer.Source getWorstSource() {
+    return candidates.getSource(limit - 1);
   }
 
   private void updateLastKey() {
     if (isFull()) {
       // Without further keys, a tie goes to the earlier shard.
-      boolean losesTies = columns.size() == 1 && heap[0].shardOrdinal < currentOrdinal;
-      lastKey = heap[0].rankKey - (losesTies && heap[0].rankKey != Long.MIN_VALUE ? 1 : 0);
+      boolean losesTies = columns.size() == 1 && getWorstSource().shardOrdinal() < currentOrdinal;
+      lastKey = getThreshold() - (losesTies && getThreshold() != Long.MIN_VALUE ? 1 : 0);
     }
   }
 
@@ -297,21 +251,24 @@ abstract class TopHits implements BoundedRanker {
       // The cache misses of a batch overlap, while those of single ties would not.
       getSeqNos().readValues(offeredDocs, count, offeredSeqNos);
     } else {
-      Arrays.fill(offeredSeqNos, 0, count, UNREAD);
+      Arrays.fill(offeredSeqNos, 0, count, HitBuffer.UNREAD);
     }
     for (int i = 0; i < count; i++) {
       offerHit(offeredDocs[i], offeredKeys[i], offeredSeqNos[i]);
+    }
+    if (limit <= MAX_EAGER_LIMIT && candidates.truncateCandidates()) {
+      updateLastKey();
     }
     Workspace.getCurrent().returnBatch(batch);
   }
 
   private boolean isTieWithWorst(long rankKey) {
-    return isFull() && rankKey == heap[0].rankKey;
+    return isFull() && rankKey == getThreshold();
   }
 
-  /** Returns whether {@code doc} is among the best hits so far. */
+  /** Returns whether {@code doc} ranks before the threshold, or there is none. */
   final boolean offerHit(int doc, long rankKey) throws IOException {
-    return offerHit(doc, rankKey, UNREAD);
+    return offerHit(doc, rankKey, HitBuffer.UNREAD);
   }
 
   private boolean offerHit(int doc, long rankKey, long seqNo) throws IOException {
@@ -320,115 +277,79 @@ abstract class TopHits implements BoundedRanker {
         || (isTieWithWorst(rankKey) && losesTie(doc, seqNo))) {
       return false;
     }
-    Candidate candidate = new Candidate(rankKey, doc, seqNo);
+    if (currentSource == null) {
+      currentSource =
+          new HitBuffer.Source(
+              currentOrdinal,
+              requireNonNull(currentSnapshot),
+              getSegment().getLeaf(),
+              getSeqNos(),
+              currentSecondValues);
+    }
+    int index = candidates.getSize();
+    candidates.stageCandidate(currentSource, doc, rankKey, seqNo);
     if (after != null && rankKey == firstKey) {
-      int order = compareFurtherValues(candidate.getFurtherValues(), furtherAfterValues);
+      int order =
+          candidates.compareFurtherValues(candidates.getFurtherValues(index), furtherAfterValues);
       if (order < 0
-          || (order == 0 && candidate.getSeqNo() <= after.getLastSkippedSeqNo(currentOrdinal))) {
+          || (order == 0
+              && candidates.getSeqNo(index) <= after.getLastSkippedSeqNo(currentOrdinal))) {
         return false;
       }
     }
-    if (size < limit) {
-      addCandidate(candidate);
-    } else if (compareCandidates(candidate, heap[0]) < 0) {
-      replaceWorst(candidate);
-    } else {
+    if (isTieWithWorst(rankKey) && candidates.compareTies(index, limit - 1) > 0) {
       return false;
     }
-    updateLastKey();
+    if (candidates.addStaged()) {
+      updateLastKey();
+    }
     return true;
   }
 
   /** Returns true if one column shows that {@code doc} ranks after the worst hit, which it ties. */
   private boolean losesTie(int doc, long seqNo) {
-    Candidate worst = heap[0];
     if (secondColumn != null) {
       return secondColumn.toRankKey(selectValue(secondColumn, currentSecondValues, doc))
-          > secondColumn.toRankKey(selectValue(secondColumn, worst.secondValues, worst.doc));
+          > secondColumn.toRankKey(
+              selectValue(
+                  secondColumn, getWorstSource().secondValues(), candidates.getDoc(limit - 1)));
     }
-    return seqNo > getLastSeqNo(worst.rankKey);
+    return seqNo > getLastSeqNo(getThreshold());
   }
 
   @Override
   public final Hits toHits(long totalCount) throws IOException {
-    Hit[] hits = new Hit[size];
-    while (size > 0) {
-      Candidate worst = heap[0];
-      hits[--size] = toHit(worst);
-      replaceWorst(heap[size]);
+    candidates.sortCandidates();
+    Hit[] hits = new Hit[candidates.getSize()];
+    for (int index = 0; index < hits.length; index++) {
+      hits[index] = toHit(index);
     }
     return new Hits(
         totalCount, hits.length == 0 ? Float.NaN : hits[0].score(), Arrays.asList(hits));
   }
 
-  private Hit toHit(Candidate candidate) throws IOException {
+  private Hit toHit(int index) throws IOException {
+    HitBuffer.Source source = candidates.getSource(index);
+    long rankKey = candidates.getRankKey(index);
     NumericSortColumn numeric =
         columns.getFirst() instanceof NumericSortColumn column ? column : null;
-    float score = numeric == null ? toScore(candidate.rankKey) : Float.NaN;
+    float score = numeric == null ? toScore(rankKey) : Float.NaN;
     List<@Nullable Object> values = List.of();
     if (!request.sort().isEmpty()) {
       values = new ArrayList<>(columns.size());
       values.add(
           numeric == null
               ? (Object) score
-              : numeric.decodeKey(numeric.toRankKey(candidate.rankKey), candidate.shardOrdinal));
-      values.addAll(candidate.getFurtherValues());
+              : numeric.decodeKey(numeric.toRankKey(rankKey), source.shardOrdinal()));
+      values.addAll(candidates.getFurtherValues(index));
     }
     return new Hit(
-        candidate.shardOrdinal,
-        candidate.getSeqNo(),
-        candidate.leaf.docBase + candidate.doc,
+        source.shardOrdinal(),
+        candidates.getSeqNo(index),
+        source.leaf().docBase + candidates.getDoc(index),
         score,
         values,
         null,
         null);
-  }
-
-  private int compareCandidates(Candidate left, Candidate right) throws IOException {
-    if (left.rankKey != right.rankKey) {
-      return left.rankKey < right.rankKey ? -1 : 1;
-    }
-    int order =
-        columns.size() == 1
-            ? 0
-            : compareFurtherValues(left.getFurtherValues(), right.getFurtherValues());
-    if (order == 0) {
-      order = Integer.compare(left.shardOrdinal, right.shardOrdinal);
-    }
-    return order != 0 ? order : Long.compare(left.getSeqNo(), right.getSeqNo());
-  }
-
-  private int compareFurtherValues(List<@Nullable Object> left, List<@Nullable Object> right) {
-    int order = 0;
-    for (int i = 1; order == 0 && i <= right.size(); i++) {
-      order = HitComparator.compareByKey(request.sort().get(i), left.get(i - 1), right.get(i - 1));
-    }
-    return order;
-  }
-
-  private void addCandidate(Candidate candidate) throws IOException {
-    heap = ArrayUtil.grow(heap, size + 1);
-    int index = size++;
-    for (;
-        index > 0 && compareCandidates(candidate, heap[(index - 1) / 2]) > 0;
-        index = (index - 1) / 2) {
-      heap[index] = heap[(index - 1) / 2];
-    }
-    heap[index] = candidate;
-  }
-
-  private void replaceWorst(Candidate candidate) throws IOException {
-    int index = 0;
-    for (int child = 1; child < size; child = 2 * index + 1) {
-      if (child + 1 < size && compareCandidates(heap[child + 1], heap[child]) > 0) {
-        child++;
-      }
-      if (compareCandidates(heap[child], candidate) <= 0) {
-        break;
-      }
-      heap[index] = heap[child];
-      index = child;
-    }
-    heap[index] = candidate;
   }
 }

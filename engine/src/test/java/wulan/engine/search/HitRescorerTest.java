@@ -27,8 +27,8 @@ class HitRescorerTest {
 
   @ParameterizedTest
   @CsvSource({"500, 500, 20", "500, 30, 100", "7, 300, 20", "5000, 5000, 3000"})
-  void ranksByTheCombinedScores(int firstWindow, int secondWindow, int size, @TempDir Path directory)
-      throws IOException {
+  void ranksByTheCombinedScores(
+      int firstWindow, int secondWindow, int size, @TempDir Path directory) throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     try (SearchedShard shard =
         new SearchedShard(
@@ -40,7 +40,10 @@ class HitRescorerTest {
             _ ->
                 "{\"title\":\"w%d w%d w%d\",\"price\":%d}"
                     .formatted(
-                        random.nextInt(4), random.nextInt(4), random.nextInt(9), random.nextInt(6)));
+                        random.nextInt(4),
+                        random.nextInt(4),
+                        random.nextInt(9),
+                        random.nextInt(6)));
       }
       int candidateCount = Math.max(size, Math.max(firstWindow, secondWindow));
       List<ScoredHit> expected = findHits(shard, "'query':" + QUERY, candidateCount);

@@ -65,7 +65,9 @@ class TermExpansionTest {
         String word = generateWord();
         String prefix =
             word.substring(
-                0, word.offsetByCodePoints(0, random.nextInt(word.codePointCount(0, word.length()) + 1)));
+                0,
+                word.offsetByCodePoints(
+                    0, random.nextInt(word.codePointCount(0, word.length()) + 1)));
         compareHits(
             shard,
             "{\"prefix\":{\"word\":\"%s\"}}".formatted(prefix),
@@ -111,7 +113,7 @@ class TermExpansionTest {
       IndexSearcher searcher = new IndexSearcher(snapshot.getReader());
       for (ScoreDoc hit : searcher.search(luceneQuery, MAX_HIT_COUNT).scoreDocs) {
         LeafReaderContext leaf = HitFetcher.findLeaf(snapshot, hit.doc);
-expectedScores.put(snapshot.getSeqNo(leaf, hit.doc - leaf.docBase), hit.score);
+        expectedScores.put(snapshot.getSeqNo(leaf, hit.doc - leaf.docBase), hit.score);
       }
     }
     List<Hit> hits =

@@ -166,7 +166,9 @@ public final class TopHitsCollector implements BucketCollector {
     for (Map.Entry<Integer, Hits> shard : bucket.candidatesByShard.entrySet()) {
       context.cancellation.checkNow();
       Segment segment = requireNonNull(segmentsByShard.get(shard.getKey()));
-      parts.add(rescorer.rescoreHits(segment.searcherFactory().get(), shard.getValue()));
+      parts.add(
+          rescorer.rescoreHits(
+              segment.searcherFactory().get(), shard.getValue(), request.getLimit()));
     }
     bucket.ranked = Hits.mergeHits(parts, List.of(), request.getLimit());
     bucket.candidatesByShard = null;

@@ -77,9 +77,18 @@ final class SectionCursor {
 
   /** Returns whether a length and bytes equal to {@code term} follow, and if so skips them. */
   boolean matchTerm(BytesRef term) {
-    if (readVarInt() != term.length) {
-      return false;
-    }
+    return readVarInt() == term.length && matchBytes(term);
+  }
+
+  /** As {@link #matchTerm} for bytes that start with {@code prefix}. */
+  boolean matchPrefix(BytesRef prefix) {
+    int length = readVarInt();
+    boolean isMatch = length >= prefix.length && matchBytes(prefix);
+    offset += length - prefix.length;
+    return isMatch;
+  }
+
+  private boolean matchBytes(BytesRef term) {
     long differences = 0;
     for (int start = 0; start < term.length; start += Long.BYTES) {
       long word = peekWord();

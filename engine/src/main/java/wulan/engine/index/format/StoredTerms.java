@@ -3,6 +3,9 @@ package wulan.engine.index.format;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.ref.SoftReference;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermsEnum;
@@ -12,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.FieldTerms;
+import wulan.engine.index.FuzzyMatcher;
 import wulan.engine.index.Postings;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermLookup;
 import wulan.engine.index.TermPrefixes;
+import wulan.engine.index.TermSignatures;
 import wulan.engine.store.file.Section;
 
 /** The terms, postings and statistics of one field in the section. Immutable. */
@@ -25,6 +30,9 @@ final class StoredTerms extends FieldTerms {
 
   /** Built by the first scan that seeks often, with 2 bytes for each term. */
   private volatile @Nullable SoftReference<TermPrefixes> prefixes;
+
+  /** Built by the first fuzzy search, with 9 bytes for each term. */
+  private volatile @Nullable SoftReference<TermSignatures> signatures;
 
   private final TermEntry.Options options;
   private final long[] chunkOffsets;
@@ -94,6 +102,33 @@ final class StoredTerms extends FieldTerms {
 
   private TermEntry readEntry(SectionCursor cursor) {
     return TermEntry.readEntry(cursor, options, chunkOffsets);
+  }
+
+  @Override
+  public void visitPrefix(BytesRef prefix, Consumer<Postings> consumer) {
+    int index = dictionary.searchTerm(prefix);
+    for (int ordinal = index >= 0 ? index : -1 - index;
+        ordinal < dictionary.getTermCount();
+        ordinal++) {
+      SectionCursor cursor = dictionary.openEntry(ordinal);
+      if (!cursor.matchPrefix(prefix)) {
+        return;
+      }
+      consumer.accept(new StoredPostings(section, readEntry(cursor)));
+    }
+  }
+
+  @Override
+  public List<FuzzyMatcher.Match> findSimilarTerms(FuzzyMatcher matcher) {
+    BytesRefBuilder buffer = new BytesRefBuilder();
+    IntFunction<BytesRef> terms = ordinal -> dictionary.readTerm(ordinal, buffer);
+    SoftReference<TermSignatures> reference = signatures;
+    TermSignatures result = reference == null ? null : reference.get();
+    if (result == null) {
+      result = TermSignatures.EMPTY.addTerms(dictionary.getTermCount(), terms);
+      signatures = new SoftReference<>(result);
+    }
+    return matcher.findMatches(result, dictionary.getTermCount(), terms);
   }
 
   @Override

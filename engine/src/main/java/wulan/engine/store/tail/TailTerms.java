@@ -1,16 +1,20 @@
 package wulan.engine.store.tail;
 
+import java.util.List;
+import java.util.function.Consumer;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.OrdTermState;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermState;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.ArrayPostings;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.FieldTerms;
+import wulan.engine.index.FuzzyMatcher;
 import wulan.engine.index.Impacts;
 import wulan.engine.index.PositionBatch;
 import wulan.engine.index.Postings;
@@ -92,9 +96,28 @@ final class TailTerms extends FieldTerms {
 
   private @Nullable Postings findPostings(BytesRef term, int hash) {
     int termId = dictionary.findTerm(term, hash);
-    if (termId < 0) {
-      return null;
+    return termId < 0 ? null : getPostings(termId);
+  }
+
+  @Override
+  public void visitPrefix(BytesRef prefix, Consumer<Postings> consumer) {
+    BytesRef term = new BytesRef();
+    for (int id :
+        dictionary.getSignatures().findPrefixCandidates(prefix, dictionary.getTermCount())) {
+      if (StringHelper.startsWith(dictionary.getTerm(id, term), prefix)) {
+        consumer.accept(getPostings(id));
+      }
     }
+  }
+
+  @Override
+  public List<FuzzyMatcher.Match> findSimilarTerms(FuzzyMatcher matcher) {
+    BytesRef term = new BytesRef();
+    return matcher.findMatches(
+        dictionary.getSignatures(), dictionary.getTermCount(), id -> dictionary.getTerm(id, term));
+  }
+
+  private Postings getPostings(int termId) {
     long list = lists.getList(termId);
     int[] pool = lists.getPool();
     int entryLength = lists.getEntryLength();

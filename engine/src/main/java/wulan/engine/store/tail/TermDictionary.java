@@ -7,6 +7,7 @@ import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.TermSignatures;
 import wulan.engine.index.TermTable;
 
 /** Assigns consecutive IDs to distinct terms. One thread writes; any thread reads a view. */
@@ -21,6 +22,7 @@ public final class TermDictionary {
     private final int[] slots;
     private final int count;
     private final SortedOrder order;
+    private final SignatureHolder signatures;
     private SortedOrder.@Nullable Permutation permutation;
 
     private View(TermDictionary dictionary) {
@@ -29,6 +31,7 @@ public final class TermDictionary {
       slots = dictionary.slots;
       count = dictionary.count;
       order = dictionary.order;
+      signatures = dictionary.signatures;
     }
 
     @Override
@@ -73,6 +76,17 @@ public final class TermDictionary {
       return result;
     }
 
+    /** Returns the signatures of at least this view's terms, by their IDs. */
+    TermSignatures getSignatures() {
+      if (signatures.latest.getTermCount() < count) {
+        BytesRef term = new BytesRef();
+        synchronized (signatures) {
+          signatures.latest = signatures.latest.addTerms(count, id -> getTerm(id, term));
+        }
+      }
+      return signatures.latest;
+    }
+
     SortedOrder.Permutation getPermutation() {
       SortedOrder.Permutation result = permutation;
       if (result == null) {
@@ -92,6 +106,12 @@ public final class TermDictionary {
     }
   }
 
+  /** Searches extend the signatures, under this object's monitor. */
+  private static final class SignatureHolder {
+    volatile TermSignatures latest = TermSignatures.EMPTY;
+  }
+
+  private final SignatureHolder signatures = new SignatureHolder();
   private final SortedOrder order = new SortedOrder();
   private byte[] bytes = new byte[32];
   private int[] offsets = new int[8];
