@@ -43,6 +43,7 @@ public final class Allocator implements MasterComponent {
   private final ClusterCondition condition;
   private final Vacancies vacancies;
   private final PrimaryBalancer primaryBalancer;
+  private final ReplicaExpander replicaExpander;
   private long nextPeriodicCheckNanos;
   private long plannedVersion = -1;
   private long nextUnconditionalPlanNanos;
@@ -57,6 +58,7 @@ public final class Allocator implements MasterComponent {
     TargetSelector selector = new TargetSelector(rules, scheduler.getRandom());
     copyScheduler = new CopyScheduler(tracker, rules, assessor, selector, scheduler);
     condition = new ClusterCondition(context, tracker, rules);
+    replicaExpander = new ReplicaExpander(tracker);
     vacancies = new Vacancies(tracker);
     rebalancer = new Rebalancer(tracker, rules, searchLoads, selector, condition, vacancies);
     primaryBalancer = new PrimaryBalancer(tracker, scheduler);
@@ -100,6 +102,8 @@ public final class Allocator implements MasterComponent {
       nextPeriodicCheckNanos = scheduler.getNanos() + PERIODIC_CHECK_NANOS;
     }
     synchronizeState(builder, periodic);
+    replicaExpander.updateReplicaCounts(builder, periodic || nodesChanged, scheduler.getNanos());
+    tracker.synchronizeState(builder);
     copyScheduler.scheduleCopies(nodesChanged);
     nodesChanged = false;
     if (periodic) {

@@ -63,11 +63,26 @@ final class CopyScheduler {
     List<TrackedShard> dirtyShards = tracker.drainDirtyShards();
     allocateRestoredPrimaries(dirtyShards);
     dirtyShards.forEach(this::reconcileShard);
+    retryLimitedShards(dirtyShards);
     startRecoveries();
   }
 
   boolean hasQueuedRecoveries() {
     return !recoveryQueue.isEmpty();
+  }
+
+  /** A change of one shard can leave a node below the limit of its index for another. */
+  private void retryLimitedShards(List<TrackedShard> changedShards) {
+    if (shardsWithoutTarget.isEmpty()) {
+      return;
+    }
+    changedShards.stream()
+        .map(shard -> shard.id.index())
+        .distinct()
+        .filter(index -> rules.getNodeLimit(index) < Integer.MAX_VALUE)
+        .flatMap(index -> tracker.getShards(index).stream())
+        .filter(shard -> shardsWithoutTarget.remove(shard.id))
+        .forEach(this::reconcileShard);
   }
 
   private void reconcileShard(TrackedShard shard) {

@@ -67,7 +67,9 @@ final class GroupPlanner {
       // The emptiest nodes take the remainder. Filling the shards with the fewest copies first
       // leaves every later node enough shards that it does not hold yet.
       int quota =
-          slotCount / nodes.size() + (nodes.indexOf(node) < slotCount % nodes.size() ? 1 : 0);
+          Math.min(
+              rules.getNodeLimit(index.uuid()),
+              slotCount / nodes.size() + (nodes.indexOf(node) < slotCount % nodes.size() ? 1 : 0));
       for (int copySet = 0; copySet < copySetCount; copySet++) {
         for (int number : shardOrders.get(copySet)) {
           List<TrackedNode> targets = targetsByShard.get(number);

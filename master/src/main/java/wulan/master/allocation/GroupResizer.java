@@ -99,7 +99,8 @@ final class GroupResizer {
         int count = addedCount + source.getGroupSize(index);
         if (source != target
             && plan.isIdle(source)
-            && target.getGroupSize(index) + count <= sizing.mergeUpTo()
+            && target.getGroupSize(index) + count
+                <= Math.min(sizing.mergeUpTo(), plan.getNodeLimit(index))
             && plan.hasCapacityForCopies(target, count)
             && (sizing.explicit() || plan.hasCapacityForMerge(target, sizing.copyLoad() * count))
             && plan.moveGroup(index, source, target)) {

@@ -51,6 +51,10 @@ enum Layout {
     } else {
       groupsPerCopySet = Math.max(GRID_SIDE, (int) Math.sqrt(shardCount));
     }
+    groupsPerCopySet =
+        Math.max(
+            groupsPerCopySet,
+            Math.ceilDiv(shardCount, IndexSettings.getNodeCopyLimit(index.settings())));
     return Math.min(nodeCount, Math.min(shardCount, groupsPerCopySet) * (1 + index.replicaCount()));
   }
 

@@ -163,6 +163,10 @@ final class MovePlan {
     return getSizing(index).computeLoad(node.getGroupSize(index));
   }
 
+  int getNodeLimit(IndexUuid index) {
+    return rules.getNodeLimit(index);
+  }
+
   boolean hasMoves(IndexUuid index) {
     return movingIndices.contains(index);
   }
@@ -220,8 +224,10 @@ final class MovePlan {
   List<TrackedShard> listMovableShards(IndexUuid index, TrackedNode source, TrackedNode target) {
     List<TrackedShard> shards = new ArrayList<>();
     long bytes = 0;
+    int maxCount = rules.getNodeLimit(index) - target.getGroupSize(index);
     for (TrackedShard shard : listGroup(index, source)) {
-      if (mayMove(shard, source, target)
+      if (shards.size() < maxCount
+          && mayMove(shard, source, target)
           && target.disk.hasSpaceForMove(bytes + shard.sizeBytes)
           && !isTooColdForLoad(target, getSizing(index).computeLoad(shards.size() + 1))) {
         shards.add(shard);

@@ -11,6 +11,8 @@ import wulan.runtime.Wildcards;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
 import wulan.state.admin.AllocationExplanation.Rejection;
+import wulan.state.index.IndexMetadata;
+import wulan.state.index.IndexSettings;
 import wulan.state.node.DiskWatermark;
 import wulan.state.node.NodeReport;
 import wulan.state.settings.ClusterSettings;
@@ -30,6 +32,12 @@ final class PlacementRules {
       new Rejection("filter", "the node matches [cluster.routing.allocation.exclude.*]");
   private static final Rejection ZONE_FULL =
       new Rejection("awareness", "the node's zone has its share of this shard's copies");
+  private static final Rejection SHARDS_LIMIT =
+      new Rejection(
+          "shards_limit",
+          "the node has as many copies of this index as ["
+              + IndexSettings.TOTAL_SHARDS_PER_NODE.key()
+              + "] allows");
   private static final Rejection DISK_FULL =
       new Rejection(
           "disk_threshold",
@@ -100,9 +108,22 @@ final class PlacementRules {
         && NODES_PER_PARTNER * tracker.getPartnerCount() <= nodeCount * nodeCount;
   }
 
-  /** Returns how many copies of one shard of {@code index} a zone can hold. */
+  /**
+   * Returns how many copies of one shard of {@code index} a zone can hold. An index that has
+   * expanded to every node has no limit, because zones can differ in size.
+   */
   int getZoneLimit(IndexUuid index) {
-    return Math.ceilDiv(1 + tracker.getMetadata(index).replicaCount(), Math.max(1, zoneCount));
+    IndexMetadata metadata = tracker.getMetadata(index);
+    int copyCount = 1 + metadata.replicaCount();
+    return copyCount >= availableNodes.size()
+            && IndexSettings.AUTO_EXPAND_REPLICAS.getValue(metadata.settings()).isPresent()
+        ? copyCount
+        : Math.ceilDiv(copyCount, Math.max(1, zoneCount));
+  }
+
+  /** Returns how many copies of {@code index} a node can hold. */
+  int getNodeLimit(IndexUuid index) {
+    return IndexSettings.getNodeCopyLimit(tracker.getMetadata(index).settings());
   }
 
   /**
@@ -112,6 +133,7 @@ final class PlacementRules {
   Function<TrackedNode, @Nullable Rejection> createTargetTest(
       TrackedShard shard, TrackedShard.@Nullable Copy replacedCopy) {
     int zoneLimit = getZoneLimit(shard.id.index());
+    int nodeLimit = getNodeLimit(shard.id.index());
     return node -> {
       if (!node.isAvailable()) {
         return node.excluded ? EXCLUDED : UNAVAILABLE;
@@ -126,6 +148,9 @@ final class PlacementRules {
       }
       if (zoneCount > 1 && countZoneCopies(shard, node, replacedCopy) >= zoneLimit) {
         return ZONE_FULL;
+      }
+      if (nodeLimit < Integer.MAX_VALUE && node.getGroupSize(shard.id.index()) >= nodeLimit) {
+        return SHARDS_LIMIT;
       }
       if (shard.isNew()
           ? !shard.isRestoring() || node.disk.hasSpaceForRestore(shard.sizeBytes)
@@ -153,6 +178,10 @@ final class PlacementRules {
   @Nullable Rejection findEvictionReason(TrackedShard shard, TrackedShard.Copy copy) {
     if (copy.node().excluded || !copy.node().info.dataNode()) {
       return copy.node().excluded ? EXCLUDED : UNAVAILABLE;
+    }
+    if (!copy.leaving()
+        && copy.node().getGroupSize(shard.id.index()) > getNodeLimit(shard.id.index())) {
+      return SHARDS_LIMIT;
     }
     boolean zoneOverfull =
         zoneCount > 1 && countZoneCopies(shard, copy.node(), null) > getZoneLimit(shard.id.index());

@@ -80,6 +80,10 @@ public final class ModelMaster implements MasterContext, Scheduler {
     electMaster();
   }
 
+  void setFormatVersion(int version) {
+    commitBatch(builder -> builder.applyChange(new StateChange.SetFormatVersion(version)));
+  }
+
   public ClusterState getState() {
     return state;
   }

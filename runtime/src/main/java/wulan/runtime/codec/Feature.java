@@ -27,6 +27,8 @@ public enum Feature {
   WAL_LOG_IDS(4),
   /** Records have a version history, and new reindexes merge by it and follow moved documents. */
   VERSION_STAMPS(4),
+  /** An index can set {@code auto_expand_replicas} and {@code total_shards_per_node}. */
+  PLACEMENT_SETTINGS(4),
   /** A new job stores its client's credential, and ends when that is deleted. */
   JOB_CREDENTIALS(4),
   /** Nodes report lost documents and a missing vote in {@code NodeInfo.problems}. */

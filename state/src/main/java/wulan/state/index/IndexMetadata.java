@@ -81,6 +81,12 @@ public record IndexMetadata(
         uuid, name, shardCount, replicaCount, newSettings, mapping, aliases, analysisVersion, swap);
   }
 
+  public IndexMetadata withReplicaCount(int count) {
+    Settings newSettings = settings.withSetting(IndexSettings.REPLICA_COUNT.key(), count);
+    return new IndexMetadata(
+        uuid, name, shardCount, count, newSettings, mapping, aliases, analysisVersion, swap);
+  }
+
   public IndexMetadata withName(String newName) {
     return new IndexMetadata(
         uuid, newName, shardCount, replicaCount, settings, mapping, aliases, analysisVersion, swap);

@@ -9,8 +9,10 @@ import static wulan.state.settings.Setting.ofNanos;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.state.settings.Setting;
 import wulan.state.settings.SettingRegistry;
 import wulan.state.settings.Settings;
@@ -22,7 +24,8 @@ public final class IndexSettings {
   public static final Setting<Integer> SHARD_COUNT =
       REGISTRY.registerSetting(ofInt("index.number_of_shards", 1, 1, 1024).asStatic());
   public static final Setting<Integer> REPLICA_COUNT =
-      REGISTRY.registerSetting(ofInt("index.number_of_replicas", 1, 0, 1024));
+      REGISTRY.registerSetting(
+          ofInt("index.number_of_replicas", 1, 0, ReplicaRange.MAX_REPLICA_COUNT));
   public static final Setting<Boolean> HIDDEN =
       REGISTRY.registerSetting(ofBoolean("index.hidden", false));
 
@@ -37,6 +40,14 @@ public final class IndexSettings {
   /** How many shards of the index share a node; 0 derives it from the measured load. */
   public static final Setting<Integer> GROUP_SIZE =
       REGISTRY.registerSetting(ofInt("index.routing.allocation.group_size", 0, 0, 1024));
+
+  /** The most copies of the index on one node; -1 and 0 are no limit. */
+  public static final Setting<Integer> TOTAL_SHARDS_PER_NODE =
+      REGISTRY.registerSetting(ofInt("index.routing.allocation.total_shards_per_node", -1, -1));
+
+  /** The range within which the master sets {@link #REPLICA_COUNT}; empty for a fixed count. */
+  public static final Setting<Optional<ReplicaRange>> AUTO_EXPAND_REPLICAS =
+      REGISTRY.registerSetting(ofReplicaRange("index.auto_expand_replicas"));
 
   /** The modulus of the routing hash; unless set, {@link DocumentRouting} derives it. */
   public static final Setting<Integer> ROUTING_SHARD_COUNT =
@@ -131,7 +142,6 @@ public final class IndexSettings {
     REGISTRY.registerSetting(ofChoice("index.replication.type", "DOCUMENT", "DOCUMENT"));
     REGISTRY.registerSetting(ofChoice("index.routing_partition_size", "1", "1"));
     REGISTRY.registerSetting(ofChoice("index.blocks.read_only_allow_delete", "false", "false"));
-    REGISTRY.registerSetting(ofChoice("index.auto_expand_replicas", "false", "false"));
   }
 
   // Tuning of mechanisms that this server does not have. No value can change a result.
@@ -186,6 +196,28 @@ public final class IndexSettings {
           "invalid %s[%d]: cannot be greater than number of shard copies [%d]"
               .formatted(REQUIRED_COPY_COUNT.key(), requiredCount, copyCount));
     }
+  }
+
+  /** Throws a 400 if a master of {@code formatVersion} could not apply {@code settings}. */
+  public static void checkFormatVersion(Settings settings, int formatVersion) {
+    if (AUTO_EXPAND_REPLICAS.getValue(settings).isPresent()) {
+      Feature.PLACEMENT_SETTINGS.checkEnabled(
+          formatVersion, "the setting [" + AUTO_EXPAND_REPLICAS.key() + "]");
+    }
+    if (settings.values().containsKey(TOTAL_SHARDS_PER_NODE.key())) {
+      Feature.PLACEMENT_SETTINGS.checkEnabled(
+          formatVersion, "the setting [" + TOTAL_SHARDS_PER_NODE.key() + "]");
+    }
+  }
+
+  /** Returns the most copies that a node may hold of an index with {@code settings}. */
+  public static int getNodeCopyLimit(Settings settings) {
+    int limit = TOTAL_SHARDS_PER_NODE.getValue(settings);
+    return limit > 0 ? limit : Integer.MAX_VALUE;
+  }
+
+  private static Setting<Optional<ReplicaRange>> ofReplicaRange(String key) {
+    return Setting.ofScalar(key, "false", text -> ReplicaRange.parseRange(key, text));
   }
 
   private static Setting<String> ofDecimal(String key, String defaultText) {
