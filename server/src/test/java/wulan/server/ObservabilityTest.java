@@ -9,6 +9,9 @@ import ch.qos.logback.core.AppenderBase;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -120,6 +124,33 @@ class ObservabilityTest {
   }
 
   @Test
+  void profilesEachShardOfASearchAndOfAPointInTime() {
+    String pointInTime =
+        cluster
+            .sendOk(1, "POST", "/cars/_search/point_in_time?keep_alive=1m", null)
+            .path("pit_id")
+            .asText();
+    for (JsonNode response :
+        List.of(
+            cluster.sendOk("POST", "/cars/_search", "{\"profile\": true}"),
+            cluster.sendOk(
+                "POST",
+                "/_search",
+                "{\"profile\": true, \"pit\": {\"id\": \"" + pointInTime + "\"}}"))) {
+      JsonNode profile = response.path("profile");
+      assertThat(profile.at("/coordinator/query_time_in_nanos").asLong())
+          .isGreaterThanOrEqualTo(profile.at("/shards/0/round_trip_time_in_nanos").asLong());
+      assertThat(profile.at("/shards/0/searches/0/collector/0/time_in_nanos").asLong())
+          .isPositive();
+      assertThat(
+              profile.findValuesAsText("id").stream()
+                  .flatMap(id -> Stream.of(id.replaceAll(".*\\[cars]\\[|]", "").split(","))))
+          .containsOnly("0", "1", "2");
+    }
+    assertThat(cluster.sendOk("POST", "/cars/_search", "{}").has("profile")).isFalse();
+  }
+
+  @Test
   void documentsEveryMetric() throws IOException {
     String manual =
         Files.readString(Path.of(System.getProperty("wulan.home"), "docs", "observability.md"));
@@ -136,7 +167,7 @@ class ObservabilityTest {
   }
 
   @Test
-  void logsSearchOnOneLineAtMostSevereReachedLevel() {
+  void logsSearchOnOneLineAtMostSevereReachedLevel() throws Exception {
     List<ILoggingEvent> events = new CopyOnWriteArrayList<>();
     AppenderBase<ILoggingEvent> appender =
         new AppenderBase<>() {
@@ -182,6 +213,16 @@ class ObservabilityTest {
       assertThat(events.getLast().getFormattedMessage())
           .contains("match_all")
           .doesNotContain("title", "081234", "085678");
+
+      try (HttpClient client = HttpClient.newHttpClient()) {
+        client.send(
+            HttpRequest.newBuilder(cluster.getUri(0).resolve("/cars/_search?stats=home,top"))
+                .header("X-Opaque-Id", "trace 42")
+                .build(),
+            HttpResponse.BodyHandlers.discarding());
+      }
+      assertThat(events.getLast().getFormattedMessage())
+          .contains("slowest_node=\"node-", "opaque_id=\"trace 42\" stats=\"home,top\"");
 
       cluster.sendOk("PUT", "/cars/_settings", "{\"search.slowlog.include_values\": true}");
       cluster.sendOk("POST", "/cars/_search", query);

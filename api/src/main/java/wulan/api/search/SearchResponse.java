@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.ResultSizes;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
 
@@ -16,6 +17,7 @@ import wulan.runtime.network.Message;
  * @param innerHits parallel to the hits of a collapse with inner hits, and otherwise empty
  * @param aggregations finished results, parallel to the body's; empty if no shard answered
  * @param contextId the ID of the scroll or point in time
+ * @param profile null unless the client has asked for it
  */
 @TypeId(301)
 public record SearchResponse(
@@ -28,7 +30,8 @@ public record SearchResponse(
     Hits hits,
     List<Map<String, Hits>> innerHits,
     List<AggregationResult> aggregations,
-    @Nullable String contextId)
+    @Nullable String contextId,
+    @Since(value = 4, droppable = true) @Nullable SearchProfile profile)
     implements Message {
   public SearchResponse withContextId(String newContextId) {
     return withPage(body, hits, newContextId);
@@ -49,7 +52,8 @@ public record SearchResponse(
         newHits,
         innerHits,
         aggregations,
-        newContextId);
+        newContextId,
+        profile);
   }
 
   /** Estimates the heap that the hits, inner hits and aggregations take. */

@@ -374,6 +374,7 @@ public final class SearchCoordinator {
       BooleanSupplier isAbandoned,
       Callback<SearchResponse> callback,
       SearchAction action) {
+    long arrivalNanos = lane.scheduler().getNanos();
     admitSearch(
         request.scope().toIndexExpression(),
         request.timeoutNanos(),
@@ -383,6 +384,8 @@ public final class SearchCoordinator {
           SearchTargets targets = targetCache.resolveTargets(state, request.scope());
           targets.checkResultWindow(request.body().hits(), scroll);
           SearchTask task = new SearchTask(permit);
+          task.getTrace().enterPhase(SearchTrace.Phase.QUEUE, arrivalNanos);
+          task.getTrace().enterPhase(SearchTrace.Phase.QUERY, lane.scheduler().getNanos());
           action.runSearch(
               task,
               targets.withPreference(
@@ -393,7 +396,8 @@ public final class SearchCoordinator {
                       task,
                       request.scope()::toIndexExpression,
                       isAbandoned,
-                      slowQueryLog.timeSearch(targets, request, done)));
+                      slowQueryLog.timeSearch(
+                          targets, request, task.getTrace(), arrivalNanos, done)));
         });
   }
 

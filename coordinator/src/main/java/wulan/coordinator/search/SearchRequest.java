@@ -7,6 +7,7 @@ import wulan.api.search.SearchBody;
 import wulan.runtime.Limit;
 import wulan.runtime.Nanos;
 import wulan.runtime.Units;
+import wulan.runtime.codec.Since;
 
 /**
  * A search as a client sends it.
@@ -17,6 +18,7 @@ import wulan.runtime.Units;
  * @param useGlobalStatistics whether scores use the term statistics of all searched shards
  * @param source the client's JSON, for the slow-query log and the choice of copies; null for a
  *     search that a node derives
+ * @param caller null for a search that no client has sent
  */
 public record SearchRequest(
     SearchScope scope,
@@ -24,7 +26,8 @@ public record SearchRequest(
     long timeoutNanos,
     boolean allowPartialResults,
     boolean useGlobalStatistics,
-    @Nullable JsonNode source) {
+    @Nullable JsonNode source,
+    @Since(value = 4, droppable = true) @Nullable SearchCaller caller) {
   public static final long DEFAULT_TIMEOUT_NANOS = Nanos.ofSeconds(120);
 
   public SearchRequest(
@@ -33,7 +36,7 @@ public record SearchRequest(
       long timeoutNanos,
       boolean allowPartialResults,
       boolean useGlobalStatistics) {
-    this(scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics, null);
+    this(scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics, null, null);
   }
 
   /** Returns the timeout of a client's search that names none. */
@@ -49,11 +52,12 @@ public record SearchRequest(
   }
 
   public SearchRequest withoutSource() {
-    return new SearchRequest(scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics);
+    return new SearchRequest(
+        scope, body, timeoutNanos, allowPartialResults, useGlobalStatistics, null, caller);
   }
 
   public SearchRequest withBody(SearchBody newBody) {
     return new SearchRequest(
-        scope, newBody, timeoutNanos, allowPartialResults, useGlobalStatistics, source);
+        scope, newBody, timeoutNanos, allowPartialResults, useGlobalStatistics, source, caller);
   }
 }

@@ -16,6 +16,7 @@ public final class SearchTask {
   private @Nullable WulanException cancellation;
   private boolean ended;
   private final Permit permit;
+  private final SearchTrace trace;
 
   /** Creates the task of a search whose delays do not affect admission. */
   public SearchTask() {
@@ -23,7 +24,21 @@ public final class SearchTask {
   }
 
   public SearchTask(Permit permit) {
+    this(permit, new SearchTrace());
+  }
+
+  private SearchTask(Permit permit, SearchTrace trace) {
     this.permit = permit;
+    this.trace = trace;
+  }
+
+  /** Returns the task of one attempt of this search, which can end earlier. */
+  public SearchTask createAttemptTask() {
+    return new SearchTask(permit, trace);
+  }
+
+  public SearchTrace getTrace() {
+    return trace;
   }
 
   public Permit getPermit() {

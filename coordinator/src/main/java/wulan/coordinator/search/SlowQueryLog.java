@@ -8,9 +8,11 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
+import wulan.api.search.SearchProfile;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.runtime.Callback;
@@ -84,22 +86,33 @@ final class SlowQueryLog {
 
   /** Returns a callback that logs the search if it was slow, and then calls {@code callback}. */
   Callback<SearchResponse> timeSearch(
-      SearchTargets targets, SearchRequest request, Callback<SearchResponse> callback) {
-    long startNanos = scheduler.getNanos();
+      SearchTargets targets,
+      SearchRequest request,
+      SearchTrace trace,
+      long startNanos,
+      Callback<SearchResponse> callback) {
     return Callback.createCallback(
         response -> {
           checkThresholds(
-              targets, request, startNanos, response.failures().isEmpty() ? "complete" : "partial");
+              targets,
+              request,
+              trace,
+              startNanos,
+              response.failures().isEmpty() ? "complete" : "partial");
           callback.onSuccess(response);
         },
         failure -> {
-          checkThresholds(targets, request, startNanos, "failed");
+          checkThresholds(targets, request, trace, startNanos, "failed");
           callback.onFailure(failure);
         });
   }
 
   private void checkThresholds(
-      SearchTargets targets, SearchRequest request, long startNanos, String outcome) {
+      SearchTargets targets,
+      SearchRequest request,
+      SearchTrace trace,
+      long startNanos,
+      String outcome) {
     long elapsedNanos = scheduler.getNanos() - startNanos;
     for (Threshold threshold : THRESHOLDS) {
       for (SearchTargets.Index index : targets.indices()) {
@@ -108,11 +121,12 @@ final class SlowQueryLog {
           if (suppressedCount >= 0) {
             LOG.atLevel(threshold.level())
                 .log(
-                    "slow query: index={} took_millis={} shards={} outcome={} suppressed={} search={}",
+                    "slow query: index={} took_millis={} shards={} outcome={} {} suppressed={} search={}",
                     quoteText(index.metadata().name()),
                     Nanos.toMillis(elapsedNanos),
                     targets.shards().size(),
                     outcome,
+                    describeTrace(trace, request.caller()),
                     suppressedCount,
                     quoteText(describeSearch(targets, index.metadata(), request)));
           }
@@ -120,6 +134,21 @@ final class SlowQueryLog {
         }
       }
     }
+  }
+
+  private String describeTrace(SearchTrace trace, @Nullable SearchCaller caller) {
+    SearchProfile times = trace.createProfile(scheduler.getNanos());
+    return "queue_millis=%d query_millis=%d fetch_millis=%d aggregation_millis=%d slowest_node=%s slowest_node_millis=%d credential=%s opaque_id=%s stats=%s"
+        .formatted(
+            Nanos.toMillis(times.queueNanos()),
+            Nanos.toMillis(times.queryNanos()),
+            Nanos.toMillis(times.fetchNanos()),
+            Nanos.toMillis(times.aggregationNanos()),
+            quoteText(trace.getSlowestNodeName()),
+            Nanos.toMillis(trace.getSlowestNanos()),
+            quoteText(caller == null ? "" : caller.credential()),
+            quoteText(caller == null ? "" : caller.opaqueId()),
+            quoteText(caller == null ? "" : caller.statsGroups()));
   }
 
   private static String describeSearch(

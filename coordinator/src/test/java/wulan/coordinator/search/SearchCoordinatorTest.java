@@ -414,8 +414,8 @@ class SearchCoordinatorTest {
               Nanos.ofSeconds(10),
               false,
               false,
-              Json.parseJson(
-                  "{\"query\":{\"term\":{\"title\":\"sepeda\"}},\"from\":" + from + "}")));
+              Json.parseJson("{\"query\":{\"term\":{\"title\":\"sepeda\"}},\"from\":" + from + "}"),
+              null));
     }
     assertThat(cluster.nodes)
         .allSatisfy(node -> assertThat(node.searchCount).isIn(0, cluster.nodes.size()));

@@ -92,7 +92,8 @@ class SearchMemoryTest {
             page.timeoutNanos(),
             false,
             false,
-            Json.createObject().put("query", "x".repeat(MEBIBYTE * 3 / 4)));
+            Json.createObject().put("query", "x".repeat(MEBIBYTE * 3 / 4)),
+            null);
     Runnable openScroll =
         () ->
             cluster

@@ -73,10 +73,9 @@ public final class SearchBodyParser {
             options.getInt("terminate_after", 0, 0),
             aggregations == null ? List.of() : AggregationParser.parseAggregations(aggregations),
             RescoreParser.parseRescore(options.findNode("rescore"), hits));
-    options.getStrings("stats"); // The groups label only statistics that have no endpoint here.
-    if (options.getBoolean("profile", false)) {
-      throw options.createFailure("[profile] supports only [false]");
-    }
+    // These two concern only the coordinator, which reads them from the JSON.
+    options.getStrings("stats");
+    options.getBoolean("profile", false);
     String timeout = options.findString("timeout");
     long timeoutNanos = timeout == null ? -1 : Units.parseNanos("timeout", timeout);
     String pointInTimeId = null;

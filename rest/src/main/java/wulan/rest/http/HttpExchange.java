@@ -255,7 +255,8 @@ final class HttpExchange {
     }
     RestRequest restRequest =
         new RestRequest(
-            request.method().name(), path, parameters, content, authorizer, () -> cancelled);
+                request.method().name(), path, parameters, content, authorizer, () -> cancelled)
+            .withOpaqueId(request.headers().get(OPAQUE_ID, ""));
     format = ResponseFormat.parseFormat(restRequest);
     RestHandler.Action action = handler.prepareAction(restRequest);
     restRequest.checkFullyRead();

@@ -32,6 +32,7 @@ public final class RestRequest {
   private boolean bodyRead;
   private @Nullable String firstIndex;
   private String auditDetail = "";
+  private String opaqueId = "";
 
   public RestRequest(
       String method,
@@ -90,6 +91,16 @@ public final class RestRequest {
 
   String getAuditDetail() {
     return auditDetail;
+  }
+
+  /** Returns the header {@code X-Opaque-Id}, or an empty text. */
+  public String getOpaqueId() {
+    return opaqueId;
+  }
+
+  public RestRequest withOpaqueId(String id) {
+    opaqueId = id;
+    return this;
   }
 
   public String getMethod() {

@@ -39,7 +39,8 @@ final class CountHandler implements RestHandler {
             !SearchResponseWriter.parseParameters(request).hidesFailures()
                 && coordinator.allowsPartialResultsByDefault(),
             false,
-            json);
+            json,
+            SearchParameters.describeCaller(request, json));
 
     return callback ->
         coordinator.executeSearch(

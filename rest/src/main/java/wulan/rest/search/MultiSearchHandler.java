@@ -182,12 +182,13 @@ final class MultiSearchHandler implements RestHandler {
     }
     options.checkFullyRead();
     return new RestRequest(
-        request.getMethod(),
-        "/_msearch",
-        parameters,
-        new byte[0],
-        request.getAuthorizer(),
-        request::isCancelled);
+            request.getMethod(),
+            "/_msearch",
+            parameters,
+            new byte[0],
+            request.getAuthorizer(),
+            request::isCancelled)
+        .withOpaqueId(request.getOpaqueId());
   }
 
   /** The searches of one request. Search loop only. */

@@ -39,6 +39,7 @@ final class QueryRequest {
         SearchRequest.getClientTimeoutNanos(),
         false,
         false,
-        body);
+        body,
+        SearchParameters.describeCaller(request, body));
   }
 }

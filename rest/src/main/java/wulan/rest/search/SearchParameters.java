@@ -5,11 +5,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
+import wulan.coordinator.search.SearchCaller;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
 import wulan.coordinator.search.context.ContextId;
@@ -156,7 +158,20 @@ public final class SearchParameters {
         request.getBoolean("allow_partial_search_results", allowsPartialByDefault)
             && !writer.hidesFailures(),
         useGlobalStatistics,
-        getSource(request, json));
+        getSource(request, json),
+        describeCaller(request, json));
+  }
+
+  /** {@code json} is a valid body. */
+  static SearchCaller describeCaller(RestRequest request, JsonNode json) {
+    JsonNode stats = json.path("stats");
+    return new SearchCaller(
+        request.getAuthorizer().getClientName(),
+        request.getOpaqueId(),
+        stats.isArray()
+            ? stats.valueStream().map(JsonNode::asText).collect(Collectors.joining(","))
+            : stats.asText(""),
+        json.path("profile").asBoolean());
   }
 
   /** Returns the body for the slow-query log, with the parameter {@code q} if there is one. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import wulan.api.search.SearchProfile;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
 import wulan.rest.aggregation.AggregationWriter;
@@ -76,6 +77,10 @@ record SearchResponseWriter(boolean typedKeys, boolean totalAsInteger, boolean h
         response.aggregations(),
         typedKeys,
         totalAsInteger);
+    SearchProfile profile = response.profile();
+    if (profile != null) {
+      ProfileWriter.writeProfile(generator, profile);
+    }
   }
 
   static void writeTermination(JsonGenerator generator, SearchResponse response)

@@ -421,7 +421,9 @@ public final class SearchContexts {
             request.body(),
             request.timeoutNanos(),
             false,
-            request.useGlobalStatistics());
+            request.useGlobalStatistics(),
+            null,
+            request.caller());
     context.runningSearchCount++;
     Runnable completeSearch =
         () -> {

@@ -17,6 +17,7 @@ import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchServices;
 import wulan.coordinator.search.SearchTask;
+import wulan.coordinator.search.SearchTrace;
 import wulan.coordinator.search.routing.CopyChooser;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.coordinator.search.scatter.RetryPolicy;
@@ -75,7 +76,7 @@ final class SearchAttempt {
 
   SearchAttempt(SearchExecution execution, SearchTargets targets, ShardSearchRequest shardRequest) {
     this.execution = execution;
-    this.task = new SearchTask(execution.task.getPermit());
+    this.task = execution.task.createAttemptTask();
     this.services = execution.services;
     this.budget = services.memory().createResponseBudget();
     this.request = execution.request;
@@ -108,7 +109,7 @@ final class SearchAttempt {
 
   void startAttempt() {
     execution.task.addEndListener(cancellationListener);
-    runStep(phases.getFirst()::runPhase);
+    runStep(this::runPhase);
   }
 
   /**
@@ -117,10 +118,26 @@ final class SearchAttempt {
   void completePhase() {
     phaseIndex = queryPhase.hasRequestedQueries() ? phases.indexOf(queryPhase) : phaseIndex + 1;
     if (phaseIndex < phases.size()) {
-      phases.get(phaseIndex).runPhase();
+      runPhase();
     } else {
       sendResponse();
     }
+  }
+
+  /** The time of a subsearch belongs to the phase of its parent. */
+  private void runPhase() {
+    SearchPhase phase = phases.get(phaseIndex);
+    if (!execution.isSubsearch) {
+      task.getTrace()
+          .enterPhase(
+              switch (phase) {
+                case FetchPhase _, TopHitsPhase _, ExpandPhase _ -> SearchTrace.Phase.FETCH;
+                case RefinementPhase _ -> SearchTrace.Phase.AGGREGATION;
+                default -> SearchTrace.Phase.QUERY;
+              },
+              getNanos());
+    }
+    phase.runPhase();
   }
 
   long getNanos() {
@@ -279,7 +296,10 @@ final class SearchAttempt {
             page,
             innerHits,
             aggregations,
-            null);
+            null,
+            task.getTrace().isProfiled() && !execution.isSubsearch
+                ? task.getTrace().createProfile(getNanos())
+                : null);
     endAttempt();
     execution.handleResponse(response);
   }

@@ -3,6 +3,7 @@ package wulan.coordinator.search.phase;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
+import wulan.coordinator.search.SearchCaller;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchScope;
 import wulan.coordinator.search.SearchServices;
@@ -40,10 +41,10 @@ public final class SearchExecution {
   final RetryPolicy retryPolicy;
   final long startNanos;
   final long deadlineNanos;
+  final boolean isSubsearch;
 
   private final Scheduler scheduler;
   private final ShardSearchRequest shardRequest;
-  private final boolean isSubsearch;
   private final Callback<SearchResponse> callback;
   private long attemptStartNanos;
 
@@ -84,6 +85,10 @@ public final class SearchExecution {
       SearchRequest request,
       long nowMillis,
       Callback<SearchResponse> callback) {
+    SearchCaller caller = request.caller();
+    if (caller != null && caller.profiled()) {
+      task.getTrace().enableProfile();
+    }
     ShardSearchRequest shardRequest = new ShardSearchRequest(request.body(), nowMillis, null);
     new SearchExecution(services, pinner, task, targets, request, shardRequest, false, callback)
         .startAttempt();

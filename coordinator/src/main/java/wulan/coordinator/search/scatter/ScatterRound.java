@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.SearchServices;
@@ -300,12 +302,31 @@ public final class ScatterRound {
     if (!completed) {
       services.hedgePolicy().recordLatency(latencyNanos);
       maxQueueNanos = Math.max(maxQueueNanos, response.queueNanos());
+      task.getTrace()
+          .recordResponse(
+              attempt.peer.getNode(), () -> describeShards(attempt.shards), latencyNanos, response);
       completeAttempt(attempt, response.result(), response.failures(), response.stateVersion());
     }
   }
 
+  private static String describeShards(List<ShardProgress> shards) {
+    Map<String, String> numbersByIndex =
+        shards.stream()
+            .map(progress -> progress.shard)
+            .collect(
+                Collectors.groupingBy(
+                    shard -> shard.index().metadata().name(),
+                    TreeMap::new,
+                    Collectors.mapping(
+                        shard -> Integer.toString(shard.number()), Collectors.joining(","))));
+    return numbersByIndex.entrySet().stream()
+        .map(entry -> "[" + entry.getKey() + "][" + entry.getValue() + "]")
+        .collect(Collectors.joining());
+  }
+
   private void failAttempt(Attempt attempt, Failure failure) {
     if (!completed) {
+      task.getTrace().recordWait(attempt.peer.getNode(), scheduler.getNanos() - attempt.sendNanos);
       Map<Integer, Failure> failures = new HashMap<>();
       attempt.shards.forEach(shard -> failures.put(shard.shard.getOrdinal(), failure));
       completeAttempt(attempt, null, failures, 0);
@@ -335,6 +356,7 @@ public final class ScatterRound {
   private void hedgeStalledShards() {
     long nowNanos = scheduler.getNanos();
     for (Attempt attempt : tracker.listInFlightAttempts()) {
+      task.getTrace().recordWait(attempt.peer.getNode(), nowNanos - attempt.sendNanos);
       if (!chooser.canRespond(attempt.peer)) {
         failAttempt(attempt, SearchFailures.createNoCopy("the node left the cluster"));
       } else if (services

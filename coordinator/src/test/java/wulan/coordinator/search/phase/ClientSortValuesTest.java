@@ -68,7 +68,17 @@ class ClientSortValuesTest {
         .convertResponses(Callback.createCallback(responses::add, _ -> {}))
         .onSuccess(
             new SearchResponse(
-                body, 0, false, false, shardCount, List.of(), hits, List.of(), List.of(), null));
+                body,
+                0,
+                false,
+                false,
+                shardCount,
+                List.of(),
+                hits,
+                List.of(),
+                List.of(),
+                null,
+                null));
     double clientValue =
         ((Number) responses.getFirst().hits().hits().getFirst().sortValues().getFirst())
             .doubleValue();
