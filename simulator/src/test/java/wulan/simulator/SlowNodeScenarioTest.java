@@ -104,7 +104,7 @@ class SlowNodeScenarioTest {
     SimulatedNode slowNode = dataNodes.getLast();
     startLoad(dataNodes, 50);
     slowNode.getMachine().setSyncNanos(Nanos.ofSeconds(1));
-    assertThatWritesRecoverWithout(slowNode, NO_DAMAGE);
+    assertThatWritesRecoverWithout(slowNode, 400, NO_DAMAGE);
 
     load.stopLoad();
     runSeconds(90);
@@ -123,7 +123,7 @@ class SlowNodeScenarioTest {
     SimulatedNode slowNode = dataNodes.getLast();
     startLoad(dataNodes.subList(0, 11), 50);
     stopPeriodically(slowNode.getMachine(), stopMillis);
-    assertThatWritesRecoverWithout(slowNode, evictionCount + " evictions, 0 red shards");
+    assertThatWritesRecoverWithout(slowNode, 400, evictionCount + " evictions, 0 red shards");
   }
 
   @Test
@@ -152,13 +152,19 @@ class SlowNodeScenarioTest {
     assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
   }
 
-  @Test
-  void nodeWithALossyLinkLosesItsCopies() {
+  /**
+   * A write need not meet more than one loss, unless each also delays the later messages of its
+   * connection, which {@code ordered} selects.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, 400", "false, 200"})
+  void nodeWithALossyLinkLosesItsCopies(boolean ordered, long faultMillis) {
     SimulatedNode slowNode = dataNodes.getLast();
     startLoad(dataNodes.subList(0, 11), 50);
-    Cancellable delays = addRetransmissions(slowNode, cluster.listNodes());
+    SimulatedNetwork.DelayRule losses = createLossRule(slowNode, cluster.listNodes());
+    Cancellable delays = ordered ? network.addRetransmissionRule(losses) : network.addDelayRule(losses);
 
-    assertThatWritesRecoverWithout(slowNode, NO_DAMAGE);
+    assertThatWritesRecoverWithout(slowNode, faultMillis, NO_DAMAGE);
 
     delays.cancelTask();
     runSeconds(45);
@@ -168,7 +174,7 @@ class SlowNodeScenarioTest {
   @Test
   void nodeWhoseLinkLosesOnlyPacketsOfTheMastersIsNotSlow() {
     startLoad(dataNodes, 10);
-    Cancellable delays = addRetransmissions(dataNodes.getLast(), cluster.listMasters());
+    Cancellable delays = network.addDelayRule(createLossRule(dataNodes.getLast(), cluster.listMasters()));
 
     runSeconds(30);
 
@@ -180,15 +186,15 @@ class SlowNodeScenarioTest {
    * Delays a tenth of the messages between {@code node} and {@code peers}, as TCP does after a
    * loss.
    */
-  private Cancellable addRetransmissions(SimulatedNode node, List<SimulatedNode> peers) {
+  private SimulatedNetwork.DelayRule createLossRule(SimulatedNode node, List<SimulatedNode> peers) {
     List<NodeAddress> addresses = listAddresses(peers);
-    return network.addDelayRule(
+    return
         (source, destination, _) ->
             source.equals(node.getAddress()) != destination.equals(node.getAddress())
                     && (addresses.contains(source) || addresses.contains(destination))
                     && simulation.getRandom().nextInt(10) == 0
                 ? Nanos.ofMillis(210)
-                : 0);
+                : 0;
   }
 
   @Test
@@ -319,9 +325,9 @@ class SlowNodeScenarioTest {
     assertThat(getState().term()).isEqualTo(term);
   }
 
-  private void assertThatWritesRecoverWithout(SimulatedNode slowNode, String expectedDamage) {
+  private void assertThatWritesRecoverWithout(SimulatedNode slowNode, long faultMillis, String expectedDamage) {
     runSeconds(25);
-    assertThat(load.takeMaxWriteMillis()).isGreaterThan(400);
+    assertThat(load.takeMaxWriteMillis()).isGreaterThan(faultMillis);
     runSeconds(5);
     load.takeMaxWriteMillis();
     runSeconds(10);
