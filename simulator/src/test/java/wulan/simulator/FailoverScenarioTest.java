@@ -64,9 +64,12 @@ class FailoverScenarioTest {
     assertThat(load.takeMaxWriteMillis()).isLessThan(1000);
   }
 
-  @Test
-  void nodeThatReceivesNothingIsMarkedEarly() {
+  /** The time until the mark depends on where in the heartbeat interval the fault begins. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 130, 260})
+  void nodeThatReceivesNothingIsMarkedEarly(long delayMillis) {
     startLoad(dataNodes.subList(1, 12));
+    simulation.runFor(Nanos.ofMillis(delayMillis));
     cluster
         .listNodes()
         .forEach(
@@ -78,7 +81,7 @@ class FailoverScenarioTest {
 
     assertThat(load.getEvictionCount()).isOne();
     assertThat(load.getMaxRedShardCount()).isZero();
-    assertThat(load.takeMaxWriteMillis()).isLessThan(1700);
+    assertThat(load.takeMaxWriteMillis()).isLessThan(1250);
   }
 
   /** The writes enter at every node, also at the two that are separated. */

@@ -29,6 +29,9 @@ final class HeartbeatClient {
   /** After this long without a reply, heartbeats go to all masters. */
   private static final long SEARCH_AFTER_NANOS = 3 * Heartbeat.INTERVAL_NANOS / 2;
 
+  /** A heartbeat that follows an unanswered one is repeated after this long without a reply. */
+  private static final long REPEAT_DELAY_NANOS = Nanos.ofMillis(150);
+
   private static final long MASTER_LOST_NANOS = Nanos.ofSeconds(3);
   private static final long JOIN_TIMEOUT_NANOS = Nanos.ofSeconds(5);
   private static final long WARNING_INTERVAL_NANOS = Nanos.ofSeconds(10);
@@ -123,6 +126,9 @@ final class HeartbeatClient {
       handleMasterLoss(current, "it is silent");
     } else {
       sendHeartbeat(current.master());
+      if (silenceNanos > SEARCH_AFTER_NANOS) {
+        lane.scheduler().scheduleTask(REPEAT_DELAY_NANOS, () -> repeatHeartbeat(current));
+      }
     }
     if (silenceNanos > SEARCH_AFTER_NANOS) {
       masters.getListedAddresses().stream()
@@ -185,6 +191,13 @@ final class HeartbeatClient {
               }
               lane.scheduler().scheduleTask(Heartbeat.INTERVAL_NANOS, () -> joining = false);
             });
+  }
+
+  /** Shows the master before the next interval that its replies do not arrive. */
+  private void repeatHeartbeat(Contact silent) {
+    if (silent.equals(contact)) {
+      sendHeartbeat(silent.master());
+    }
   }
 
   private void sendHeartbeat(NodeAddress master) {
