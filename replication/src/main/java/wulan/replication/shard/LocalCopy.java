@@ -44,15 +44,12 @@ import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
 
 /**
- * One shard on this node. It follows the cluster state: it decides when the {@link StoreLifecycle}
- * opens, closes, recovers or deletes the store, and gives an open store the role of the primary or
- * of a replica. It also stands for files that are not assigned. Data loop only.
+ * One shard on this node. It follows the cluster state: it gives an open store the role of the
+ * primary or of a replica, and decides when the {@link StoreLifecycle} closes or recovers it. {@link
+ * ClosedStoreReconciler} handles a closed store, also one that is not assigned. Data loop only.
  */
 public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
-
-  /** Every release starts a restored shard above this primary term. */
-  private static final long MIN_RESTORED_TERM = 1_000_000;
 
   /** What a copy needs of the node's other copies. */
   interface Owner {
@@ -72,6 +69,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
   private final StoreFailureState failures;
   private final StoreLifecycle lifecycle;
   private final FileRetention retention;
+  private final ClosedStoreReconciler closedStore;
   private final Waiters waiters = new Waiters();
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private @Nullable ShardCopy assignment;
@@ -89,6 +87,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
     this.removedCopies = new RemovedCopies(context.removalAcknowledgements);
     this.lifecycle = new StoreLifecycle(context, shardId, log, failures, this);
     this.retention = new FileRetention(context, shardId, log, this::reconcileState);
+    this.closedStore = new ClosedStoreReconciler(context, shardId, failures, lifecycle, retention, this::hasActivePeer, this::removeIfUnassigned);
   }
 
   public @Nullable ShardCopy getAssignment() {
@@ -105,28 +104,12 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
 
   /** See {@link BackupAccess#holdClosedStore}. */
   public @Nullable Cancellable holdClosedStore() {
-    return !removed && lifecycle.getState() instanceof Closed(var files) && !needsInspection(files)
-        ? lifecycle.holdFiles()
-        : null;
+    return removed ? null : closedStore.holdFiles();
   }
 
   /** See {@link BackupAccess#findRestoredTerm}. */
   public OptionalLong findRestoredTerm() {
-    return lifecycle.getState() instanceof Closed(var files)
-            && files != null
-            && mayHaveLostChanges()
-            && log.getLastSeqNo() >= 0
-        ? OptionalLong.of(log.getLastTerm())
-        : OptionalLong.empty();
-  }
-
-  /** Returns whether a restore must wait until the log has been joined to the store's commit. */
-  private boolean needsInspection(StoreLifecycle.@Nullable Files files) {
-    return (files == null || files.mismatched()) && mayHaveLostChanges();
-  }
-
-  private boolean mayHaveLostChanges() {
-    return context.clusterView.getState().mayHaveLostChanges(shardId.index());
+    return closedStore.findRestoredTerm();
   }
 
   /** Takes the next step toward what the applied cluster state asks for. */
@@ -147,7 +130,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
       }
     } else if (lifecycle.getState() instanceof Closed closed
         && !failures.isRetryDelayed(context.scheduler.getNanos())) {
-      reconcileClosedStore(state, index == null ? null : index.metadata(), closed.files());
+      closedStore.reconcileFiles(state, index == null ? null : index.metadata(), routing, closed.files());
     }
     waiters.completeSatisfied();
   }
@@ -344,7 +327,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
       return target instanceof FileCopyTarget
           ? CopyStats.Phase.COPYING_FILES
           : CopyStats.Phase.CATCHING_UP;
-    } else if (failures.isUnopenable() || hasCorruptCommit() || lifecycle.isStoreMissing()) {
+    } else if (failures.isUnopenable() || closedStore.hasCorruptCommit() || lifecycle.isStoreMissing()) {
       // An operator's promotion of such a copy empties the shard, so it needs a confirmation.
       return CopyStats.Phase.CORRUPT;
     } else if (assignment == null || retention.isRetained(routing)) {
@@ -375,94 +358,6 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
       endRole();
     }
     lifecycle.abortObsoleteRecovery();
-  }
-
-  /** Opens a closed store, deletes it on evidence, or keeps it. */
-  private void reconcileClosedStore(
-      ClusterState state, @Nullable IndexMetadata index, StoreLifecycle.@Nullable Files files) {
-    ShardCopy copy = assignment;
-    if (copy != null
-        && index != null
-        && state.backups().findAwaitedRestore(shardId, routing) != null) {
-      // The restore supplies the first store, here or on the node that becomes the primary.
-      if (needsInspection(files)) {
-        lifecycle.inspectStore(false);
-      }
-    } else if (index == null && state.isIndexDeleted(shardId.index())) {
-      lifecycle.deleteStore(true, this::removeIfUnassigned);
-    } else if (index != null
-        && copy != null
-        && !failures.needsReplacement(copy)
-        && !mustPreserveLog(copy, files)) {
-      if (failures.isAbandonedByOperator(routing, copy, hasCorruptCommit())) {
-        deleteStore("they are corrupt, and an operator has accepted their loss");
-      } else if (!failures.mustStayClosed(state, routing, copy)) {
-        // No request waits for a copy that is still recovering, so it opens at low priority.
-        lifecycle.openStore(
-            index,
-            requiresStore(copy) && !isUnwrittenBeforeUpgrade(state, index, copy),
-            copy.isInSync() && !isVerified(copy) && !hasActivePeer(),
-            copy.isInSync() ? context.backgroundExecutor : context.copyExecutor);
-      }
-    } else if (files == null) {
-      lifecycle.inspectStore(true);
-    } else if (index == null) {
-      retention.reportUnknownIndex();
-    } else if (files.mismatched()) {
-      // Joining discards the log's entries, so it needs the same evidence as a deletion.
-      if (retention.mayDiscardFiles(false)) {
-        lifecycle.inspectStore(false);
-      }
-    } else if (retention.mayDiscardFiles(files.commitReadable())) {
-      if (copy != null) {
-        deleteStore("they are corrupt, and are rebuilt from the primary");
-      } else if (routing.listActiveCopies(state).size() > index.replicaCount()) {
-        deleteStore("other nodes hold all copies of the shard");
-      }
-    }
-  }
-
-  /**
-   * Returns whether an earlier process can have stored operations of {@code copy}, so that a
-   * missing store is a failure and not an empty shard.
-   */
-  private boolean requiresStore(ShardCopy copy) {
-    return copy.isInSync()
-        && !copy.isInSyncSince(context.identity.bootId())
-        && !copy.unconfirmed()
-        && !context.nodeLog.isUnwrittenSince(shardId, copy.getInSyncBootId());
-  }
-
-  /**
-   * Returns whether {@code copy} is empty, although its process can be one of release 0.3.0, which
-   * {@code wal/boots} does not list. That release has logged a record for each store with data,
-   * except for a restored one. Release 0.2.0 has not, so its indices do not qualify.
-   */
-  private boolean isUnwrittenBeforeUpgrade(
-      ClusterState state, IndexMetadata index, ShardCopy copy) {
-    return state.formatVersion() == 3
-        && index.analysisVersion() == 3
-        && routing.primaryTerm() < MIN_RESTORED_TERM
-        && !copy.isOnOldDisk(state)
-        && context.nodeLog.isAbsentFromIntactWal(shardId);
-  }
-
-  /**
-   * Returns whether opening the store for a recovery could discard unflushed entries of an earlier
-   * history, which the primary can lack. Only a successful inspection or opening rules that out.
-   */
-  private boolean mustPreserveLog(ShardCopy copy, StoreLifecycle.@Nullable Files files) {
-    return !copy.isInSync()
-        && (files == null
-            ? !lifecycle.hasOpenedStore()
-            : files.mismatched() || !files.commitReadable())
-        && log.getLastSeqNo() > log.getFlushedSeqNo()
-        && !routing.isInOneHistory(log.getLastTerm(), routing.primaryTerm());
-  }
-
-  private void deleteStore(String reason) {
-    LOG.info("shard {}: deleting its files on this node, because {}", shardId, reason);
-    lifecycle.deleteStore(false, this::removeIfUnassigned);
   }
 
   private void removeIfUnassigned() {
@@ -611,12 +506,6 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
       return Status.DAMAGED;
     }
     return routing.findActivePrimary(context.clusterView.getState()) == null ? Status.INTACT : null;
-  }
-
-  private boolean hasCorruptCommit() {
-    return lifecycle.getState() instanceof Closed(var files)
-        && files != null
-        && !files.commitReadable();
   }
 
   private boolean isVerified(ShardCopy copy) {
