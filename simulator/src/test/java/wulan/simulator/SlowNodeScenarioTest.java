@@ -162,7 +162,8 @@ class SlowNodeScenarioTest {
     SimulatedNode slowNode = dataNodes.getLast();
     startLoad(dataNodes.subList(0, 11), 50);
     SimulatedNetwork.DelayRule losses = createLossRule(slowNode, cluster.listNodes());
-    Cancellable delays = ordered ? network.addRetransmissionRule(losses) : network.addDelayRule(losses);
+    Cancellable delays =
+        ordered ? network.addRetransmissionRule(losses) : network.addDelayRule(losses);
 
     assertThatWritesRecoverWithout(slowNode, faultMillis, NO_DAMAGE);
 
@@ -174,7 +175,8 @@ class SlowNodeScenarioTest {
   @Test
   void nodeWhoseLinkLosesOnlyPacketsOfTheMastersIsNotSlow() {
     startLoad(dataNodes, 10);
-    Cancellable delays = network.addDelayRule(createLossRule(dataNodes.getLast(), cluster.listMasters()));
+    Cancellable delays =
+        network.addDelayRule(createLossRule(dataNodes.getLast(), cluster.listMasters()));
 
     runSeconds(30);
 
@@ -188,13 +190,12 @@ class SlowNodeScenarioTest {
    */
   private SimulatedNetwork.DelayRule createLossRule(SimulatedNode node, List<SimulatedNode> peers) {
     List<NodeAddress> addresses = listAddresses(peers);
-    return
-        (source, destination, _) ->
-            source.equals(node.getAddress()) != destination.equals(node.getAddress())
-                    && (addresses.contains(source) || addresses.contains(destination))
-                    && simulation.getRandom().nextInt(10) == 0
-                ? Nanos.ofMillis(210)
-                : 0;
+    return (source, destination, _) ->
+        source.equals(node.getAddress()) != destination.equals(node.getAddress())
+                && (addresses.contains(source) || addresses.contains(destination))
+                && simulation.getRandom().nextInt(10) == 0
+            ? Nanos.ofMillis(210)
+            : 0;
   }
 
   @Test
@@ -325,7 +326,8 @@ class SlowNodeScenarioTest {
     assertThat(getState().term()).isEqualTo(term);
   }
 
-  private void assertThatWritesRecoverWithout(SimulatedNode slowNode, long faultMillis, String expectedDamage) {
+  private void assertThatWritesRecoverWithout(
+      SimulatedNode slowNode, long faultMillis, String expectedDamage) {
     runSeconds(25);
     assertThat(load.takeMaxWriteMillis()).isGreaterThan(faultMillis);
     runSeconds(5);

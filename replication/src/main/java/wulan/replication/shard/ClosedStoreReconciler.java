@@ -39,7 +39,14 @@ final class ClosedStoreReconciler {
   private final Runnable onDeleted;
 
   /** {@code hasActivePeer} tells whether another node has an active copy of the shard. */
-  ClosedStoreReconciler(ReplicationContext context, ShardId shardId, StoreFailureState failures, StoreLifecycle lifecycle, FileRetention retention, BooleanSupplier hasActivePeer, Runnable onDeleted) {
+  ClosedStoreReconciler(
+      ReplicationContext context,
+      ShardId shardId,
+      StoreFailureState failures,
+      StoreLifecycle lifecycle,
+      FileRetention retention,
+      BooleanSupplier hasActivePeer,
+      Runnable onDeleted) {
     this.context = context;
     this.shardId = shardId;
     this.log = context.nodeLog.getLog(shardId);
@@ -75,7 +82,10 @@ final class ClosedStoreReconciler {
 
   /** Opens a closed store, deletes it on evidence, or keeps it. */
   void reconcileFiles(
-      ClusterState state, @Nullable IndexMetadata index, ShardRouting routing, StoreLifecycle.@Nullable Files files) {
+      ClusterState state,
+      @Nullable IndexMetadata index,
+      ShardRouting routing,
+      StoreLifecycle.@Nullable Files files) {
     ShardCopy copy = routing.findCopy(context.identity.id());
     if (copy != null
         && index != null
@@ -97,7 +107,9 @@ final class ClosedStoreReconciler {
         lifecycle.openStore(
             index,
             requiresStore(copy) && !isUnwrittenBeforeUpgrade(state, index, routing, copy),
-            copy.isInSync() && !copy.isVerifiedIn(context.identity.bootId()) && !hasActivePeer.getAsBoolean(),
+            copy.isInSync()
+                && !copy.isVerifiedIn(context.identity.bootId())
+                && !hasActivePeer.getAsBoolean(),
             copy.isInSync() ? context.backgroundExecutor : context.copyExecutor);
       }
     } else if (files == null) {
@@ -147,7 +159,8 @@ final class ClosedStoreReconciler {
    * Returns whether opening the store for a recovery could discard unflushed entries of an earlier
    * history, which the primary can lack. Only a successful inspection or opening rules that out.
    */
-  private boolean mustPreserveLog(ShardRouting routing, ShardCopy copy, StoreLifecycle.@Nullable Files files) {
+  private boolean mustPreserveLog(
+      ShardRouting routing, ShardCopy copy, StoreLifecycle.@Nullable Files files) {
     return !copy.isInSync()
         && (files == null
             ? !lifecycle.hasOpenedStore()

@@ -45,8 +45,9 @@ import wulan.state.shard.ShardRouting;
 
 /**
  * One shard on this node. It follows the cluster state: it gives an open store the role of the
- * primary or of a replica, and decides when the {@link StoreLifecycle} closes or recovers it. {@link
- * ClosedStoreReconciler} handles a closed store, also one that is not assigned. Data loop only.
+ * primary or of a replica, and decides when the {@link StoreLifecycle} closes or recovers it.
+ * {@link ClosedStoreReconciler} handles a closed store, also one that is not assigned. Data loop
+ * only.
  */
 public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy {
   private static final Logger LOG = LoggerFactory.getLogger(LocalCopy.class);
@@ -87,7 +88,15 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
     this.removedCopies = new RemovedCopies(context.removalAcknowledgements);
     this.lifecycle = new StoreLifecycle(context, shardId, log, failures, this);
     this.retention = new FileRetention(context, shardId, log, this::reconcileState);
-    this.closedStore = new ClosedStoreReconciler(context, shardId, failures, lifecycle, retention, this::hasActivePeer, this::removeIfUnassigned);
+    this.closedStore =
+        new ClosedStoreReconciler(
+            context,
+            shardId,
+            failures,
+            lifecycle,
+            retention,
+            this::hasActivePeer,
+            this::removeIfUnassigned);
   }
 
   public @Nullable ShardCopy getAssignment() {
@@ -130,7 +139,8 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
       }
     } else if (lifecycle.getState() instanceof Closed closed
         && !failures.isRetryDelayed(context.scheduler.getNanos())) {
-      closedStore.reconcileFiles(state, index == null ? null : index.metadata(), routing, closed.files());
+      closedStore.reconcileFiles(
+          state, index == null ? null : index.metadata(), routing, closed.files());
     }
     waiters.completeSatisfied();
   }
@@ -327,7 +337,9 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
       return target instanceof FileCopyTarget
           ? CopyStats.Phase.COPYING_FILES
           : CopyStats.Phase.CATCHING_UP;
-    } else if (failures.isUnopenable() || closedStore.hasCorruptCommit() || lifecycle.isStoreMissing()) {
+    } else if (failures.isUnopenable()
+        || closedStore.hasCorruptCommit()
+        || lifecycle.isStoreMissing()) {
       // An operator's promotion of such a copy empties the shard, so it needs a confirmation.
       return CopyStats.Phase.CORRUPT;
     } else if (assignment == null || retention.isRetained(routing)) {
