@@ -230,7 +230,8 @@ class ScriptApiTest {
   }
 
   @Test
-  void refusesScriptsBeforeTheFinalization(@TempDir Path directory) throws IOException {
+  void refusesScriptsAndSuggestersBeforeTheFinalization(@TempDir Path directory)
+      throws IOException {
     try (TestCluster upgraded = ReindexUpgradeTest.startUnfinalizedCluster(directory)) {
       upgraded.sendExpecting(201, "PUT", "/cars/_doc/1?refresh=true", "{'views':0}");
       Map<String, String> bodiesByPath =
@@ -249,6 +250,12 @@ class ScriptApiTest {
       assertThat(
               upgraded.sendExpecting(200, "POST", "/cars/_bulk", items).findValuesAsText("status"))
           .containsExactly("400", "200");
+
+      assertThat(
+              upgraded
+                  .sendExpecting(400, "GET", "/cars/_search?suggest_field=a&suggest_text=b", null)
+                  .toString())
+          .contains("[suggest] needs cluster format version 4");
 
       upgraded.sendOk("POST", "/_cluster/upgrade/_finalize", null);
 

@@ -272,6 +272,45 @@ class SecurityTest {
     }
   }
 
+  @Test
+  void suggestsToConfinedKeyOnlyTheWordsOfItsOwnDocuments() throws Exception {
+    startCluster(1);
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        """
+        {"settings": {"number_of_shards": 1}, "aliases": {"seller-1": {"filter": {"term": {"seller": "own"}}}}}""");
+    for (String source :
+        List.of(
+            "{'seller':'other','title':'sepatu sepeda'}", "{'seller':'own','title':'sepeda'}")) {
+      sendRequest(
+          adminCredential, "POST", "/listings/_doc?refresh=true", source.replace('\'', '"'));
+    }
+    String key =
+        "seller:"
+            + sendRequest(
+                    adminCredential,
+                    "PUT",
+                    "/_security/credentials/seller",
+                    "{\"read\":[\"seller-1\"]}")
+                .body()
+                .path("secret")
+                .asText();
+    String body =
+        """
+        {"suggest": {"text": "sepata", "t": {"term": {"field": "title"}}, "p": {"phrase": {"field": "title"}}}}""";
+
+    JsonNode suggestions =
+        sendRequest(key, "POST", "/seller-1/_search", body).body().path("suggest");
+
+    assertThat(suggestions.findValuesAsText("text"))
+        .containsExactly("sepata", "sepeda", "sepata", "sepeda");
+    assertThat(suggestions.findValuesAsText("freq")).containsExactly("1");
+    assertThat(sendRequest(adminCredential, "POST", "/listings/_search", body).body().toString())
+        .contains("sepatu");
+  }
+
   /** Returns what each kind of request through the alias seller-1 reveals of a score. */
   private List<String> readScores(String credential) throws Exception {
     String query = "{\"query\":{\"match\":{\"title\":\"meja\"}}";

@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
 import wulan.api.query.Query;
+import wulan.api.suggest.Suggester;
 import wulan.runtime.codec.Since;
 
 /**
@@ -26,11 +27,12 @@ public record SearchBody(
     int terminateAfter,
     List<Aggregation> aggregations,
     @Nullable Rescore rescore,
-    @Since(value = 4, droppable = true) boolean isConfined) {
+    @Since(value = 4, droppable = true) boolean isConfined,
+    @Since(4) List<Suggester> suggesters) {
   public static final int COUNT_NONE = -1;
   public static final int COUNT_ALL = Integer.MAX_VALUE;
 
-  /** Creates a search that is not confined. */
+  /** Creates a search that is not confined, and has no suggesters. */
   public SearchBody(
       Query query,
       @Nullable Query postFilter,
@@ -53,7 +55,8 @@ public record SearchBody(
         terminateAfter,
         aggregations,
         rescore,
-        false);
+        false,
+        List.of());
   }
 
   /** Returns a search for {@code hits} of {@code query}, with an exact count. */
@@ -73,7 +76,8 @@ public record SearchBody(
         terminateAfter,
         aggregations,
         rescore,
-        true);
+        true,
+        suggesters);
   }
 
   public SearchBody withAggregations(List<Aggregation> newAggregations) {
@@ -88,7 +92,24 @@ public record SearchBody(
         terminateAfter,
         newAggregations,
         rescore,
-        isConfined);
+        isConfined,
+        suggesters);
+  }
+
+  public SearchBody withSuggesters(List<Suggester> newSuggesters) {
+    return new SearchBody(
+        query,
+        postFilter,
+        minScore,
+        hits,
+        searchAfter,
+        collapse,
+        totalHitsLimit,
+        terminateAfter,
+        aggregations,
+        rescore,
+        isConfined,
+        newSuggesters);
   }
 
   public SearchBody withSearchAfter(SearchAfter position) {
@@ -103,7 +124,8 @@ public record SearchBody(
         terminateAfter,
         aggregations,
         rescore,
-        isConfined);
+        isConfined,
+        suggesters);
   }
 
   /** Returns a search for the page after {@code position}, without count and aggregations. */
@@ -119,7 +141,8 @@ public record SearchBody(
         terminateAfter,
         List.of(),
         null,
-        isConfined);
+        isConfined,
+        List.of());
   }
 
   /** Returns a search for {@code innerHits} among the matches of {@code groupFilter}. */
@@ -137,7 +160,8 @@ public record SearchBody(
         0,
         List.of(),
         null,
-        isConfined);
+        isConfined,
+        List.of());
   }
 
   /** Merges the hits of disjoint sets of shards. */
@@ -162,6 +186,7 @@ public record SearchBody(
         terminateAfter,
         aggregations,
         rescore,
-        isConfined);
+        isConfined,
+        suggesters);
   }
 }

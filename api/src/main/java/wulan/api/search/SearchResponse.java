@@ -5,6 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.ResultSizes;
+import wulan.api.suggest.Suggestion;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
@@ -18,6 +19,7 @@ import wulan.runtime.network.Message;
  * @param aggregations finished results, parallel to the body's; empty if no shard answered
  * @param contextId the ID of the scroll or point in time
  * @param profile null unless the client has asked for it
+ * @param suggestions parallel to the body's suggesters; empty if no shard answered
  */
 @TypeId(301)
 public record SearchResponse(
@@ -31,7 +33,8 @@ public record SearchResponse(
     List<Map<String, Hits>> innerHits,
     List<AggregationResult> aggregations,
     @Nullable String contextId,
-    @Since(value = 4, droppable = true) @Nullable SearchProfile profile)
+    @Since(value = 4, droppable = true) @Nullable SearchProfile profile,
+    @Since(4) List<Suggestion> suggestions)
     implements Message {
   public SearchResponse withContextId(String newContextId) {
     return withPage(body, hits, newContextId);
@@ -53,12 +56,16 @@ public record SearchResponse(
         innerHits,
         aggregations,
         newContextId,
-        profile);
+        profile,
+        suggestions);
   }
 
   /** Estimates the heap that the hits, inner hits and aggregations take. */
   public long estimateContentBytes() {
-    long byteCount = hits.estimateContentBytes() + ResultSizes.estimateBytes(aggregations);
+    long byteCount =
+        hits.estimateContentBytes()
+            + ResultSizes.estimateBytes(aggregations)
+            + Suggestion.estimateBytes(suggestions);
     for (Map<String, Hits> group : innerHits) {
       for (Hits groupHits : group.values()) {
         byteCount += groupHits.estimateContentBytes();

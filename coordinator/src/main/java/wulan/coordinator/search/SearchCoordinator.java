@@ -40,6 +40,7 @@ import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
@@ -381,6 +382,9 @@ public final class SearchCoordinator {
         callback,
         (state, permit, done) -> {
           Script.checkEnabled(state.formatVersion(), request.body());
+          if (!request.body().suggesters().isEmpty()) {
+            Feature.SUGGESTERS.checkEnabled(state.formatVersion(), "[suggest]");
+          }
           SearchTargets targets = targetCache.resolveTargets(state, request.scope());
           targets.checkResultWindow(request.body().hits(), scroll);
           SearchTask task = new SearchTask(permit);

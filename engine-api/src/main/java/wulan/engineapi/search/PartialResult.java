@@ -8,20 +8,31 @@ import wulan.api.search.Hit;
 import wulan.api.search.HitContent;
 import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
+import wulan.api.suggest.Suggestion;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.MessageTypes;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
 
 /** The reduced result of one or more shards. */
 @TypeId(763)
 public record PartialResult(
-    Hits hits, List<AggregationResult> aggregations, boolean terminatedEarly) implements Message {
+    Hits hits,
+    List<AggregationResult> aggregations,
+    boolean terminatedEarly,
+    @Since(4) List<Suggestion> suggestions)
+    implements Message {
   private static final int ENCODED_BYTES_PER_HIT = 64;
   private static final int ENCODED_BYTES_PER_AGGREGATION = 256;
 
   static {
     MessageTypes.registerTypes(PartialResult.class);
+  }
+
+  /** Creates a result without suggestions. */
+  public PartialResult(Hits hits, List<AggregationResult> aggregations, boolean terminatedEarly) {
+    this(hits, aggregations, terminatedEarly, List.of());
   }
 
   public static PartialResult decodeResult(EncodedMessage encoded) {
@@ -50,11 +61,21 @@ public record PartialResult(
               : AggregationReducer.mergeParts(body.aggregations(), aggregations, part.aggregations);
       terminatedEarly |= part.terminatedEarly;
     }
-    return new PartialResult(mergedHits, aggregations, terminatedEarly);
+    return new PartialResult(
+        mergedHits,
+        aggregations,
+        terminatedEarly,
+        body.suggesters().isEmpty()
+            ? List.of()
+            : Suggestion.mergeParts(parts.stream().map(PartialResult::suggestions).toList()));
   }
 
   public PartialResult withHits(List<Hit> newHits) {
-    return new PartialResult(hits.withHits(newHits), aggregations, terminatedEarly);
+    return new PartialResult(hits.withHits(newHits), aggregations, terminatedEarly, suggestions);
+  }
+
+  public PartialResult withSuggestions(List<Suggestion> newSuggestions) {
+    return new PartialResult(hits, aggregations, terminatedEarly, newSuggestions);
   }
 
   /** Returns a buffer size that holds the encoded form of a typical result. */
@@ -72,6 +93,8 @@ public record PartialResult(
 
   /** Estimates the heap that the hits and aggregations take. */
   public long estimateBytes() {
-    return hits.estimateBytes() + ResultSizes.estimateBytes(aggregations);
+    return hits.estimateBytes()
+        + ResultSizes.estimateBytes(aggregations)
+        + Suggestion.estimateBytes(suggestions);
   }
 }

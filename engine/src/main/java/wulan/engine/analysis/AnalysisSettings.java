@@ -52,6 +52,23 @@ public record AnalysisSettings(
         analysisVersion);
   }
 
+  /**
+   * Returns the most words in a shingle of {@code analyzer}, or 1 unless it has a configured
+   * shingle filter.
+   */
+  public int getMaxShingleSize(String analyzer) {
+    JsonNode filters = definitions.path("analyzer").path(analyzer).path("filter");
+    for (JsonNode reference : filters.isArray() ? filters : List.of(filters)) {
+      for (String name : reference.asText().split(",")) {
+        JsonNode definition = definitions.path("filter").path(name.strip());
+        if (definition.path("type").asText().equals("shingle")) {
+          return definition.path("max_shingle_size").asInt(2);
+        }
+      }
+    }
+    return 1;
+  }
+
   /** Returns {@code references} to token filters, each followed by those of its branches. */
   List<JsonNode> includeBranches(List<JsonNode> references) {
     List<JsonNode> all = new ArrayList<>();

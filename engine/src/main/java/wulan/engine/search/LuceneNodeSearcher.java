@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
+import wulan.api.suggest.Suggestion;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.format.FilterStatistics;
@@ -185,6 +186,12 @@ public final class LuceneNodeSearcher implements NodeSearcher {
                       () ->
                           searchIndex(
                               job, preparation.getQueries(indexShards.getFirst()), indexShards)));
+              if (!job.body().suggesters().isEmpty()) {
+                results.add(
+                    results
+                        .removeLast()
+                        .withSuggestions(computeSuggestions(job, preparation, indexShards)));
+              }
               if (groups.size() > 1) {
                 memory.reserveBytes(results.getLast().estimateBytes());
               }
@@ -200,6 +207,16 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     warmer.recordSearch(shards.getFirst().id().index(), job);
     recordFilters(search, shards);
     return search.searchShards(confineShards(job, shards, _ -> true), executorFactory);
+  }
+
+  private List<Suggestion> computeSuggestions(
+      ShardSearchRequest job, Preparation preparation, List<Shard> shards) throws IOException {
+    return new IndexSuggester(preparation.getQueries(shards.getFirst()).compiler())
+        .computeSuggestions(
+            job.body().suggesters(),
+            confineShards(job, shards, _ -> true).stream()
+                .map(LuceneNodeSearcher::getSnapshot)
+                .toList());
   }
 
   /** The group's first copy decides whether the search is in the sample of all of them. */

@@ -186,7 +186,7 @@ public final class AggregationParser {
     Script script = ScriptParser.findScript(options);
     if (field == null && script == null) {
       throw WulanException.createIllegalArgument(
-          "Required one of fields [field, script], but none were specified.");
+          "Required one of [field] and [script], but none were specified");
     }
     return new ValueSource(
         Objects.requireNonNullElse(field, ""),

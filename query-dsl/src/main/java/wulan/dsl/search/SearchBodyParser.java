@@ -16,10 +16,12 @@ import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SortKey;
+import wulan.api.suggest.Suggester;
 import wulan.dsl.aggregation.AggregationParser;
 import wulan.dsl.json.JsonOptions;
 import wulan.dsl.json.ShardErrors;
 import wulan.dsl.query.QueryParser;
+import wulan.dsl.suggest.SuggestParser;
 import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.Units;
@@ -50,8 +52,13 @@ public final class SearchBodyParser {
    */
   public static ParsedBody parseBody(JsonNode json, @Nullable Query uriQuery, boolean exactTotal) {
     JsonOptions options = new JsonOptions("search", json);
+    List<Suggester> suggesters = SuggestParser.parseSuggesters(options.findNode("suggest"));
+    boolean onlySuggests =
+        !suggesters.isEmpty() && !json.hasNonNull("aggs") && !json.hasNonNull("aggregations");
     Query query =
-        Objects.requireNonNullElseGet(parseOptionalQuery(options, "query"), Query.MatchAll::new);
+        Objects.requireNonNullElse(
+            parseOptionalQuery(options, "query"),
+            onlySuggests ? new Query.MatchNone() : Query.MATCH_ALL);
     HitsRequest hits = HitsParser.parseHitsRequest(options, 10);
     if (json.hasNonNull("collapse") && json.hasNonNull("rescore")) {
       throw createShardsFailure("cannot use `collapse` in conjunction with `rescore`");
@@ -91,7 +98,11 @@ public final class SearchBodyParser {
 
     options.checkFullyRead();
     checkCollapsedPaging(body);
-    return new ParsedBody(body, timeoutNanos, pointInTimeId, keepAliveNanos);
+    return new ParsedBody(
+        suggesters.isEmpty() ? body : body.withSuggesters(suggesters),
+        timeoutNanos,
+        pointInTimeId,
+        keepAliveNanos);
   }
 
   private static @Nullable Query parseOptionalQuery(JsonOptions options, String key) {

@@ -85,6 +85,17 @@ public final class SearchParameters {
                   ? Map.of("includes", source.includes(), "excludes", source.excludes())
                   : false));
     }
+    String suggestField = request.getString("suggest_field");
+    if (suggestField != null) {
+      overrides
+          .putObject("suggest")
+          .putObject(suggestField)
+          .put("text", request.getString("suggest_text"))
+          .putObject("term")
+          .put("field", suggestField)
+          .put("size", request.getString("suggest_size"))
+          .put("suggest_mode", request.getString("suggest_mode"));
+    }
     return body.setAll(overrides);
   }
 

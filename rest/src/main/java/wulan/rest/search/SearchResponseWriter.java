@@ -77,6 +77,8 @@ record SearchResponseWriter(boolean typedKeys, boolean totalAsInteger, boolean h
         response.aggregations(),
         typedKeys,
         totalAsInteger);
+    SuggestionWriter.writeSuggestions(
+        generator, response.body().suggesters(), response.suggestions(), typedKeys);
     SearchProfile profile = response.profile();
     if (profile != null) {
       ProfileWriter.writeProfile(generator, profile);

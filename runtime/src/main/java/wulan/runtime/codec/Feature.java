@@ -47,6 +47,8 @@ public enum Feature {
   SHORT_STATE_LEASE(4),
   /** Searches and writes can have scripts. */
   SCRIPTS(4),
+  /** A search can have suggesters. */
+  SUGGESTERS(4),
   ;
 
   private final int firstVersion;

@@ -1,15 +1,21 @@
 package wulan.runtime.codec;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Searches a tree of records and collections by reflection, so that no component can be omitted.
- */
+/** Visits a tree of records and collections by reflection, so that no component can be omitted. */
 public final class RecordTrees {
   private static final ClassValue<RecordComponent[]> COMPONENTS =
       new ClassValue<>() {
@@ -33,6 +39,55 @@ public final class RecordTrees {
                   .anyMatch(component -> containsRecord(readComponent(part, component), predicate));
       case null, default -> false;
     };
+  }
+
+  /**
+   * Returns a copy of {@code value} with {@code operator} applied to every string, also in JSON.
+   */
+  public static <T> T replaceStrings(Class<T> type, T value, UnaryOperator<String> operator) {
+    return type.cast(requireNonNull(replaceStrings(value, operator)));
+  }
+
+  private static @Nullable Object replaceStrings(
+      @Nullable Object value, UnaryOperator<String> operator) {
+    return switch (value) {
+      case String text -> operator.apply(text);
+      case List<?> elements ->
+          elements.stream().map(element -> replaceStrings(element, operator)).toList();
+      case JsonNode json when json.isTextual() ->
+          TextNode.valueOf(operator.apply(json.textValue()));
+      case ArrayNode array ->
+          array
+              .arrayNode()
+              .addAll(
+                  array
+                      .valueStream()
+                      .map(element -> replaceStrings(JsonNode.class, element, operator))
+                      .toList());
+      case ObjectNode object -> {
+        ObjectNode copy = object.objectNode();
+        object.forEachEntry(
+            (name, member) -> copy.set(name, replaceStrings(JsonNode.class, member, operator)));
+        yield copy;
+      }
+      case Record part -> copyRecord(part, operator);
+      case null, default -> value;
+    };
+  }
+
+  private static Object copyRecord(Record part, UnaryOperator<String> operator) {
+    RecordComponent[] components = COMPONENTS.get(part.getClass());
+    try {
+      return part.getClass()
+          .getDeclaredConstructor(
+              Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new))
+          .newInstance(
+              Arrays.stream(components)
+                  .map(component -> replaceStrings(readComponent(part, component), operator))
+                  .toArray());
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 
   private static @Nullable Object readComponent(Record part, RecordComponent component) {

@@ -32,7 +32,8 @@ class RecordedRequestsTest {
         "definitions",
         "diagnosis",
         "field-types",
-        "scripts"
+        "scripts",
+        "suggesters"
       })
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 2);

@@ -13,6 +13,7 @@ import wulan.api.search.Hits;
 import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
+import wulan.api.suggest.Suggestion;
 import wulan.coordinator.search.SearchFailures;
 import wulan.coordinator.search.SearchRequest;
 import wulan.coordinator.search.SearchServices;
@@ -61,6 +62,7 @@ final class SearchAttempt {
   Hits page = Hits.EMPTY;
   List<AggregationResult> aggregations = List.of();
   List<Map<String, Hits>> innerHits = List.of();
+  List<Suggestion> suggestions = List.of();
   boolean terminatedEarly;
   boolean refinementTimedOut;
   boolean expansionTimedOut;
@@ -103,6 +105,9 @@ final class SearchAttempt {
     }
     if (body.collapse() != null && !body.collapse().innerHits().isEmpty()) {
       requiredPhases.add(new ExpandPhase(this, body.collapse()));
+    }
+    if (!body.suggesters().isEmpty()) {
+      requiredPhases.add(new SuggestPhase(this));
     }
     return requiredPhases;
   }
@@ -299,7 +304,8 @@ final class SearchAttempt {
             null,
             task.getTrace().isProfiled() && !execution.isSubsearch
                 ? task.getTrace().createProfile(getNanos())
-                : null);
+                : null,
+            suggestions);
     endAttempt();
     execution.handleResponse(response);
   }

@@ -78,7 +78,8 @@ class ClientSortValuesTest {
                 List.of(),
                 List.of(),
                 null,
-                null));
+                null,
+                List.of()));
     double clientValue =
         ((Number) responses.getFirst().hits().hits().getFirst().sortValues().getFirst())
             .doubleValue();

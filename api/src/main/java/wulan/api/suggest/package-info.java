@@ -1,0 +1,2 @@
+/** The spelling suggesters of a search, and their results. */
+package wulan.api.suggest;

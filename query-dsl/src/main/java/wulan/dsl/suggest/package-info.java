@@ -1,0 +1,2 @@
+/** The parser of suggesters. */
+package wulan.dsl.suggest;
