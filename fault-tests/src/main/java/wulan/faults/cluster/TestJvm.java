@@ -6,12 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Json;
+import wulan.server.Wulan;
 import wulan.server.launcher.ClusterLauncher;
 import wulan.server.launcher.ClusterOptions;
 import wulan.server.launcher.Manifest;
@@ -40,11 +40,22 @@ public final class TestJvm {
     options.heapSize = "256m";
     options.processorCount = 2;
     options.javaOptions = "-XX:TieredStopAtLevel=1 " + archiveOption;
-    // An archive requires that no directory precedes a jar.
-    options.classPath =
-        Arrays.stream(options.classPath.split(File.pathSeparator))
-            .sorted(Comparator.comparing(entry -> Files.isDirectory(Path.of(entry))))
-            .collect(Collectors.joining(File.pathSeparator));
+    // The JVM refuses an archive if the class path has a directory, as that of the tests is.
+    if (isProductInJars() && options.classPath.equals(System.getProperty("java.class.path"))) {
+      options.classPath =
+          Arrays.stream(options.classPath.split(File.pathSeparator))
+              .filter(entry -> !Files.isDirectory(Path.of(entry)))
+              .collect(Collectors.joining(File.pathSeparator));
+    }
+  }
+
+  public static boolean isProductInJars() {
+    return Wulan.class
+        .getProtectionDomain()
+        .getCodeSource()
+        .getLocation()
+        .getPath()
+        .endsWith(".jar");
   }
 
   /** Archives the classes that a node loads for a few requests. */
