@@ -164,6 +164,17 @@ public final class LuceneShardStore implements ShardStore {
     }
   }
 
+  /** Loads the segments into the block cache, if a known order shows that they get searched. */
+  void preloadSearchedSegments() {
+    try {
+      if (!filterStatistics.getShares().isEmpty()) {
+        compactor.preloadSegments();
+      }
+    } catch (IOException _) {
+      // The store has failed, which it reports itself.
+    }
+  }
+
   /** Sets the order of new segments until searches have shown one; see {@link OrderInheritance}. */
   void inheritOrder(List<OrderInheritance.Model> models) {
     IndexSchema schema = schemas.getSchema(index);

@@ -189,6 +189,9 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
       corruptShards.remove(shardId);
       store.inheritOrder(listOrderModels(shardId));
       openStores.put(shardId, store);
+      if (previous == null) { // A store that reopens after a failure must serve at once.
+        store.preloadSearchedSegments();
+      }
       openListener.accept(shardId, index);
       return store;
     } catch (IOException exception) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -18,7 +19,9 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.state.index.IndexMetadata;
 
-/** The order of a store's segments before its first search. */
+/**
+ * The order of a store's segments, and their presence in the block cache, before its first search.
+ */
 class OrderInheritanceTest {
   @TempDir Path root;
 
@@ -66,6 +69,31 @@ class OrderInheritanceTest {
     openProvider();
 
     assertThat(openStore(index, 0).getFilterStatistics().getShares()).containsOnlyKeys("city");
+  }
+
+  @Test
+  void restartLoadsOnlyTheCopiesThatWereSearched() throws IOException {
+    IndexMetadata searched = createIndex(1, "city", "category");
+    IndexMetadata archive = createIndex(2, "city", "category");
+    assertThat(loadDocuments(openStore(archive, 0), archive)).isEmpty();
+    LuceneShardStore store = openStore(searched, 0);
+    recordSearches(store, 64, "city");
+    assertThat(loadDocuments(store, searched)).containsExactly("city");
+    closeProvider();
+    openProvider();
+
+    LuceneShardStore searchedStore = openStore(searched, 0);
+    LuceneShardStore archiveStore = openStore(archive, 0);
+
+    assertThat(measureUnloadedBytes(searchedStore)).isZero();
+    assertThat(measureUnloadedBytes(archiveStore)).isPositive();
+  }
+
+  private long measureUnloadedBytes(LuceneShardStore store) throws IOException {
+    long startBytes = provider.getBlockCache().getLoadedBytes();
+    store.getFilterStatistics().adoptShares(Map.of("city", 1f));
+    store.preloadSearchedSegments();
+    return provider.getBlockCache().getLoadedBytes() - startBytes;
   }
 
   private LuceneShardStore openStore(IndexMetadata index, int number) throws IOException {
