@@ -42,7 +42,8 @@ public final class DemoScenario {
 
   private static final int LOAD_CONCURRENCY = 4;
   private static final int PROGRESS_BAR_WIDTH = 40;
-  private static final Duration WARMUP = Duration.ofSeconds(3);
+  private static final int MAX_WARM_UP_SECONDS = 20;
+  private static final double WARM_P99_MILLIS = 250;
   private static final Duration RUN_DURATION = Duration.ofSeconds(5);
   private static final Duration KILL_DELAY = Duration.ofSeconds(1);
 
@@ -70,8 +71,9 @@ public final class DemoScenario {
       loadListings(loader);
 
       printLine("%n2. Sending %d operations/s: sellers edit listings while buyers search%n", RATE);
+      Measurement warmUp = warmUpNodes(benchmark);
       Measurement steady =
-          benchmark.runSchedule(Schedule.createSchedule(RATE, WARMUP, RUN_DURATION));
+          benchmark.runSchedule(Schedule.createSchedule(RATE, Duration.ZERO, RUN_DURATION));
       printMeasurement(steady);
 
       printLine("%n3. Killing %s with SIGKILL under the same load%n", node.getNodeName());
@@ -85,6 +87,7 @@ public final class DemoScenario {
       printMeasurement(failover);
 
       printLine("%n4. Comparing the remaining nodes with every acknowledged write%n");
+      failover.addWrongAnswers(warmUp);
       failover.addWrongAnswers(steady);
       benchmark.verifyResults(failover);
       printVerification(failover);
@@ -106,8 +109,29 @@ public final class DemoScenario {
     loader.createIndices(Map.of());
     long startNanos = System.nanoTime();
     long listingCount = loader.loadListings(LOAD_CONCURRENCY, this::printProgress);
+    loader.flushIndices();
     printLine(
         "%n   %,.0f listings/s%n", listingCount * 1e9 / (double) (System.nanoTime() - startNanos));
+  }
+
+  /**
+   * Raises the rate in steps of a second, each once the last has kept up. The first searches load
+   * and interpret their code, and a backlog of them would be measured as the later latency. Returns
+   * a measurement with the wrong answers of all steps.
+   */
+  private Measurement warmUpNodes(Benchmark benchmark) {
+    long startNanos = System.nanoTime();
+    Measurement total = new Measurement(Benchmark.DEFAULT_VISIBILITY_BOUND);
+    double rate = RATE / 4.0;
+    while (rate <= RATE && System.nanoTime() - startNanos < MAX_WARM_UP_SECONDS * 1e9) {
+      Measurement step =
+          benchmark.runSchedule(
+              Schedule.createSchedule(rate, Duration.ZERO, Duration.ofSeconds(1)));
+      total.addWrongAnswers(step);
+      rate *= step.getPercentileMillis(Latency.SEARCH, 99) < WARM_P99_MILLIS ? 2 : 1;
+    }
+    printLine("   the new JVMs warmed up for %.0f s%n", (System.nanoTime() - startNanos) / 1e9);
+    return total;
   }
 
   private synchronized void printProgress(double fraction) {

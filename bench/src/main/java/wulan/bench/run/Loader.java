@@ -146,6 +146,13 @@ public final class Loader {
     sendToEachIndex("POST", "/_refresh", "", "none");
   }
 
+  /**
+   * Writes the loaded listings to segment files, which the first searches would otherwise start.
+   */
+  public void flushIndices() {
+    sendToEachIndex("POST", "/_flush", "", "none");
+  }
+
   private void sendToEachIndex(
       String method, String endpoint, String body, String toleratedErrorType) {
     ParallelTasks.runAll(
