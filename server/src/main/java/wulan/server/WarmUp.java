@@ -46,7 +46,7 @@ final class WarmUp {
   private static final String HOST = "127.0.0.1";
   private static final int NODE_COUNT = 3;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration AUTOMATIC_DURATION = Duration.ofSeconds(20);
+  private static final Duration AUTOMATIC_DURATION = Duration.ofSeconds(10);
 
   /** A local node with less data is taken for a developer's, which should start at once. */
   private static final long MIN_LOCAL_STORE_BYTES = 256L << 20;
