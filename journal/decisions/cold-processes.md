@@ -59,3 +59,67 @@ Shenandoah ran first, directly after the load, so its figures are not comparable
 a longest pause of 4.5 ms against 380 ms, and the p99 was no better. G1's 1.9 s pause in 0.1.0 came from caches that are now outside the heap; the
 longest here was 0.55 s (1.07 s on an overloaded shared machine), and no run evicted a node. So G1 stays the default for now. ZGC is the candidate to replace it, but one run
 at low load does not show its cost near saturation, or with the small heaps of many nodes on one machine.
+
+## Release 0.4.0: less work for the compiler
+
+### Problem
+
+On 403 nodes, the warm-up did an eighth of the compilation, dirtied 1.5 GB and failed on its ports. I assumed that a better warm-up was the answer. Sampling the CPU time
+of each thread showed otherwise: with 3 processors the JVM has one C2 thread, and it was busy for 80 s. Until it reaches a method, that method runs with profiling, at about twice the cost.
+No warm-up that is shorter than that can help much, so the 80 s had to shrink.
+
+### Method
+
+One node on 3 cores of a shared Intel Xeon restarts on 12 shards of 30,000 listings, and gets 1,500 operations/s of `production` as soon as it is ready. Warm, that takes 0.8 cores.
+The cells are the highest search p99 of a second, in ms, and the failed operations. Each row is one run. The first row of a series also has a cold generator, which the rows marked * had.
+
+| variant | ready after | 0-5 s | 5-10 s | 10-15 s | 15-20 s | failures | cores of searches and coordination, 15-20 s |
+|---|---|---|---|---|---|---|---|
+| defaults, no warm-up* | 4.8 s | 5,276 | 2,343 | 317 | 181 | 2,713 | 1.41 |
+| the same again* | 5.2 s | 4,588 | 1,163 | 247 | 88 | 2,116 | 1.36 |
+| without the Vector API | 4.9 s | 4,522 | 610 | 173 | 113 | 2,414 | not recorded |
+| AOT cache with method profiles, without the Vector API | 3.0 s | 8,454 | 4,915 | 158 | 159 | 3,283 | 1.14 |
+| C1 only | 4.3 s | 2,048 | 74 | 57 | 148 | 0 | 1.67, for ever |
+| `Tier3DelayOn=1` | 4.7 s | 3,949 | 489 | 226 | 159 | 1,976 | 1.31 |
+| `Tier4LoadFeedback=1000` | 5.1 s | 4,260 | 799 | 586 | 150 | 2,496 | 1.34 |
+| 4 compiler threads | 5.2 s | 4,751 | 745 | 424 | 221 | 2,326 | 0.86, and C2 takes the rest |
+| **less inlining: 120, 800, 9*** | 4.9 s | 4,080 | 514 | 90 | 36 | 1,742 | 0.81 |
+| still less: 60, 400, 6 | 4.1 s | 3,211 | 117 | 28 | 243 | 1,073 | 0.77 |
+| warm-up of 8 s, which served 289 operations | 12.0 s | 1,573 | 101 | 190 | 104 | 789 | 1.17 |
+| warm-up of 20 s, which served 10,537 | 24.3 s | 614 | 84 | 65 | 55 | 81 | 1.11 |
+| **warm-up of 8 s and less inlining** | 11.1 s | 1,507 | 51 | 29 | 64 | 574 | 0.71 |
+
+The three numbers are `FreqInlineSize`, `InlineSmallCode` and `MaxInlineLevel`. The two chosen changes fix different phases: the warm-up the first 10 s, which go to class loading, the interpreter and C1, and less inlining the minute after.
+
+| inlining | CPU time of C2 in 110 s | warm cores of searches; of coordination, in the last 20 s |
+|---|---|---|
+| defaults | 70 s | 0.33 to 0.42; 0.18 to 0.24 |
+| **120, 800, 9** | 26 s | 0.40 to 0.43; 0.23 to 0.24 |
+| 60, 400, 6 | 15 s | 0.36 to 0.43; 0.21 to 0.25 |
+
+The host's speed moved by more than these differences, and the third row was 0.44 to 0.47 for most of its run. [An earlier pair](runtime-tuning.md) put the cost of less inlining at 3%, and rejected it for that.
+`InlineSmallCode=800` alone left 54 s of C2 time, against 32 s with all three and over 78 s with none, in three processes that ran at the same time.
+
+### The AOT cache, again
+
+It was trained on 70 s of the same traffic, which is its best case. It starts 1.8 s sooner and is then worse: the profiles make C1 and C2 compile everything at once, while requests are interpreted.
+With `--add-modules=jdk.incubator.vector` it has no linked classes, and it is tied to one build of the JDK and of the jars, so an upgrade, the usual reason for a restart, would not have one.
+
+### Less code on the hot paths
+
+A profile of the first 9 s after a warm-up was flat. The largest item was the Vector API before C2 has compiled it, at 9% of the samples. I removed nothing.
+
+### The warm-up
+
+- **Bytes.** Each sync of the WAL made Linux charge its folio again. The temporary nodes now do not sync their logs, and have WAL segments of 1 MiB. A start with a warm-up of 10 s dirtied 52 MB, including the real node's 32 MB of WAL.
+- **Ports.** Netty's in-process channels need their own kind of event loop, which would warm up other code. Unix domain sockets share the epoll stream code with TCP.
+- **A wrong first version** loaded 3 shards of 1,200 listings twice. That took 12 of its CPU seconds, 2 of them to train compression dictionaries in native code, and left time for 289 operations.
+  It now loads one large shard, and sends requests to a tiny index of six shards meanwhile.
+
+### One-time work of a copy
+
+A restarted node loaded its segments into the block cache only at the first search, beside the searches that needed them: 0.4 CPU s for 360,000 listings. It now does so when the store opens.
+Only stores with a learned order do that, because an archive would otherwise fill the cache first.
+
+A reindex's destination takes its order from the node's other indices. Sending the source's order with the job would be exact also on nodes that hold neither the source nor a similar index. It needs a new field in the
+index metadata and a report from the source's copies, and was not built. A wrong guess costs what no guess costs: one rewrite.
