@@ -67,7 +67,7 @@ With 150 ms, `hasLease` is false after every short pause, and with a round trip 
 
 An early mark costs an eviction if the node was only paused. A node that is stopped for 600 of every 700 ms now gets one, after which its recorded lateness prevents another. On real processes at a load of 300 on 32 cores,
 12 faults marked no node other than their targets. A node with a blocked port took 3 to 4.4 s in that run, so two heartbeats without a reply now also earn an early mark.
-On quiet cores that still took 1.38 to 1.50 s, against a target of 1.5 s, because the third heartbeat after the last reply comes 1.2 s later. A node now repeats the second one after 150 ms, which gains 250 ms.
+On quiet cores that still took 1.38 to 1.50 s, against a target of 1.5 s, because the third heartbeat after the last reply comes 1.2 s later. A node now repeats the second one after 150 ms, and six runs took 1.04 to 1.15 s.
 A shorter heartbeat interval was rejected, because it would add traffic in the steady state.
 
 **A separated pair** was left out, and later solved [with relays](relayed-replication.md). A primary reports a silent replica after 1.6 s and removes it 1.2 s later. That delay lets the master first evict a node that is in several unreachable pairs, which takes up to 2.4 s of pings, heartbeats and
