@@ -1,4 +1,4 @@
-"""Runs the migration commands of docs/jobs.md between two indices of the cluster at WULAN_URL."""
+"""Runs the migration commands of the manual between two indices of the cluster at WULAN_URL."""
 
 import os
 import re
@@ -19,12 +19,22 @@ SOURCE = (
 )
 
 
-def run_documented_command(program: str) -> subprocess.CompletedProcess[str]:
-    match = re.search(rf"^ +({program} (?:.*\\\n)*.*)$", (HOME / "docs/jobs.md").read_text(), re.M)
+def run_documented_command(program: str) -> tuple[int, list[str]]:
+    """Runs both slices, and returns the higher exit status and the distinct printed words."""
+    results = [run_slice(program, slice_id) for slice_id in range(2)]
+    words = {word for result in results for word in result.stdout.split()}
+    return max(result.returncode for result in results), sorted(words)
+
+
+def run_slice(program: str, slice_id: int) -> subprocess.CompletedProcess[str]:
+    manual = (HOME / "docs/guide/migration.md").read_text()
+    match = re.search(rf"^ +({program} (?:.*\\\n)*.*)$", manual, re.M)
     assert match
     command = (
         match[1]
         .replace("\\\n", " ")
+        .replace('"id":0', f'"id":{slice_id}')
+        .replace("--slice 0/", f"--slice {slice_id}/")
         .replace("http://opensearch:9200/listings", f"{URL}/migration-source")
         .replace("http://wulan:9200/listings", f"{URL}/migration-destination")
     )
@@ -45,7 +55,7 @@ def create_migrated_client() -> Iterator[OpenSearch]:
         client.indices.create(index=f"migration-{name}", body={"settings": {"number_of_shards": 3}})
     for number in range(4):
         client.index(index="migration-source", id=number, routing="shop", body=SOURCE)
-    assert run_documented_command("elasticdump").returncode == 0
+    assert run_documented_command("elasticdump")[0] == 0
     yield client
     client.indices.delete(index="migration-*")
 
@@ -54,7 +64,7 @@ def create_migrated_client() -> Iterator[OpenSearch]:
 def test_copy_keeps_every_digit_and_type() -> None:
     with urlopen(f"{URL}/migration-destination/_source/1?routing=shop") as response:
         assert response.read().decode() == SOURCE
-    assert run_documented_command("examples/compare_indices.py").returncode == 0
+    assert run_documented_command("examples/compare_indices.py")[0] == 0
 
 
 def test_comparison_lists_changed_missing_and_extra_documents(client: OpenSearch) -> None:
@@ -66,4 +76,4 @@ def test_comparison_lists_changed_missing_and_extra_documents(client: OpenSearch
 
     result = run_documented_command("examples/compare_indices.py")
 
-    assert (result.returncode, result.stdout.split()) == (1, ['"1"', '"2"', '"extra"'])
+    assert result == (1, ['"1"', '"2"', '"extra"'])

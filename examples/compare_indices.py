@@ -49,9 +49,18 @@ def send_request(index_url: str, method: str, path: str, body: object) -> dict[s
         return dict(json.load(response, parse_int=parse_number, parse_float=parse_number))
 
 
-def scroll_keys(index_url: str) -> Iterator[list[DocumentKey]]:
-    """Yields the ID and the routing of every document, a page at a time."""
-    search = {"size": PAGE_SIZE, "sort": "_doc", "_source": False}
+def parse_slice(text: str) -> dict[str, int]:
+    slice_id, slice_count = map(int, text.split("/"))
+    if not 0 <= slice_id < slice_count or slice_count < 2:
+        raise argparse.ArgumentTypeError("expected ID/COUNT, with 0 <= ID < COUNT and COUNT >= 2")
+    return {"id": slice_id, "max": slice_count}
+
+
+def scroll_keys(index_url: str, part: dict[str, int] | None) -> Iterator[list[DocumentKey]]:
+    """Yields the ID and the routing of each document of a slice, or of all, a page at a time."""
+    search = {"size": PAGE_SIZE, "sort": "_doc", "_source": False} | (
+        {"slice": part} if part else {}
+    )
     page = send_request(index_url, "POST", "/{index}/_search?scroll=5m", search)
     while True:
         shards = page["_shards"]
@@ -90,10 +99,14 @@ def find_differences(index_urls: list[str], keys: list[DocumentKey]) -> list[Doc
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("index_urls", nargs=2, metavar="INDEX_URL")
-    index_urls = parser.parse_args().index_urls
+    parser.add_argument(
+        "--slice", type=parse_slice, metavar="ID/COUNT", help="checks one of COUNT parts, from 0"
+    )
+    arguments = parser.parse_args()
+    index_urls = arguments.index_urls
     differing_ids: set[str] = set()
     for index_url in index_urls:
-        for keys in scroll_keys(index_url):
+        for keys in scroll_keys(index_url, arguments.slice):
             differing_ids.update(key["_id"] for key in find_differences(index_urls, keys))
     for document_id in sorted(differing_ids):
         print(json.dumps(document_id))
