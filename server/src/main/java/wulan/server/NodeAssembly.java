@@ -117,6 +117,11 @@ final class NodeAssembly implements Closeable {
                   || !previous.transientSettings().equals(current.transientSettings())) {
                 ClusterSettings.applyLimits(current);
                 IndexSearcher.setMaxClauseCount(Limit.CLAUSE_COUNT.getCount());
+                if (stores != null) {
+                  stores
+                      .getSharedIndexes()
+                      .setEnabled(ClusterSettings.SHARED_INDEX_ENABLED.getValue(current));
+                }
               }
             });
     AdminContext adminContext =
@@ -139,6 +144,7 @@ final class NodeAssembly implements Closeable {
       metrics.addDataMetrics(
           replication::getStats, requireNonNull(services.getShardSearchService()));
       metrics.addBlockCacheMetrics(requireNonNull(stores).getBlockCache());
+      metrics.addSharedIndexMetrics(stores.getSharedIndexes()::computeStats);
     }
   }
 

@@ -38,6 +38,16 @@ public interface NodeSearcher {
      */
     default void compileSearch(List<Shard> shards, Runnable checkDeadline) throws IOException {}
 
+    /**
+     * Returns the result of {@code shards} if they share an index that serves the search, so that
+     * each part of a split would repeat most of the work. Otherwise, or after an error, returns
+     * null.
+     */
+    default @Nullable PartialResult trySearchUnsplit(List<Shard> shards, Runnable checkDeadline)
+        throws IOException {
+      return null;
+    }
+
     /** As {@link NodeSearcher#searchShards}. */
     PartialResult searchShards(List<Shard> shards, Runnable checkDeadline) throws IOException;
   }
@@ -51,6 +61,10 @@ public interface NodeSearcher {
    */
   record Shard(
       int ordinal, ShardId id, IndexMetadata index, @Nullable Query filter, ShardReader reader) {
+    public Shard withReader(ShardReader newReader) {
+      return new Shard(ordinal, id, index, filter, newReader);
+    }
+
     public Shard withIndex(IndexMetadata newIndex) {
       return new Shard(ordinal, id, newIndex, filter, reader);
     }
@@ -61,6 +75,12 @@ public interface NodeSearcher {
    * open.
    */
   @Nullable ShardReader acquireReader(ShardId shardId);
+
+  /**
+   * Can replace readers in {@code shards} with the same or later ones of the same stores, which are
+   * searched faster together. It releases the replaced readers, and never blocks.
+   */
+  default void alignReaders(List<Shard> shards) {}
 
   /**
    * Returns a reader of the shard's copy, at or past the shard's own reader, that costs little heap

@@ -33,13 +33,29 @@ public final class FieldStatistics {
     this.field = field;
     this.termCount = termCount;
     this.docCount = docCount;
-    // Score bounds must be numbers even if only deleted documents have the field.
-    float averageLength = docCount == 0 ? 1 : (float) (termCount / (double) docCount);
-    float k1 = similarity.k1();
-    float b = similarity.b();
+    float averageLength = computeAverageLength(docCount, termCount);
     for (int norm = 0; norm < inverseNorms.length; norm++) {
-      inverseNorms[norm] = 1f / (k1 * ((1 - b) + b * LENGTH_BY_NORM[norm] / averageLength));
+      inverseNorms[norm] = computeInverseNorm(similarity, averageLength, norm);
     }
+  }
+
+  /** Returns 1 without a document, because score bounds must be numbers for deleted ones too. */
+  public static float computeAverageLength(long docCount, long termCount) {
+    return docCount == 0 ? 1 : (float) (termCount / (double) docCount);
+  }
+
+  public static float computeInverseNorm(
+      FieldSimilarity similarity, float averageLength, int norm) {
+    float b = similarity.b();
+    return 1f / (similarity.k1() * ((1 - b) + b * LENGTH_BY_NORM[norm] / averageLength));
+  }
+
+  public static float computeIdf(long docCount, long docFreq) {
+    return (float) Math.log(1 + (docCount - docFreq + 0.5) / (docFreq + 0.5));
+  }
+
+  public static float applyWeight(float weight, int frequency, float inverseNorm) {
+    return weight - weight / (1f + frequency * inverseNorm);
   }
 
   /** Returns these statistics, which have the default parameters, for {@code similarity}. */
@@ -55,12 +71,12 @@ public final class FieldStatistics {
 
   /** Returns the score that a term in {@code docFreq} documents approaches with its frequency. */
   public float computeWeight(long docFreq, float boost) {
-    return boost * (float) Math.log(1 + (docCount - docFreq + 0.5) / (docFreq + 0.5));
+    return boost * computeIdf(docCount, docFreq);
   }
 
   /** Returns the score of a posting. {@code norm} is an unsigned byte. */
   public float computeScore(float weight, int frequency, int norm) {
-    return weight - weight / (1f + frequency * inverseNorms[norm]);
+    return applyWeight(weight, frequency, inverseNorms[norm]);
   }
 
   /** Returns a bound on the scores of the postings that have {@code bestImpacts}. */

@@ -12,8 +12,9 @@ import wulan.engine.index.Postings;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
-import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engine.store.shared.SharedSnapshot;
+import wulan.engine.store.shared.SharedView;
 
 /** One leaf of a snapshot: its index, and the documents that a search can return. Thread-safe. */
 public final class SearchSegment {
@@ -22,13 +23,22 @@ public final class SearchSegment {
   private final int maxDoc;
   private final long @Nullable [] liveDocs;
   private final @Nullable FixedBitSet rootDocs;
+  private final @Nullable SharedView sharedView;
+  private final String tieField;
 
   SearchSegment(ShardSnapshot snapshot, LeafReaderContext leaf) throws IOException {
     this.leaf = leaf;
     index = SegmentReader.getIndex(leaf);
     maxDoc = index.getMaxDoc();
-    FixedBitSet live = ((SegmentReader) leaf.reader()).getLiveDocs();
-    liveDocs = live == null ? null : live.getBits();
+    tieField = snapshot.getTieField();
+    if (snapshot instanceof SharedSnapshot shared) {
+      sharedView = shared.getView(leaf);
+      liveDocs = shared.findSelectedDocs(leaf);
+    } else {
+      sharedView = null;
+      FixedBitSet live = ((SegmentReader) leaf.reader()).getLiveDocs();
+      liveDocs = live == null ? null : live.getBits();
+    }
     rootDocs = snapshot.getRootDocuments(leaf);
   }
 
@@ -42,7 +52,12 @@ public final class SearchSegment {
 
   /** Returns the sequence number of every document, which breaks ties. */
   public Column getSeqNos() throws IOException {
-    return requireNonNull(index.findColumn(MetaFields.SEQ_NO));
+    return requireNonNull(index.findColumn(tieField));
+  }
+
+  /** Returns null unless the segment is of a shared index. */
+  public @Nullable SharedView findSharedView() {
+    return sharedView;
   }
 
   /** Returns the top-level documents, deleted ones included, or null if there are no others. */
@@ -68,6 +83,9 @@ public final class SearchSegment {
 
     if (liveDocs != null) {
       docs.intersectWords(liveDocs);
+    }
+    if (sharedView != null) {
+      sharedView.removeDeletedDocs(docs);
     }
     if (rootDocs != null) {
       docs.intersectWords(rootDocs.getBits());

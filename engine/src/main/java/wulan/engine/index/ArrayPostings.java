@@ -66,6 +66,16 @@ public class ArrayPostings implements Postings {
   }
 
   @Override
+  public final int readDocs(int firstDoc, int[] docs) {
+    int first = SortedDocs.findIndex(entries, start, end, stride, firstDoc);
+    int count = Math.min(docs.length, (end - first) / stride);
+    for (int i = 0; i < count; i++) {
+      docs[i] = entries[first + i * stride];
+    }
+    return count;
+  }
+
+  @Override
   public final void retainIn(DocSet docs) {
     docs.retainRange(getFirstDoc(), getLastDoc());
     if (docSet != null) {

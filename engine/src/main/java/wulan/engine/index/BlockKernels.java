@@ -23,6 +23,12 @@ public sealed interface BlockKernels permits ScalarKernels, VectorKernels {
   /** Intersects the words {@code [start, end)} with a bitmap. */
   void intersectWords(long[] words, int start, int end, MemorySegment memory, long offset);
 
+  /**
+   * Removes from the words {@code [start, end)} those of {@code page}, which starts at {@code
+   * base}.
+   */
+  void subtractWords(long[] words, int start, int end, long[] page, int base);
+
   /** Adds a bitmap to the words {@code [start, end)}. */
   void unionWords(long[] words, int start, int end, MemorySegment memory, long offset);
 

@@ -108,6 +108,26 @@ public abstract class Column {
     return getValue(findValueIndex(doc));
   }
 
+  /**
+   * Returns the lowest document with {@code value}, or -1. Every document has exactly one value.
+   */
+  public int findFirstDoc(long value) {
+    if (value < getMinValue() || value > getMaxValue()) {
+      return -1;
+    }
+    for (int block = 0; block < DocSet.countBlocks(getDocCount()); block++) {
+      if (value >= getBlockMin(block) && value <= getBlockMax(block)) {
+        int end = Math.min(getDocCount(), (block + 1) << DocSet.BLOCK_SHIFT);
+        for (int doc = block << DocSet.BLOCK_SHIFT; doc < end; doc++) {
+          if (getValue(doc) == value) {
+            return doc;
+          }
+        }
+      }
+    }
+    return -1;
+  }
+
   /** Sets {@code values[i]} to the first value of {@code docs[i]}. Each of them has one. */
   public void readValues(int[] docs, int count, long[] values) {
     for (int i = 0; i < count; i++) {

@@ -1,12 +1,16 @@
 package wulan.engine.index;
 
 import java.util.HashMap;
+import java.util.function.Consumer;
+import java.util.stream.StreamSupport;
 import org.apache.lucene.index.DocValuesSkipIndexType;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.VectorEncoding;
 import org.apache.lucene.index.VectorSimilarityFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Describes a field of a {@link SegmentIndex} to Lucene. */
 public final class FieldInfoFactory {
@@ -33,5 +37,17 @@ public final class FieldInfoFactory {
         VectorSimilarityFunction.EUCLIDEAN,
         /* softDeletesField= */ false,
         /* isParentField= */ false);
+  }
+
+  /** Returns a copy of {@code infos} that passes each requested field name to {@code observer}. */
+  public static FieldInfos observeLookups(FieldInfos infos, Consumer<String> observer) {
+    return new FieldInfos(
+        StreamSupport.stream(infos.spliterator(), false).toArray(FieldInfo[]::new)) {
+      @Override
+      public @Nullable FieldInfo fieldInfo(String field) {
+        observer.accept(field);
+        return super.fieldInfo(field);
+      }
+    };
   }
 }

@@ -111,7 +111,7 @@ public abstract class FieldTerms extends Terms {
   }
 
   /** Returns each document's part of {@link #getSumTotalTermFreq}, or null if not recorded. */
-  protected @Nullable Column findLengths() {
+  public @Nullable Column findLengths() {
     return null;
   }
 

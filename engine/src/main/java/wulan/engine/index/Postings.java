@@ -35,6 +35,14 @@ public interface Postings {
     throw new UnsupportedOperationException("these postings are not those of one term");
   }
 
+  /**
+   * Fills {@code docs} with one term's documents from {@code firstDoc} on, as far as there are any,
+   * and returns their number.
+   */
+  default int readDocs(int firstDoc, int[] docs) {
+    throw new UnsupportedOperationException("these postings are not those of one term");
+  }
+
   /** Removes from {@code docs} the documents without the term. */
   void retainIn(DocSet docs);
 

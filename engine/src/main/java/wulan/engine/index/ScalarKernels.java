@@ -36,6 +36,13 @@ final class ScalarKernels implements BlockKernels {
   }
 
   @Override
+  public void subtractWords(long[] words, int start, int end, long[] page, int base) {
+    for (int block = start; block < end; block++) {
+      words[block] &= ~page[block - base];
+    }
+  }
+
+  @Override
   public void unionWords(long[] words, int start, int end, MemorySegment memory, long offset) {
     for (int block = start; block < end; block++) {
       words[block] |= memory.get(WORD, offset + (long) Long.BYTES * block);

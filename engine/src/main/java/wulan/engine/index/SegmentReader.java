@@ -1,6 +1,7 @@
 package wulan.engine.index;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.DocValuesSkipper;
@@ -8,9 +9,11 @@ import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.FloatVectorValues;
+import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafMetaData;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PointValues;
 import org.apache.lucene.index.SortedDocValues;
@@ -25,6 +28,7 @@ import org.apache.lucene.search.KnnCollector;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Invariants;
 
 /**
  * A {@link SegmentIndex} and its live documents as a Lucene leaf, so that Lucene's queries see the
@@ -35,6 +39,9 @@ public final class SegmentReader extends LeafReader {
   private static final LeafMetaData METADATA =
       new LeafMetaData(Version.LATEST.major, Version.LATEST, null, false);
 
+  /** The {@link #liveCount} of a shared segment, whose live documents only the executor knows. */
+  private static final int UNKNOWN_COUNT = -1;
+
   private final SegmentIndex index;
   private final @Nullable LiveDocuments liveDocs;
   private final int liveCount;
@@ -44,6 +51,27 @@ public final class SegmentReader extends LeafReader {
     this.index = index;
     this.liveDocs = liveDocs;
     this.liveCount = liveCount;
+  }
+
+  /**
+   * Returns a reader of a shared segment. It has the terms of deleted documents too, and throws a
+   * {@link ShardRequiredException} if it is asked which documents are live.
+   */
+  public static SegmentReader openShared(SegmentIndex index) {
+    return new SegmentReader(index, null, UNKNOWN_COUNT);
+  }
+
+  /** Returns one reader of {@code leaves}, which can be published to other threads. */
+  public static IndexReader combineLeaves(IndexReader[] leaves) {
+    try {
+      IndexReader reader = new MultiReader(leaves);
+      // The context is created lazily and without a lock, so it is created before publication.
+      Invariants.checkInvariant(
+          reader.leaves().size() == leaves.length, "each segment must be one leaf");
+      return reader;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Returns the index of a leaf of a shard's reader. */
@@ -110,12 +138,20 @@ public final class SegmentReader extends LeafReader {
 
   @Override
   public @Nullable FixedBitSet getLiveDocs() {
+    checkLiveDocsKnown();
     return liveDocs == null ? null : liveDocs.docs();
   }
 
   @Override
   public int numDocs() {
+    checkLiveDocsKnown();
     return liveCount;
+  }
+
+  private void checkLiveDocsKnown() {
+    if (liveCount == UNKNOWN_COUNT) {
+      throw new ShardRequiredException("live documents");
+    }
   }
 
   @Override

@@ -63,6 +63,18 @@ final class VectorKernels implements BlockKernels {
   }
 
   @Override
+  public void subtractWords(long[] words, int start, int end, long[] page, int base) {
+    int block = start;
+    for (; block + LONGS.length() <= end; block += LONGS.length()) {
+      LongVector.fromArray(LONGS, page, block - base)
+          .not()
+          .and(LongVector.fromArray(LONGS, words, block))
+          .intoArray(words, block);
+    }
+    SCALAR.subtractWords(words, block, end, page, base);
+  }
+
+  @Override
   public void unionWords(long[] words, int start, int end, MemorySegment memory, long offset) {
     int block = start;
     for (; block + LONGS.length() <= end; block += LONGS.length()) {

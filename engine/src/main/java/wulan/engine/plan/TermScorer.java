@@ -15,6 +15,7 @@ import wulan.engine.index.DocSet;
 import wulan.engine.index.Impacts;
 import wulan.engine.index.Postings;
 import wulan.engine.index.Workspace;
+import wulan.engine.store.shared.SharedSnapshot;
 import wulan.engineapi.search.ScoreStatistics;
 
 /**
@@ -24,9 +25,6 @@ import wulan.engineapi.search.ScoreStatistics;
  */
 final class TermScorer extends ScoringMatcher.Leaf {
   private static final int MAX_NORM = 0xFF;
-
-  /** What the term's scores in one shard depend on. */
-  private record TermWeight(FieldStatistics statistics, float value) {}
 
   /** The postings of one segment that have not been ranked. */
   private static final class Remainder {
@@ -108,6 +106,15 @@ final class TermScorer extends ScoringMatcher.Leaf {
     maxScore = term.getPostings(context) == null ? NO_MATCH : getRemainder(context).maxScore;
   }
 
+  /** As {@link #restoreMaxScore}, for the documents of one shard in a shared segment. */
+  void restrictMaxScore(PlanContext context, int slot) throws IOException {
+    if (maxScore != NO_MATCH) {
+      maxScore =
+          ((SharedTermWeight) getWeight(context))
+              .computeMaxScore(slot, getRemainder(context).impacts);
+    }
+  }
+
   /** Returns the postings of the next tier, or a superset. The term has a tier left. */
   Postings getNextTier(PlanContext context) throws IOException {
     Postings.TopTier topTier = getTiers(context).topTier;
@@ -150,10 +157,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
     }
     int maxNorm = 0;
     for (int step = (MAX_NORM + 1) / 2; step > 0; step /= 2) {
-      maxNorm +=
-          weight.statistics.computeScore(weight.value, frequency, maxNorm + step) >= minScore
-              ? step
-              : 0;
+      maxNorm += weight.computeBound(frequency, maxNorm + step) >= minScore ? step : 0;
     }
     norms.retainRange(docs, 0, maxNorm);
   }
@@ -205,12 +209,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
       } else {
         norms.readValues(batch.cursor.docs, matchCount, normValues);
       }
-      TermWeight weight = getWeight(context);
-      for (int match = 0; match < matchCount; match++) {
-        int i = batch.indexes[match];
-        scores[i] =
-            weight.statistics.computeScore(weight.value, frequencies[i], (int) normValues[match]);
-      }
+      getWeight(context).computeScores(context, batch, matchCount, scores);
     }
     context.workspace.returnBatch(batch);
   }
@@ -245,8 +244,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   private float computeMaxScore(PlanContext context, int[] impacts) throws IOException {
-    TermWeight weight = getWeight(context);
-    return weight.statistics.computeMaxScore(weight.value, impacts);
+    return getWeight(context).computeMaxScore(impacts);
   }
 
   private void bindGroup(PlanContext context) {
@@ -269,6 +267,9 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   private TermWeight computeWeight(PlanContext context) throws IOException {
+    if (context.shard.getSnapshot() instanceof SharedSnapshot shared) {
+      return new SharedTermWeight(context, shared, term, boost);
+    }
     ScoreStatistics global = context.globalStatistics;
     ScoreStatistics.FieldCounts fieldCounts = global == null ? null : global.fields().get(field);
     FieldStatistics statistics =
@@ -285,14 +286,14 @@ final class TermScorer extends ScoringMatcher.Leaf {
                 maxDocFreq,
                 docFreq == 0 || global == null ? docFreq : findDocFreq(context, synonym));
       }
-      return new TermWeight(statistics, statistics.computeWeight(maxDocFreq, boost));
+      return new TermWeight.Uniform(statistics, statistics.computeWeight(maxDocFreq, boost));
     }
     double idfSum = 0;
     for (GroupTerm part : term.listTerms()) {
       idfSum += statistics.computeWeight(findDocFreq(context, part), 1);
     }
     FieldSimilarity similarity = context.similarities.getSimilarity(field);
-    return new TermWeight(
+    return new TermWeight.Uniform(
         statistics.withSimilarity(similarity),
         similarity.constant() ? boost : boost * (float) idfSum);
   }

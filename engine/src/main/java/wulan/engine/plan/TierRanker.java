@@ -1,10 +1,14 @@
 package wulan.engine.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Postings;
+import wulan.engine.store.shared.SharedSnapshot;
 
 /**
  * Ranks a query in which only terms score, without finding all of its matches. A <em>step</em>
@@ -28,12 +32,21 @@ public final class TierRanker {
   /** The same before there is a threshold. */
   private static final int FIRST_WINDOW_DOC_COUNT = 256;
 
+  /** The bounds of a shared segment's shards rarely differ by more than this factor. */
+  private static final float MIN_SLOT_BOUND_RATIO = 0.9f;
+
+  /** Computing the bounds of those shards costs about as much as scoring this many documents. */
+  private static final int MIN_SLOT_PRUNED_COUNT = 128;
+
   private final QueryPlan plan;
   private final PlanContext context;
   private final MatchScorer scorer;
   private final ScoringMatcher root;
   private final TermScorer[] terms;
   private final @Nullable IntsRefBuilder[] collectedDocsBySegment;
+
+  /** In a shared segment, the current step's bound for each shard. Null until it is needed. */
+  private float @Nullable [] maxScoresBySlot;
 
   TierRanker(QueryPlan plan, PlanContext context, MatchScorer scorer) {
     this.plan = plan;
@@ -57,6 +70,7 @@ public final class TierRanker {
   public float rankNextTier(int segmentIndex, ScoreCollector collector) throws IOException {
     float maxScore = computeMaxScore(segmentIndex);
     DocSet docs = context.workspace.acquireSet();
+    maxScoresBySlot = null;
     TermScorer lead = null;
     if (plan.findSpan(segmentIndex, docs)) {
       lead = selectLead(maxScore, collector.getMinCompetitiveScore());
@@ -164,11 +178,57 @@ public final class TierRanker {
       }
     }
     root.retainCompetitive(context, docs, minScore);
+    if (context.shard.getSnapshot() instanceof SharedSnapshot shared
+        && minScore >= MIN_SLOT_BOUND_RATIO * root.getMaxScore()) {
+      retainCompetitiveSlots(shared, docs, minScore);
+    }
     for (TermScorer term : terms) {
       if (isNeeded(term) && term.minScore > 0 && docs.trimSpan()) {
         term.retainShortDocs(context, docs);
       }
     }
+  }
+
+  /** Removes the documents of the shards in which no score reaches {@code minScore}. */
+  private void retainCompetitiveSlots(SharedSnapshot shared, DocSet docs, float minScore)
+      throws IOException {
+    if (maxScoresBySlot == null) {
+      if (docs.countDocs() < MIN_SLOT_PRUNED_COUNT) {
+        return;
+      }
+      maxScoresBySlot = computeSlotBounds(shared.getSlotCount());
+    }
+    float[] bounds = maxScoresBySlot;
+    int firstSlot = bounds.length;
+    int lastSlot = -1;
+    int competitiveCount = 0;
+    for (int slot = 0; slot < bounds.length; slot++) {
+      if (bounds[slot] >= minScore) {
+        firstSlot = Math.min(firstSlot, slot);
+        lastSlot = slot;
+        competitiveCount++;
+      }
+    }
+    Column slots = requireNonNull(context.segment.findSharedView()).getSlots();
+    if (competitiveCount == 0 || competitiveCount == lastSlot - firstSlot + 1) {
+      slots.retainRange(docs, firstSlot, lastSlot);
+    } else if (2 * competitiveCount < bounds.length) {
+      slots.retainMatching(docs, slot -> bounds[(int) slot] >= minScore);
+    }
+  }
+
+  private float[] computeSlotBounds(int slotCount) throws IOException {
+    float[] bounds = new float[slotCount];
+    for (int slot = 0; slot < slotCount; slot++) {
+      for (TermScorer term : terms) {
+        term.restrictMaxScore(context, slot);
+      }
+      bounds[slot] = root.getMaxScore();
+    }
+    for (TermScorer term : terms) {
+      term.restoreMaxScore(context);
+    }
+    return bounds;
   }
 
   private static boolean isNeeded(TermScorer term) {

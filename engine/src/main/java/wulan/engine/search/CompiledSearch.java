@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.document.Similarities;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engine.store.shared.SharedSnapshot;
 import wulan.engineapi.search.ShardSearchRequest;
 
 /**
@@ -31,6 +32,8 @@ record CompiledSearch(
   }
 
   IndexSearcher createSearcher(ShardSnapshot snapshot) {
-    return new StatisticsSearcher(snapshot.getReader(), job.statistics(), similarities);
+    return snapshot instanceof SharedSnapshot shared
+        ? new SharedSearcher(shared, similarities)
+        : new StatisticsSearcher(snapshot.getReader(), job.statistics(), similarities);
   }
 }

@@ -112,8 +112,11 @@ final class IndexSearch {
     return fields;
   }
 
+  /** {@code shared} is null, or the search whose shared index is the only one of {@code shards}. */
   PartialResult searchShards(
-      List<Shard> shards, Function<CompiledSearch, SearchExecutor> executorFactory)
+      List<Shard> shards,
+      Function<CompiledSearch, SearchExecutor> executorFactory,
+      @Nullable SharedSearch shared)
       throws IOException {
     CompiledSearch search =
         new CompiledSearch(job, schema.getSimilarities(), ranker, query, postFilter);
@@ -123,7 +126,8 @@ final class IndexSearch {
         passes.computeResults(
             () -> {
               PartialResult result =
-                  TaskMemory.runTask(() -> runPass(shards, executorFactory.apply(search), passes));
+                  TaskMemory.runTask(
+                      () -> runPass(shards, executorFactory.apply(search), passes, shared));
               lastResult.set(result);
               return result.aggregations();
             });
@@ -132,8 +136,12 @@ final class IndexSearch {
   }
 
   private PartialResult runPass(
-      List<Shard> shards, SearchExecutor executor, AggregationPasses passes) throws IOException {
-    try (Aggregator aggregator = createAggregator(shards, passes)) {
+      List<Shard> shards,
+      SearchExecutor executor,
+      AggregationPasses passes,
+      @Nullable SharedSearch shared)
+      throws IOException {
+    try (Aggregator aggregator = createAggregator(shards, passes, shared)) {
       Collapser collapser = createCollapser();
       int limit = body.hits().getLimit();
       Hits hits;
@@ -229,7 +237,9 @@ final class IndexSearch {
             .build();
   }
 
-  private @Nullable Aggregator createAggregator(List<Shard> shards, AggregationPasses passes) {
+  private @Nullable Aggregator createAggregator(
+      List<Shard> shards, AggregationPasses passes, @Nullable SharedSearch shared) {
+    List<Shard> fetchedShards = shared == null ? shards : shared.members();
     return body.aggregations().isEmpty()
         ? null
         : new Aggregator(
@@ -237,11 +247,13 @@ final class IndexSearch {
             compiler,
             (topHitsRanker, nestedPath) -> {
               IndexFetch fetch = createTopHitFetch(topHitsRanker, nestedPath);
-              return hit -> {
+              return rankedHit -> {
+                Hit hit = shared == null ? rankedHit : shared.convertHit(rankedHit);
                 if (job.defersTopHits() && topHitBytes > MAX_UNDEFERRED_BYTES) {
                   return hit;
                 }
-                Hit fetchedHit = fetch.fetchHit(LuceneNodeSearcher.findShard(shards, hit), hit);
+                Hit fetchedHit =
+                    fetch.fetchHit(LuceneNodeSearcher.findShard(fetchedShards, hit), hit);
                 topHitBytes += fetchedHit.estimateContentBytes();
                 return fetchedHit;
               };

@@ -5,25 +5,32 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
 import wulan.api.suggest.Suggestion;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.ShardRequiredException;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.ShardSnapshots;
+import wulan.engine.store.shared.ShardFeed;
+import wulan.engine.store.shared.SharedIndex;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ScoreStatistics;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.engineapi.store.CorruptRecordException;
+import wulan.runtime.FailureKind;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
@@ -36,34 +43,18 @@ import wulan.state.index.IndexMetadata;
 
 /** Searches a node's shard copies. Thread-safe. */
 public final class LuceneNodeSearcher implements NodeSearcher {
-  private record SnapshotReader(ShardSnapshot snapshot) implements ShardReader {
-    @Override
-    public long getDocumentCount() {
-      return snapshot.getMaxDoc();
-    }
-
-    @Override
-    public boolean pinsMemory() {
-      return snapshot.hasSealedTail();
-    }
-
-    @Override
-    public void retainReference() {
-      snapshot.retainReference();
-    }
-
-    @Override
-    public void releaseReference() {
-      snapshot.close();
-    }
-  }
+  private static final Logger LOGGER = LoggerFactory.getLogger(LuceneNodeSearcher.class);
 
   private final class Preparation implements PreparedSearch {
     private final ShardSearchRequest request;
     private final Map<IndexUuid, CompiledQueries> queriesByIndex = new ConcurrentHashMap<>(1);
 
+    /** Whether the search has found that it needs the shards' own indexes. */
+    private volatile boolean requiresShards;
+
     Preparation(ShardSearchRequest request) {
       this.request = request;
+      requiresShards = !SharedSearch.supportsJob(request);
     }
 
     @Override
@@ -81,6 +72,24 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     public PartialResult searchShards(List<Shard> shards, Runnable checkDeadline)
         throws IOException {
       return searchIndices(request, this, shards, checkDeadline);
+    }
+
+    @Override
+    public @Nullable PartialResult trySearchUnsplit(List<Shard> shards, Runnable checkDeadline)
+        throws IOException {
+      SharedSearch shared = requiresShards ? null : SharedSearch.selectMembers(shards);
+      if (shared == null || !shared.otherShards().isEmpty()) {
+        return null;
+      }
+      try {
+        return runTask(
+                shards, checkDeadline, () -> Optional.ofNullable(trySearchShared(this, shared)))
+            .orElse(null);
+      } catch (WulanException _) {
+        // The search of each part fails only the shards that have the cause.
+        requiresShards = true;
+        return null;
+      }
     }
 
     /**
@@ -121,7 +130,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   }
 
   static ShardSnapshot getSnapshot(Shard shard) {
-    return ((SnapshotReader) shard.reader()).snapshot();
+    return SnapshotReader.getReader(shard).snapshot();
   }
 
   /** Returns the one of {@code shards}, which ascend by ordinal, that {@code hit} is from. */
@@ -142,20 +151,34 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   @Override
   public @Nullable ShardReader acquireReader(ShardId shardId) {
     ShardSnapshot snapshot = snapshots.acquireSnapshot(shardId);
-    return snapshot == null ? null : new SnapshotReader(snapshot);
+    return snapshot == null ? null : new SnapshotReader(snapshot, null, false);
+  }
+
+  @Override
+  public void alignReaders(List<Shard> shards) {
+    for (List<Shard> indexShards : groupByIndex(shards)) {
+      SharedIndex index =
+          indexShards.size() < 2
+              ? null
+              : snapshots.findSharedIndex(indexShards.getFirst().id().index());
+      if (index != null) {
+        SharedSearch.alignReaders(index, indexShards);
+      }
+    }
   }
 
   @Override
   public ShardReader acquireLongLivedReader(Shard shard) throws IOException {
     ShardSnapshot snapshot = snapshots.acquireLongLivedSnapshot(shard.id());
     if (snapshot != null && snapshot.getVisibleSeqNo() >= getSnapshot(shard).getVisibleSeqNo()) {
-      return new SnapshotReader(snapshot);
+      return new SnapshotReader(snapshot, null, false);
     }
     // The copy was closed, and perhaps reopened at an earlier commit.
     if (snapshot != null) {
       snapshot.close();
     }
-    return NodeSearcher.super.acquireLongLivedReader(shard);
+    getSnapshot(shard).retainReference();
+    return new SnapshotReader(getSnapshot(shard), null, false);
   }
 
   @Override
@@ -181,17 +204,14 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           try (MemoryBudget.Reservation memory =
               MemoryBudgets.getCurrent().aggregations.createReservation()) {
             for (List<Shard> indexShards : groups) {
-              results.add(
-                  TaskMemory.runTask(
-                      () ->
-                          searchIndex(
-                              job, preparation.getQueries(indexShards.getFirst()), indexShards)));
+              results.add(TaskMemory.runTask(() -> searchIndex(preparation, indexShards)));
               if (!job.body().suggesters().isEmpty()) {
                 results.add(
                     results
                         .removeLast()
                         .withSuggestions(computeSuggestions(job, preparation, indexShards)));
               }
+
               if (groups.size() > 1) {
                 memory.reserveBytes(results.getLast().estimateBytes());
               }
@@ -201,12 +221,101 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         });
   }
 
-  private PartialResult searchIndex(
-      ShardSearchRequest job, CompiledQueries queries, List<Shard> shards) throws IOException {
+  private PartialResult searchIndex(Preparation preparation, List<Shard> shards)
+      throws IOException {
+    SharedSearch shared = preparation.requiresShards ? null : SharedSearch.selectMembers(shards);
+    PartialResult sharedResult = shared == null ? null : trySearchShared(preparation, shared);
+    if (shared == null || sharedResult == null) {
+      return searchOwnIndexes(preparation, shards);
+    }
+    return shared.otherShards().isEmpty()
+        ? sharedResult
+        : PartialResult.mergeResults(
+            preparation.request.body(),
+            List.of(sharedResult, searchOwnIndexes(preparation, shared.otherShards())));
+  }
+
+  /** Returns null if the members of {@code shared} have to be searched on their own indexes. */
+  private @Nullable PartialResult trySearchShared(Preparation preparation, SharedSearch shared) {
+    ShardSearchRequest job = preparation.request;
+    Shard first = shared.members().getFirst();
+    CompiledQueries queries = preparation.getQueries(first);
+    SharedIndex index = snapshots.findSharedIndex(first.id().index());
+    if (index == null || (job.body().isConfined() && first.filter() != null)) {
+      return null;
+    }
+    try {
+      PartialResult result =
+          TaskMemory.runTask(() -> shared.searchMembers(job, queries, executorFactory));
+      index.recordServedSearch(shared.members().size());
+      recordSharedFilters(index, job, queries);
+      warmer.recordSearch(first.id().index(), job);
+      return result;
+    } catch (IOException | RuntimeException exception) {
+      Cancellation.getCurrent().checkNow();
+      if (exception instanceof WulanException refusal
+          && refusal.getKind() == FailureKind.REJECTED) {
+        throw refusal;
+      } else if (exception instanceof ShardRequiredException
+          || exception instanceof WulanException
+          || exception instanceof IllegalArgumentException) {
+        index.recordUnsupportedSearch();
+      } else {
+        LOGGER.warn("a search of a shared index is repeated on the shards", exception);
+        index.recordFailedSearch(exception);
+      }
+      preparation.requiresShards = true;
+      return null;
+    }
+  }
+
+  private static void recordSharedFilters(
+      SharedIndex index, ShardSearchRequest job, CompiledQueries queries) {
+    if (index.getFilterStatistics().shouldRecordSearch()) {
+      index.getFilterStatistics().recordSearch(new IndexSearch(job, queries).findSortableFields());
+    }
+  }
+
+  private PartialResult searchOwnIndexes(Preparation preparation, List<Shard> shards)
+      throws IOException {
+    ShardSearchRequest job = preparation.request;
+    CompiledQueries queries = preparation.getQueries(shards.getFirst());
     IndexSearch search = new IndexSearch(job, queries);
     warmer.recordSearch(shards.getFirst().id().index(), job);
-    recordFilters(search, shards);
-    return search.searchShards(confineShards(job, shards, _ -> true), executorFactory);
+    List<Shard> confinedShards = confineShards(job, shards, _ -> true);
+    if (recordDemand(preparation, confinedShards)) {
+      recordFilters(search, shards);
+    }
+    return search.searchShards(confinedShards, executorFactory, null);
+  }
+
+  /**
+   * Tells the shared index which of {@code shards} it could have served, and the others that their
+   * own indexes are searched. Returns whether any shard will have to serve such a search again.
+   */
+  private boolean recordDemand(Preparation preparation, List<Shard> shards) {
+    List<ShardFeed> missingFeeds = new ArrayList<>(shards.size());
+    boolean needsOwnIndex = false;
+    for (Shard shard : shards) {
+      SnapshotReader reader = SnapshotReader.getReader(shard);
+      ShardFeed feed = reader.snapshot().getFeed();
+      boolean isMissing =
+          !preparation.requiresShards && reader.isAligned() && reader.shared() == null;
+      if (isMissing) {
+        missingFeeds.add(feed);
+      } else if (feed.isCovered()) {
+        feed.recordOwnSearch();
+      }
+      needsOwnIndex |= !isMissing || !feed.isCovered();
+    }
+    Shard first = shards.getFirst();
+    SharedIndex index =
+        missingFeeds.isEmpty() ? null : snapshots.findSharedIndex(first.id().index());
+    if (index != null) {
+      index.recordMissingShards(missingFeeds);
+      recordSharedFilters(index, preparation.request, preparation.getQueries(first));
+    }
+    return needsOwnIndex;
   }
 
   private List<Suggestion> computeSuggestions(
@@ -330,10 +439,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
       for (Shard shard : indexShards) {
         ShardReader reader =
             isRead.test(shard)
-                ? new SnapshotReader(confinement.restrictSnapshot(getSnapshot(shard)))
+                ? new SnapshotReader(confinement.restrictSnapshot(getSnapshot(shard)), null, false)
                 : shard.reader();
-        confinedShards.add(
-            new Shard(shard.ordinal(), shard.id(), shard.index(), shard.filter(), reader));
+        confinedShards.add(shard.withReader(reader));
       }
     }
     return confinedShards;

@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SortKey;
 import wulan.engine.document.SchemaField;
+import wulan.engine.index.ShardRequiredException;
 import wulan.engine.query.NestedDocuments;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engine.store.shared.SharedSnapshot;
 import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
@@ -49,6 +51,10 @@ record NestedSortColumn(NumericSortColumn column, BitSetProducer children) imple
 
   @Override
   public SortField createSortField(ShardSnapshot snapshot) {
+    if (snapshot instanceof SharedSnapshot) {
+      // The filter is rewritten by a searcher of its own, with the terms of the whole reader.
+      throw new ShardRequiredException("a nested sort");
+    }
     return column.createSortField(
         leaf -> {
           BitSet roots = snapshot.getRootDocuments(leaf);

@@ -27,7 +27,6 @@ import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
-import wulan.engine.store.MetaFields;
 import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.memory.TaskMemory;
 
@@ -102,7 +101,7 @@ public final class ShardHitsCollector implements Collector {
       afterValues.add(constantKeyIndex, after.getLastSkippedSeqNo(shardOrdinal));
     }
 
-    sortFields.add(new SortField(MetaFields.SEQ_NO, SortField.Type.LONG));
+    sortFields.add(new SortField(snapshot.getTieField(), SortField.Type.LONG));
     afterValues.add(after == null ? null : after.getLastSkippedSeqNo(shardOrdinal));
     if (ranker.getRequest().reportsScores()) {
       sortFields.add(SortField.FIELD_SCORE);

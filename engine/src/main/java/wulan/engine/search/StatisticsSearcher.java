@@ -27,8 +27,8 @@ import wulan.engineapi.search.ScoreStatistics.FieldTerm;
 import wulan.engineapi.search.ScoreStatistics.TermCounts;
 
 /** The searcher of one shard. It scores with given statistics, or records the shard's own. */
-final class StatisticsSearcher extends IndexSearcher
-    implements ColumnQuery.Evaluator, BlendedTerm.StatisticsSource {
+sealed class StatisticsSearcher extends IndexSearcher
+    implements ColumnQuery.Evaluator, BlendedTerm.StatisticsSource permits SharedSearcher {
   private final @Nullable ScoreStatistics globalStatistics;
   private @Nullable ScoreStatistics recordedStatistics;
 

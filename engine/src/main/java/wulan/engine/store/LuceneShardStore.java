@@ -32,6 +32,7 @@ import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
 import wulan.engine.store.segment.StoredRecord;
+import wulan.engine.store.shared.SharedIndexes;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.CorruptRecordException;
 import wulan.engineapi.store.LostDocumentException;
@@ -41,6 +42,7 @@ import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.StoreExport;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.engineapi.store.StoredDocument;
+import wulan.runtime.ShardId;
 import wulan.runtime.budget.WorkClass;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.FieldType;
@@ -128,7 +130,7 @@ public final class LuceneShardStore implements ShardStore {
             this::computeExpiry,
             this::createOrderGoal,
             dictionaries,
-            this::isSearched);
+            this::preloadSegment);
     collector = new ValueCollector(state, files, limits, this::recommitIdleStore);
     verifier =
         new StoreVerifier(
@@ -153,7 +155,11 @@ public final class LuceneShardStore implements ShardStore {
   /** Returns null if the store is closed or has failed. */
   @Nullable ShardSnapshot acquireSnapshot() {
     StoreSnapshot snapshot = state.acquireSnapshot();
-    maintenance.recordSearch();
+    if (state.getFeed().isCovered()) {
+      maintenance.recordFetch();
+    } else {
+      maintenance.recordSearch();
+    }
     return snapshot;
   }
 
@@ -185,6 +191,11 @@ public final class LuceneShardStore implements ShardStore {
                 snapshot.getViews(), path -> schema.findField(path) != null, models));
       }
     }
+  }
+
+  void joinSharedIndex(ShardId shardId, SharedIndexes sharedIndexes) {
+    sharedIndexes.addShard(
+        shardId, state.getFeed(), new StoreMember(state, this::createOrderGoal, maintenance));
   }
 
   FilterStatistics getFilterStatistics() {
@@ -602,8 +613,10 @@ public final class LuceneShardStore implements ShardStore {
     }
   }
 
-  private boolean isSearched() {
-    return maintenance.isSearched();
+  private void preloadSegment(DiskSegment segment) throws IOException {
+    if (maintenance.isSearched()) {
+      segment.preloadBlocks(maintenance.isIndexSearched());
+    }
   }
 
   private void scheduleReordering() {

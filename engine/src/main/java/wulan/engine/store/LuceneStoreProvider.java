@@ -27,6 +27,9 @@ import wulan.engine.store.file.BlockCache;
 import wulan.engine.store.file.Compression;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.file.StoreFiles;
+import wulan.engine.store.shared.SharedIndex;
+import wulan.engine.store.shared.SharedIndexes;
+import wulan.engine.store.shared.SharedLimits;
 import wulan.engine.store.transfer.CommitReceiver;
 import wulan.engine.store.transfer.ShardDirectory;
 import wulan.engineapi.store.ShardStore;
@@ -53,6 +56,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   private final BlockCache cache;
   private final StoreMaintenance maintenance;
   private final StoreScrubber scrubber;
+  private final SharedIndexes sharedIndexes;
   private final Map<ShardId, LuceneShardStore> openStores = new ConcurrentHashMap<>();
 
   /** The shards whose last store found a corrupt block. Their next store verifies every block. */
@@ -97,6 +101,24 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
       StoreMaintenance maintenance,
       Function<Path, StoreDirectory> directoryFactory)
       throws IOException {
+    this(
+        directory,
+        schemas,
+        maintenance,
+        directoryFactory,
+        SharedLimits.createDefault(
+            maintenance.getLimits().heapBytes(), maintenance.getLimits().tailBudgetBytes()),
+        StoreDirectory::new);
+  }
+
+  LuceneStoreProvider(
+      Path directory,
+      IndexSchemas schemas,
+      StoreMaintenance maintenance,
+      Function<Path, StoreDirectory> directoryFactory,
+      SharedLimits sharedLimits,
+      Function<Path, StoreDirectory> sharedDirectoryFactory)
+      throws IOException {
     this.directoryFactory = directoryFactory;
     cache = new BlockCache(maintenance.getLimits().blockCacheBytes());
     this.directory = Files.createDirectories(directory).toRealPath();
@@ -109,11 +131,27 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
       }
     }
     this.maintenance = maintenance;
+    StoreDirectory sharedDirectory = sharedDirectoryFactory.apply(this.directory.resolve("shared"));
+    sharedIndexes =
+        new SharedIndexes(
+            new StoreFiles(sharedDirectory, cache, maintenance::executeCleanup),
+            sharedLimits,
+            maintenance.getBudget(),
+            maintenance::createThreadFactory);
     scrubber = new StoreScrubber(openStores.values(), SCRUB_PAUSE_MILLIS);
   }
 
   public BlockCache getBlockCache() {
     return cache;
+  }
+
+  public SharedIndexes getSharedIndexes() {
+    return sharedIndexes;
+  }
+
+  @Override
+  public @Nullable SharedIndex findSharedIndex(IndexUuid index) {
+    return sharedIndexes.findIndex(index);
   }
 
   /** Sets what runs on the opening thread once a store can be searched, before its copy serves. */
@@ -188,6 +226,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
               closed -> removeStore(shardId, closed));
       corruptShards.remove(shardId);
       store.inheritOrder(listOrderModels(shardId));
+      store.joinSharedIndex(shardId, sharedIndexes);
       openStores.put(shardId, store);
       if (previous == null) { // A store that reopens after a failure must serve at once.
         store.preloadSearchedSegments();
@@ -267,7 +306,8 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public void close() throws IOException {
     try (maintenance;
-        scrubber) {
+        scrubber;
+        sharedIndexes) {
       IOUtils.close(List.copyOf(openStores.values()));
     }
   }

@@ -24,6 +24,12 @@ public final class MetaFields {
   /** Numeric doc values on every document, nested ones included. */
   public static final String SEQ_NO = "_seq_no";
 
+  /**
+   * Replaces {@link #SEQ_NO} in a shared index: the shard's number above the sequence number, which
+   * orders ties as a search of several shards does.
+   */
+  public static final String SHARED_KEY = ".shared_key";
+
   /** Numeric doc values on top-level documents only. */
   public static final String PRIMARY_TERM = "_primary_term";
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.apache.lucene.document.Document;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.store.file.StoreDirectory;
@@ -17,6 +18,7 @@ import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.StoredRecord;
 import wulan.engine.store.segment.StoredValue;
 import wulan.engine.store.segment.TailSegment;
+import wulan.engine.store.shared.ShardFeed;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueReference;
 import wulan.engine.store.value.ValueScanner;
@@ -43,7 +45,8 @@ record OperationApplier(
     StoreDirectory directory,
     ValueAppender appender,
     boolean skipsCorruptValues,
-    BooleanSupplier isSoleCopy) {
+    BooleanSupplier isSoleCopy,
+    ShardFeed feed) {
   /**
    * What an operation keeps of the previous version of its document.
    *
@@ -89,11 +92,14 @@ record OperationApplier(
       tail.addTombstone(record);
     } else {
       record = StoredRecord.storeSource(operation, base.source(), base.values(), appender);
-      tail.addWrite(
-          record, new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues));
+      List<Document> block =
+          tail.addWrite(
+              record,
+              new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues));
+      feed.recordWrite(operation.seqNo(), block, schema.getIndexAnalyzer());
     }
-    if (previous != null) {
-      previous.segment().deleteRecord(previous.record());
+    if (previous != null && previous.segment().deleteRecord(previous.record())) {
+      feed.recordDeletion(previous.segment(), previous.record());
     }
     return countDroppedBytes(base.values(), record.getValues());
   }

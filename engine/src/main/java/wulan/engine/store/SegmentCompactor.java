@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.format.OrderGoal;
@@ -95,7 +96,7 @@ final class SegmentCompactor {
   private final LongFunction<TombstoneExpiry> expiryFunction;
   private final Supplier<OrderGoal> orderSupplier;
   private final DictionarySelector dictionaries;
-  private final BooleanSupplier isSearched;
+  private final IOConsumer<DiskSegment> preloader;
 
   /** Taken before {@link #flushLock} where both are held. */
   private final ReentrantLock mergeLock = new ReentrantLock();
@@ -106,7 +107,10 @@ final class SegmentCompactor {
   /** The inputs of the running merge, until after its result is installed. */
   private volatile List<Segment> mergingSegments = List.of();
 
-  /** {@code expiryFunction} gives the droppable tombstones at a time of the shard's clock. */
+  /**
+   * {@code expiryFunction} gives the droppable tombstones at a time of the shard's clock. {@code
+   * preloader} loads what searches need of a segment into the block cache.
+   */
   SegmentCompactor(
       StoreState state,
       StoreFiles files,
@@ -115,8 +119,8 @@ final class SegmentCompactor {
       LongFunction<TombstoneExpiry> expiryFunction,
       Supplier<OrderGoal> orderSupplier,
       DictionarySelector dictionaries,
-      BooleanSupplier isSearched) {
-    this.isSearched = isSearched;
+      IOConsumer<DiskSegment> preloader) {
+    this.preloader = preloader;
     this.dictionaries = dictionaries;
     this.orderSupplier = orderSupplier;
     this.state = state;
@@ -247,7 +251,7 @@ final class SegmentCompactor {
     try (SegmentList segments = state.acquireSegments()) {
       for (DiskSegment segment : segments.listDiskSegments().reversed()) {
         state.getHealth().ensureOpen();
-        segment.preloadBlocks();
+        preloader.accept(segment);
       }
     }
   }
@@ -291,6 +295,7 @@ final class SegmentCompactor {
           views.add(copy.segment().createView());
         }
         return new StoreSnapshot(
+            source.getFeed(),
             new SegmentList(views.stream().map(SegmentView::segment).toList(), source.getValues()),
             views,
             source.getVisibleSeqNo());
@@ -383,8 +388,8 @@ final class SegmentCompactor {
       SegmentWriter writer = new SegmentWriter(task, lossPolicy, appender, abortCheck);
       merged = writer.writeSegment(files);
       appender.sealFile();
-      if (merged != null && isSearched.getAsBoolean()) {
-        merged.preloadBlocks();
+      if (merged != null) {
+        preloader.accept(merged);
       }
       state.installMerge(inputs, merged, valueFiles, writer.getDroppedSeqNo());
       return new MergeResult(merged, writer.getDroppedSeqNo());

@@ -7,6 +7,7 @@ import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.store.shared.ShardFeed;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
 
@@ -54,6 +55,17 @@ public interface ShardSnapshot extends AutoCloseable {
   String getId(LeafReaderContext leaf, int doc) throws IOException;
 
   long getSeqNo(LeafReaderContext leaf, int doc) throws IOException;
+
+  /** Returns the ID in {@link #getReader} of the live top-level document with {@code seqNo}. */
+  int findRootDoc(long seqNo) throws IOException;
+
+  /** Returns the column that every document has, and whose order breaks ties. */
+  default String getTieField() {
+    return MetaFields.SEQ_NO;
+  }
+
+  /** Returns what connects the snapshot's store to its shared index. */
+  ShardFeed getFeed();
 
   /**
    * Returns the one object that the search layer keeps with this snapshot, creating it on first

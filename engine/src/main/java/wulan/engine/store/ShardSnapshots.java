@@ -3,6 +3,8 @@ package wulan.engine.store;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.format.FilterStatistics;
+import wulan.engine.store.shared.SharedIndex;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 
 /** The searchable view of this node's shard copies. Thread-safe. */
@@ -24,4 +26,7 @@ public interface ShardSnapshots {
 
   /** Returns what orders the copy's segments, or null if it is not open. Never blocks. */
   @Nullable FilterStatistics findFilterStatistics(ShardId shardId);
+
+  /** Returns null if no copy of {@code index} is open. Never blocks. */
+  @Nullable SharedIndex findSharedIndex(IndexUuid index);
 }

@@ -9,12 +9,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -205,18 +203,10 @@ final class StoreMaintenance implements Closeable {
   }
 
   private ExecutorService createPool(String namePrefix, int threadCount) {
-    ThreadPoolExecutor pool =
-        new SectionReaderPool(
-            threadCount,
-            threadCount,
-            60,
-            new LinkedBlockingQueue<>(),
-            createThreadFactory(namePrefix));
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+    return SectionReaderPool.createFixed(threadCount, createThreadFactory(namePrefix));
   }
 
-  private ThreadFactory createThreadFactory(String namePrefix) {
+  ThreadFactory createThreadFactory(String namePrefix) {
     ThreadFactory threads = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
     return task -> threads.newThread(memory.bindTask(task));
   }
@@ -242,6 +232,10 @@ final class StoreMaintenance implements Closeable {
     private volatile long collectionRetryTick;
     private volatile long flushRetryTick;
     private volatile long lastSearchTick;
+
+    /** As {@link #lastSearchTick}, without the searches that a shared index has served. */
+    private volatile long lastIndexSearchTick;
+
     private volatile long lastWriteTick = tick;
     private volatile boolean idleCheckPending = true;
 
@@ -264,14 +258,32 @@ final class StoreMaintenance implements Closeable {
 
     void recordSearch() {
       traffic.recordSearch();
-      if (lastSearchTick != tick) {
-        boolean wasSearched = isSearched();
+      if (lastIndexSearchTick != tick) {
+        boolean wasSearched = isIndexSearched();
         lastSearchTick = tick;
+        lastIndexSearchTick = tick;
         if (!wasSearched) {
           schedulePreload();
           scheduleCompaction(limits.searchedDocCount());
         }
       }
+    }
+
+    /**
+     * Records a search that may need only the store's records, because a shared index serves it.
+     */
+    void recordFetch() {
+      if (lastSearchTick != tick) {
+        boolean wasSearched = isSearched();
+        lastSearchTick = tick;
+        if (!wasSearched) {
+          schedulePreload();
+        }
+      }
+    }
+
+    boolean isIndexSearched() {
+      return tick - lastIndexSearchTick < SEARCH_IDLE_TICK_COUNT;
     }
 
     /**
@@ -504,7 +516,10 @@ final class StoreMaintenance implements Closeable {
               || compactor.mergeSegments(
                   createPacer(WorkClass.OPTIMIZATION, health::ensureOpen),
                   LossPolicy.NONE,
-                  views -> MergePlanner.selectReordering(views, filterStatistics));
+                  views ->
+                      isSearched() && !isIndexSearched()
+                          ? null
+                          : MergePlanner.selectReordering(views, filterStatistics));
       if (merged) {
         mergeListener.run();
       }

@@ -12,15 +12,17 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.SegmentReader;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.StoredRecord;
 import wulan.engine.store.segment.TailSegment;
+import wulan.engine.store.shared.MemberStore;
+import wulan.engine.store.shared.ShardFeed;
 import wulan.engine.store.value.ValueFileSet;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.ShardStore;
@@ -30,6 +32,7 @@ import wulan.runtime.Invariants;
 /** The views of a store's segments at one refresh. Its references are those of the segment list. */
 final class StoreSnapshot implements ShardSnapshot {
 
+  private final ShardFeed feed;
   private final SegmentList segments;
   private final List<SegmentView> views;
   private final List<SegmentView> leafViews;
@@ -45,7 +48,8 @@ final class StoreSnapshot implements ShardSnapshot {
 
   private volatile @Nullable Object attachment;
 
-  StoreSnapshot(SegmentList segments, List<SegmentView> views, long visibleSeqNo) {
+  StoreSnapshot(ShardFeed feed, SegmentList segments, List<SegmentView> views, long visibleSeqNo) {
+    this.feed = feed;
     this.segments = segments;
     this.views = views;
     this.visibleSeqNo = visibleSeqNo;
@@ -64,6 +68,7 @@ final class StoreSnapshot implements ShardSnapshot {
   }
 
   private StoreSnapshot(StoreSnapshot whole, List<SegmentView> leafViews) {
+    feed = whole.feed;
     segments = whole.segments;
     views = whole.views;
     visibleSeqNo = whole.visibleSeqNo;
@@ -74,6 +79,10 @@ final class StoreSnapshot implements ShardSnapshot {
 
   List<SegmentView> getViews() {
     return views;
+  }
+
+  MemberStore.ShardState toShardState() {
+    return new MemberStore.ShardState(segments, views, this);
   }
 
   boolean tryRetain() {
@@ -110,13 +119,11 @@ final class StoreSnapshot implements ShardSnapshot {
         for (int index = 0; index < leaves.length; index++) {
           leaves[index] = leafViews.get(index).openReader();
         }
-        result = new MultiReader(leaves);
+
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }
-      // The context is created lazily and without a lock, so it is created before publication.
-      Invariants.checkInvariant(
-          result.leaves().size() == leaves.length, "each segment must be one leaf");
+      result = SegmentReader.combineLeaves(leaves);
       reader = result;
     }
     return result;
@@ -147,6 +154,27 @@ final class StoreSnapshot implements ShardSnapshot {
     SegmentView view = leafViews.get(leaf.ord);
     return requireNonNull(view.getIndex().findColumn(MetaFields.SEQ_NO))
         .readValue(Objects.checkIndex(doc, view.content().docCount()));
+  }
+
+  @Override
+  public int findRootDoc(long seqNo) throws IOException {
+    // The segments' ranges of sequence numbers are disjoint.
+    for (int leaf = 0; leaf < docBases.length; leaf++) {
+      SegmentView view = leafViews.get(leaf);
+      int doc = requireNonNull(view.getIndex().findColumn(MetaFields.SEQ_NO)).findFirstDoc(seqNo);
+      if (doc >= 0) {
+        FixedBitSet rootDocs = view.content().rootDocs();
+        int rootDoc = rootDocs == null ? doc : rootDocs.nextSetBit(doc);
+        Invariants.checkInvariant(view.isLive(rootDoc), "a requested document must be live");
+        return docBases[leaf] + rootDoc;
+      }
+    }
+    throw new IllegalStateException("no document has the seqNo " + seqNo);
+  }
+
+  @Override
+  public ShardFeed getFeed() {
+    return feed;
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.TailSegment;
+import wulan.engine.store.shared.MemberStore;
+import wulan.engine.store.shared.ShardFeed;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueFile;
 import wulan.engine.store.value.ValueFileSet;
@@ -27,6 +30,7 @@ import wulan.runtime.Invariants;
 @SuppressWarnings("NonAtomicVolatileUpdate") // The monitor guards the writes.
 final class StoreState {
   private final StoreHealth health = new StoreHealth();
+  private final ShardFeed feed = new ShardFeed();
   private final AtomicInteger nextOrigin;
   private final ValueAppender appender;
   private final OperationApplier applier;
@@ -70,12 +74,36 @@ final class StoreState {
             file -> replaceFiles(segments.getSegments(), List.of(), List.of(file)));
     applier =
         new OperationApplier(
-            () -> segments, files.getDirectory(), appender, skipsCorruptValues, () -> soleCopy);
+            () -> segments,
+            files.getDirectory(),
+            appender,
+            skipsCorruptValues,
+            () -> soleCopy,
+            feed);
     files.setFailureListener(health::failStore);
   }
 
   StoreHealth getHealth() {
     return health;
+  }
+
+  ShardFeed getFeed() {
+    return feed;
+  }
+
+  /** See {@link MemberStore#readState}. */
+  synchronized void readState(IOConsumer<MemberStore.ShardState> reader) throws IOException {
+    if (health.isOpen() && !catchingUp) {
+      reader.accept(
+          snapshot.getVisibleSeqNo() == appliedSeqNo
+              ? snapshot.toShardState()
+              : new MemberStore.ShardState(segments, segments.createViews(), null));
+    }
+  }
+
+  /** Returns the visible documents, deleted ones included. */
+  int getMaxDoc() {
+    return snapshot.getMaxDoc();
   }
 
   /** See {@link wulan.engineapi.store.ShardStore#setSoleCopy}. */
@@ -163,6 +191,9 @@ final class StoreState {
       previousSeqNo = operation.seqNo();
     }
     catchingUp = isCatchUp;
+    if (isCatchUp) {
+      feed.leaveIndex("it is catching up");
+    }
     try {
       long droppedBytes = 0;
       for (Operation operation : OperationApplier.coalesceOperations(operations)) {
@@ -297,6 +328,7 @@ final class StoreState {
 
   synchronized void close() {
     if (health.markClosed()) {
+      feed.close();
       IOUtils.closeWhileHandlingException(appender);
       snapshot.close();
       segments.close();
@@ -321,12 +353,15 @@ final class StoreState {
 
   private void publishSnapshot() {
     StoreSnapshot previous = snapshot;
-    snapshot = createSnapshot();
+    StoreSnapshot next = createSnapshot();
+    // The shared index is never behind a snapshot that a search can acquire from the shard.
+    feed.publishChanges(next.toShardState());
+    snapshot = next;
     previous.close();
   }
 
   private StoreSnapshot createSnapshot() {
-    return new StoreSnapshot(segments.retainSegments(), segments.createViews(), appliedSeqNo);
+    return new StoreSnapshot(feed, segments.retainSegments(), segments.createViews(), appliedSeqNo);
   }
 
   private void replaceFiles(

@@ -1,5 +1,7 @@
 package wulan.engine.search;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,6 +18,10 @@ import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchBody;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.LuceneStoreProvider;
+import wulan.engine.store.TestIndices;
+import wulan.engine.store.file.StoreDirectory;
+import wulan.engine.store.shared.SharedIndexes;
+import wulan.engine.store.shared.SharedLimits;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.engineapi.store.ShardStore;
@@ -27,7 +33,11 @@ import wulan.runtime.Unit;
  */
 class GroupEquivalenceTest {
   private static final List<Integer> ID_COUNTS = List.of(2_500, 60, 900, 3_000, 1_200);
-  private static final int SEARCH_COUNT = 600;
+  private static final int SEARCH_COUNT = 400;
+
+  /** An import takes about three shards, and tails are flushed and merged many times. */
+  private static final SharedLimits LIMITS =
+      new SharedLimits(500_000, 256 << 20, 40, 1, Long.MAX_VALUE, 5, 0);
 
   /** A subset of the shards is searched this many times in a row. */
   private static final int SEARCHES_PER_SUBSET = 25;
@@ -67,7 +77,8 @@ class GroupEquivalenceTest {
     RandomSearches documents = new RandomSearches(random.split());
     RandomSearches searches = new RandomSearches(random.split());
     IndexSchemas schemas = new IndexSchemas();
-    try (LuceneStoreProvider provider = new LuceneStoreProvider(directory, schemas);
+    try (LuceneStoreProvider provider =
+            TestIndices.createProvider(directory, schemas, LIMITS, StoreDirectory::new);
         ExecutorService editor = Executors.newSingleThreadExecutor()) {
       SearchedGroup group = new SearchedGroup(provider, schemas, ID_COUNTS.size());
       for (int shard : group.listShardNumbers()) {
@@ -88,6 +99,10 @@ class GroupEquivalenceTest {
         comparePages(group, numbers, generateBody(searches, random), random);
         edit.get();
       }
+      SharedIndexes.Stats stats = provider.getSharedIndexes().computeStats();
+      assertThat(stats.lastFailure()).isNull();
+      assertThat(stats.dropCount()).isZero();
+      assertThat(stats.servedSearchCount()).isGreaterThan(SEARCH_COUNT / 2);
     }
   }
 

@@ -131,6 +131,7 @@ final class SearchedGroup {
       ShardId id = new ShardId(index.uuid(), number);
       shards.add(new Shard(FIRST_ORDINAL + number, id, index, null, searcher.acquireReader(id)));
     }
+    searcher.alignReaders(shards);
     return shards;
   }
 

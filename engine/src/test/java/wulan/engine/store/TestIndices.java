@@ -28,6 +28,7 @@ import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOBooleanSupplier;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.file.StoreDirectory;
+import wulan.engine.store.shared.SharedLimits;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore.PinnedCommit;
 import wulan.engineapi.store.ShardStoreProvider;
@@ -95,6 +96,22 @@ public final class TestIndices {
       Path root, Function<Path, StoreDirectory> directoryFactory) throws IOException {
     return new LuceneStoreProvider(
         root, SCHEMAS, createMaintenance(64 << 20, 2048), directoryFactory);
+  }
+
+  /** Returns a provider whose shared indexes have {@code limits}, and their own directory. */
+  public static LuceneStoreProvider createProvider(
+      Path root,
+      IndexSchemas schemas,
+      SharedLimits limits,
+      Function<Path, StoreDirectory> sharedDirectoryFactory)
+      throws IOException {
+    return new LuceneStoreProvider(
+        root,
+        schemas,
+        createMaintenance(64 << 20, 2048),
+        StoreDirectory::new,
+        limits,
+        sharedDirectoryFactory);
   }
 
   /** Returns the IDs of the live top-level documents in sequence number order. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.coordinator.cluster.ClusterStats;
 import wulan.coordinator.search.shard.ShardSearchService;
 import wulan.engine.store.file.BlockCache;
+import wulan.engine.store.shared.SharedIndexes;
 import wulan.master.service.MasterStats;
 import wulan.replication.ReplicationStats;
 import wulan.rest.admin.AdminContext;
@@ -235,6 +236,33 @@ public final class NodeMetrics implements RequestObserver {
         "block_cache_loaded_bytes",
         "Index blocks read from the disk and verified",
         () -> (double) cache.getLoadedBytes());
+  }
+
+  public void addSharedIndexMetrics(Supplier<SharedIndexes.Stats> stats) {
+    addGauge(
+        "shared_index_copies",
+        "Shard copies that a shared index serves",
+        () -> stats.get().shardCount());
+    addGauge(
+        "shared_index_segments",
+        "Segments of the shared indexes",
+        () -> stats.get().segmentCount());
+    addGauge(
+        "shared_index_bytes",
+        "Disk space of the shared indexes",
+        () -> (double) stats.get().fileBytes());
+    addCounter(
+        "shared_index_searches",
+        "Searches that a shared index has served",
+        () -> (double) stats.get().servedSearchCount());
+    addCounter(
+        "shared_index_repeated_searches",
+        "Searches of a shared index that were repeated on the shards' own indexes",
+        () -> (double) (stats.get().unsupportedSearchCount() + stats.get().failedSearchCount()));
+    addCounter(
+        "shared_index_drops",
+        "Shared indexes that were dropped",
+        () -> (double) stats.get().dropCount());
   }
 
   public void addDataMetrics(Supplier<ReplicationStats> stats, ShardSearchService search) {

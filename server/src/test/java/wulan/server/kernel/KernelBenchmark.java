@@ -118,6 +118,12 @@ public final class KernelBenchmark implements Callable<Integer> {
       updateShard(shard, 1 + shard * TAIL_STEP);
     }
     List<Kind> selected = kinds.stream().filter(this::isSelected).toList();
+    long startNanos = System.nanoTime();
+    while (groups.values().stream().anyMatch(ShardGroup::isBuildingSharedIndex)) {
+      runSearches(kinds.stream().filter(kind -> kind.share() > 0).toList(), 1);
+    }
+    System.out.printf(
+        "built in %d s%n", Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
     runSearches(selected, warmUpSeconds);
     for (int run = 0; run < runCount; run++) {
       Costs costs = runSearches(selected, runSeconds);
@@ -127,7 +133,12 @@ public final class KernelBenchmark implements Callable<Integer> {
       }
     }
     for (Map.Entry<String, ShardGroup> group : groups.entrySet()) {
-      System.out.println(group.getKey() + " segments: " + group.getValue().listSegmentSizes(0));
+      System.out.println(
+          group.getKey()
+              + " segments: "
+              + group.getValue().listSegmentSizes(0)
+              + " "
+              + group.getValue().describeSharedIndex());
       group.getValue().close();
     }
     return 0;

@@ -27,6 +27,12 @@ public interface ShardGroup extends Closeable {
 
   void commitShards() throws IOException;
 
+  /** Returns whether the build has a shared index that does not yet serve every shard. */
+  boolean isBuildingSharedIndex();
+
+  /** Returns the sizes and the search counts of the shared index, or an empty string. */
+  String describeSharedIndex();
+
   /** Rewrites each shard as one segment, in the order of documents that this build selects. */
   void mergeShards() throws IOException;
 

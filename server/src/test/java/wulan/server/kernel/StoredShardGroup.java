@@ -39,6 +39,11 @@ public final class StoredShardGroup implements ShardGroup {
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private static final int PAGE_SIZE = 20;
 
+  /** Release 0.3.0 has no shared index, so only other builds may link the calls for it. */
+  private static final boolean HAS_SHARED_INDEX =
+      Arrays.stream(LuceneNodeSearcher.class.getMethods())
+          .anyMatch(method -> method.getName().equals("alignReaders"));
+
   private final IndexMetadata index;
   private final LuceneStoreProvider provider;
   private final LuceneNodeSearcher searcher;
@@ -117,6 +122,18 @@ public final class StoredShardGroup implements ShardGroup {
   }
 
   @Override
+  public boolean isBuildingSharedIndex() {
+    return HAS_SHARED_INDEX
+        && stores.size() > 1
+        && provider.getSharedIndexes().computeStats().shardCount() < stores.size();
+  }
+
+  @Override
+  public String describeSharedIndex() {
+    return HAS_SHARED_INDEX ? provider.getSharedIndexes().computeStats().toString() : "";
+  }
+
+  @Override
   public void mergeShards() throws IOException {
     for (ShardStore store : stores) {
       store.forceMerge(1);
@@ -142,6 +159,9 @@ public final class StoredShardGroup implements ShardGroup {
       }
       long startBytes = THREADS.getCurrentThreadAllocatedBytes();
       long startNanos = THREADS.getCurrentThreadCpuTime();
+      if (HAS_SHARED_INDEX) {
+        searcher.alignReaders(shards);
+      }
       hits[i] = runSearch(jobs.get(i), shards);
       cpuNanos[i] = THREADS.getCurrentThreadCpuTime() - startNanos;
       allocatedBytes[i] = THREADS.getCurrentThreadAllocatedBytes() - startBytes;

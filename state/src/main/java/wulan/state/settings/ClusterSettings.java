@@ -121,6 +121,12 @@ public final class ClusterSettings {
   public static final Setting<Boolean> ALLOW_FIRST_SCROLL_ID_REUSE =
       REGISTRY.registerSetting(ofBoolean("search.scroll.allow_first_id_reuse", false));
 
+  /**
+   * Lets data nodes search their shards of an index through one index; see docs/shared-index.md.
+   */
+  public static final Setting<Boolean> SHARED_INDEX_ENABLED =
+      REGISTRY.registerSetting(ofBoolean("search.shared_index.enabled", true));
+
   // Writes.
   /** The longest time that a small write waits for others to share its fsync; at most 100 ms. */
   public static final Setting<Long> MAX_WRITE_BATCH_DELAY =

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,7 +19,6 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.Callback;
-import wulan.runtime.Unit;
 import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.memory.MemoryBudget;
 
@@ -90,10 +90,17 @@ public final class NodeQuery {
     }
     work.submitTask(
         () -> {
-          getPreparation().search().compileSearch(shards, work::checkDeadline);
-          return Unit.INSTANCE;
+          NodeSearcher.PreparedSearch search = getPreparation().search();
+          search.compileSearch(shards, work::checkDeadline);
+          PartialResult result = search.trySearchUnsplit(shards, work::checkDeadline);
+          return result == null
+              ? Optional.<Outcome>empty()
+              : Optional.of(fetchQuota(List.of(result)));
         },
-        callback.onResult(_ -> splitQuery(taskCount, callback)));
+        callback.onResult(
+            outcome ->
+                outcome.ifPresentOrElse(
+                    callback::onSuccess, () -> splitQuery(taskCount, callback))));
   }
 
   private void splitQuery(int taskCount, Callback<Outcome> callback) {

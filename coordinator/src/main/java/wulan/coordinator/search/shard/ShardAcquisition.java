@@ -217,6 +217,7 @@ final class ShardAcquisition {
   private void completeStep() {
     if (--pendingCount == 0) {
       shards.sort(Comparator.comparingInt(Shard::ordinal));
+      services.searcher().alignReaders(shards);
       // A state that is read after the last reader has every field of the readers' documents.
       applyMetadata(shards, services.clusterView().getState());
       listener.accept(shards);

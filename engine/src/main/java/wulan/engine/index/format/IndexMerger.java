@@ -213,7 +213,7 @@ public final class IndexMerger {
       // Without postings, as for addresses, every query filters the ordinals by a range.
       return ColumnWriter.Usage.NUMBERS;
     } else if (info.getDocValuesType() != DocValuesType.SORTED_NUMERIC) {
-      return info.name.equals(MetaFields.SEQ_NO)
+      return info.name.equals(MetaFields.SEQ_NO) || info.name.equals(MetaFields.SHARED_KEY)
           ? ColumnWriter.Usage.ORDERED
           : ColumnWriter.Usage.BOUNDED;
     }

@@ -37,7 +37,7 @@ final class StoredColumn extends Column {
   private final boolean hasBoxes;
   private final long maxValue;
   private final @Nullable RangeCodes codes;
-  private final @Nullable ValueOrder order;
+  private final @Nullable StoredValueOrder order;
   private final IndexLayout.@Nullable RunParts runs;
   private final @Nullable StoredDictionary terms;
 
@@ -137,6 +137,11 @@ final class StoredColumn extends Column {
   @Override
   public @Nullable ValueOrder getValueOrder() {
     return order;
+  }
+
+  @Override
+  public int findFirstDoc(long value) {
+    return order == null ? super.findFirstDoc(value) : order.findFirstDoc(value, this);
   }
 
   @Override

@@ -49,6 +49,11 @@ record StoredPostings(Section section, TermEntry entry) implements Postings {
   }
 
   @Override
+  public int readDocs(int firstDoc, int[] docs) {
+    return entry.docs().readDocs(entry.docs().loadDocs(section), firstDoc, docs, docs.length);
+  }
+
+  @Override
   public void retainIn(DocSet docs) {
     entry.docs().retainIn(section, docs);
   }

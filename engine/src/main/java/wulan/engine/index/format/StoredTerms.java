@@ -54,7 +54,7 @@ final class StoredTerms extends FieldTerms {
   }
 
   @Override
-  protected @Nullable Column findLengths() {
+  public @Nullable Column findLengths() {
     return lengths;
   }
 

@@ -1,6 +1,7 @@
 package wulan.engine.index.format;
 
 import java.lang.foreign.MemorySegment;
+import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.ValueOrder;
 import wulan.engine.store.file.Section;
@@ -49,6 +50,27 @@ record StoredValueOrder(
   @Override
   public int findEndRun(long max, int from, int to) {
     return max >= maxValue ? to : findRunAbove(max, from, to);
+  }
+
+  /** Returns the lowest document that has {@code value} in this order's {@code column}, or -1. */
+  int findFirstDoc(long value, Column column) {
+    if (value < minValue || value > maxValue) {
+      return -1;
+    }
+    // The first occurrence is in this run, or starts the next one.
+    int low = findFirstRun(value, 0, getRunCount()) * RUN_LENGTH;
+    int high = Math.min(docs.length() - 1, low + RUN_LENGTH);
+    MemorySegment memory = docs.loadElements(section, low, high + 1);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (column.getValue((int) docs.getElement(memory, middle)) < value) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    int doc = (int) docs.getElement(memory, low);
+    return column.getValue(doc) == value ? doc : -1;
   }
 
   /** Returns the first run in {@code [from, to)} that starts above {@code value}, or {@code to}. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.jspecify.annotations.Nullable;
 import wulan.engineapi.store.ReadFailedException;
@@ -177,10 +178,12 @@ public final class BlockFile implements Closeable {
     }
   }
 
-  /** See {@link Section#preloadBlocks}. */
-  public void preloadSections() throws IOException {
-    for (Section section : sections.values()) {
-      section.preloadBlocks();
+  /** Calls {@link Section#preloadBlocks} for the sections whose names {@code filter} accepts. */
+  public void preloadSections(Predicate<String> filter) throws IOException {
+    for (String name : sections.keySet()) {
+      if (filter.test(name)) {
+        getSection(name).preloadBlocks();
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.store.IndexInput;
@@ -97,6 +98,15 @@ public final class Section {
       SectionImage target = acquireImage();
       PrivateMemory.fillHugePages(target.memory, () -> loadBlocks(target, 0, countBlocks(length)));
       shareImage(target);
+    }
+  }
+
+  /** Evicts the section if it is preloaded. Running tasks keep their memory. */
+  public void evictPreloaded() {
+    if (findMemory() != null) {
+      List<SectionImage> images = new ArrayList<>(1);
+      detachImage(images);
+      images.forEach(SectionImage::releaseReference);
     }
   }
 

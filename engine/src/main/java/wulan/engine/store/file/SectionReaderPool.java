@@ -1,6 +1,7 @@
 package wulan.engine.store.file;
 
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,15 @@ public final class SectionReaderPool extends ThreadPoolExecutor {
         queue,
         threadFactory,
         new DiscardPolicy());
+  }
+
+  /** Returns a pool with an unbounded queue, whose threads end when they are idle. */
+  public static SectionReaderPool createFixed(int threadCount, ThreadFactory threadFactory) {
+    SectionReaderPool pool =
+        new SectionReaderPool(
+            threadCount, threadCount, 60, new LinkedBlockingQueue<>(), threadFactory);
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   @Override

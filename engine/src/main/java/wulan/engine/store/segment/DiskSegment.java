@@ -194,11 +194,20 @@ public final class DiskSegment extends Segment {
   /**
    * Loads the sections and then the records, as far as the block cache has room. A corrupt section
    * fails the store.
+   *
+   * @param includesIndex false if searches only fetch from the segment
    */
-  public void preloadBlocks() throws IOException {
+  public void preloadBlocks(boolean includesIndex) throws IOException {
     if (!layout2) {
-      blocks.preloadSections();
+      blocks.preloadSections(name -> includesIndex || !name.equals(SegmentLayout.INDEX_SECTION));
       cachedRecords.preloadFrames();
+    }
+  }
+
+  /** Removes the index from the block cache if it is there whole. */
+  public void evictIndex() {
+    if (blocks.hasSection(SegmentLayout.INDEX_SECTION)) {
+      blocks.getSection(SegmentLayout.INDEX_SECTION).evictPreloaded();
     }
   }
 
@@ -384,6 +393,13 @@ public final class DiskSegment extends Segment {
   @Override
   public int getRecord(int doc) throws IOException {
     return tables.getRecord(doc);
+  }
+
+  /** Reads the index, which has it also if the record is corrupt. */
+  @Override
+  public long readSeqNo(int record) throws IOException {
+    return requireNonNull(requireNonNull(index).findColumn(MetaFields.SEQ_NO))
+        .readValue(getDoc(record));
   }
 
   @Override

@@ -2,14 +2,13 @@ package wulan.engine.store.segment;
 
 import java.io.IOException;
 import java.util.Map;
-import java.util.stream.StreamSupport;
-import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.index.Column;
+import wulan.engine.index.FieldInfoFactory;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.TermLookup;
 import wulan.engine.store.MetaFields;
@@ -29,16 +28,7 @@ final class GuardedIndex implements SegmentIndex {
     this.index = index;
     this.idsByPath = idsByPath;
     // A reader concludes from a missing entry that no document has the field.
-    fieldInfos =
-        new FieldInfos(
-            StreamSupport.stream(index.getFieldInfos().spliterator(), false)
-                .toArray(FieldInfo[]::new)) {
-          @Override
-          public @Nullable FieldInfo fieldInfo(String field) {
-            checkField(field);
-            return super.fieldInfo(field);
-          }
-        };
+    fieldInfos = FieldInfoFactory.observeLookups(index.getFieldInfos(), this::checkField);
   }
 
   @Override

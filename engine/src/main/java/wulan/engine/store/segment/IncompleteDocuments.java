@@ -44,6 +44,11 @@ public final class IncompleteDocuments {
     return idsByPath.isEmpty() ? view.getIndex() : new GuardedIndex(view.getIndex(), idsByPath);
   }
 
+  /** Returns whether a live document of {@code view}, which has one, is not fully indexed. */
+  public static boolean hasUnindexedDocument(SegmentView view) throws IOException {
+    return guardIndex(view) != view.getIndex();
+  }
+
   /**
    * Reads the values that an earlier store has found corrupt or lost, which marks their files as
    * damaged again. Returns whether such a document is now intact, so that reindexing repairs it.

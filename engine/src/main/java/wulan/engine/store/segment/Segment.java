@@ -87,24 +87,27 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
     return start;
   }
 
-  /** Deletes the documents of {@code record}, unless it is a tombstone or already deleted. */
-  public final void deleteRecord(int record) throws IOException {
+  /** Returns the sequence number of the write {@code record}. */
+  public abstract long readSeqNo(int record) throws IOException;
+
+  /** Deletes the documents of {@code record}. Returns false for a tombstone or a deleted write. */
+  public final boolean deleteRecord(int record) throws IOException {
     int rootDoc = getDoc(record);
-    if (rootDoc == NONE) {
-      return;
+    if (rootDoc == NONE || isDeleted(rootDoc)) {
+      return false;
     }
     if (rootDoc >= deletedDocs.length()) {
       deletedDocs = FixedBitSet.ensureCapacity(deletedDocs, getDocCount());
     }
-    if (!deletedDocs.get(rootDoc)) {
-      int start = findBlockStart(rootDoc);
-      deletedDocs.set(start, rootDoc + 1);
-      for (int doc = start; doc <= rootDoc; doc++) {
-        deletionLog.addDoc(doc);
-      }
-      deletedDocCount += rootDoc + 1 - start;
-      deletedWriteCount++;
+
+    int start = findBlockStart(rootDoc);
+    deletedDocs.set(start, rootDoc + 1);
+    for (int doc = start; doc <= rootDoc; doc++) {
+      deletionLog.addDoc(doc);
     }
+    deletedDocCount += rootDoc + 1 - start;
+    deletedWriteCount++;
+    return true;
   }
 
   /** Deletes from this merge of {@code inputs} what has been deleted since those views. */

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchema;
@@ -64,16 +65,20 @@ public final class TailSegment extends Segment {
    * committed, and every copy would otherwise fail on it after each restart.
    *
    * @param reader can read every live record
+   * @return the indexed block, or null if it lacks values of the source
    */
-  public void addWrite(StoredRecord record, IndexedSourceReader reader) throws IOException {
+  public @Nullable List<Document> addWrite(StoredRecord record, IndexedSourceReader reader)
+      throws IOException {
     Operation header = record.getHeader();
     IndexSchema schema = reader.schema();
     IndexedSourceReader.IndexedWrite write = reader.readWrite(record);
     boolean indexModified = false;
+    List<Document> completeBlock = null;
     try {
       List<Document> block = parseWrite(write, schema);
       indexModified = true;
       addBlock(header, recordCount, block, schema);
+      completeBlock = block.getLast().getField(MetaFields.UNINDEXED_PATHS) == null ? block : null;
     } catch (RuntimeException | StackOverflowError failure) {
       LOGGER.error(
           "document [{}] is stored, but its fields cannot be indexed", header.id(), failure);
@@ -87,6 +92,7 @@ public final class TailSegment extends Segment {
     headBytes += headLength;
     recordBytes += headLength + (long) VALUE_OVERHEAD_BYTES * record.getValues().size();
     addRecord(record, index.getDocCount() - 1);
+    return completeBlock;
   }
 
   /** Replaces the index, which is unusable after an exception, with one of the same doc IDs. */
@@ -193,6 +199,11 @@ public final class TailSegment extends Segment {
   @Override
   public int getRecord(int doc) {
     return recordsByDoc[doc];
+  }
+
+  @Override
+  public long readSeqNo(int record) {
+    return records[record].getHeader().seqNo();
   }
 
   @Override

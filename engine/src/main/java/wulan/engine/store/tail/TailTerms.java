@@ -53,7 +53,7 @@ final class TailTerms extends FieldTerms {
   }
 
   @Override
-  protected @Nullable Column findLengths() {
+  public @Nullable Column findLengths() {
     return lengths;
   }
 

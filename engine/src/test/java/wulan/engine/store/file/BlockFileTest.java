@@ -196,7 +196,7 @@ class BlockFileTest {
     try (BlockFile file = openFile(new StoreDirectory(path))) {
       readRange(file.getSection("0"), BLOCK_BYTES, 1);
 
-      file.preloadSections();
+      file.preloadSections(_ -> true);
 
       MemorySegment memory = file.getSection("0").findMemory();
       assertThat(memory.toArray(ValueLayout.JAVA_BYTE)).isEqualTo(contents[0]);

@@ -1,0 +1,46 @@
+package wulan.engine.store.shared;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.util.IOConsumer;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.format.OrderGoal;
+import wulan.engine.store.ShardSnapshot;
+import wulan.engine.store.segment.SegmentList;
+import wulan.engine.store.segment.SegmentView;
+
+/** What a shared index needs of a shard's store. Thread-safe. */
+public interface MemberStore {
+  /**
+   * The content of a store at one point in time.
+   *
+   * @param snapshot has the same documents as {@code views}; null if some are not yet visible
+   */
+  record ShardState(
+      SegmentList segments, List<SegmentView> views, @Nullable ShardSnapshot snapshot) {
+    long countLiveWrites() {
+      long writeCount = 0;
+      for (SegmentView view : views) {
+        writeCount += view.getLiveWriteCount();
+      }
+      return writeCount;
+    }
+  }
+
+  /**
+   * Passes every applied operation to {@code reader} while no further one is applied. Does nothing
+   * if the store is not open, or is catching up.
+   */
+  void readState(IOConsumer<ShardState> reader) throws IOException;
+
+  /** Returns the number of documents, deleted ones included. Never blocks. */
+  int getMaxDoc();
+
+  OrderGoal createOrderGoal();
+
+  /** Counts a search of the shard's own index, toward its merges and its order. Never blocks. */
+  void recordOwnSearch();
+
+  /** Removes the shard's own index from the block cache, unless searches have read it recently. */
+  void evictUnsearchedIndex();
+}

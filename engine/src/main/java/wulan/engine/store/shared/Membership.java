@@ -1,0 +1,67 @@
+package wulan.engine.store.shared;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The shards of a shared index at one point in time. Thread-safe. */
+final class Membership {
+  private static final int NO_SLOT = -1;
+
+  /** The slots of all members. Do not modify. */
+  final BitSet occupiedSlots = new BitSet();
+
+  /** The slots of the members that searches can use. Do not modify. */
+  final BitSet servedSlots = new BitSet();
+
+  private final int[] slotsByShardNumber;
+  private final @Nullable ShardFeed[] feedsBySlot;
+
+  /** The last subsets of the served slots that searches have named, newest first. */
+  private volatile List<BitSet> recentSubsets = List.of();
+
+  Membership(List<Member> members) {
+    slotsByShardNumber =
+        new int[1 + members.stream().mapToInt(member -> member.shardNumber).max().orElse(0)];
+    Arrays.fill(slotsByShardNumber, NO_SLOT);
+    feedsBySlot =
+        new ShardFeed[1 + members.stream().mapToInt(member -> member.slot).max().orElse(0)];
+    for (Member member : members) {
+      occupiedSlots.set(member.slot);
+      if (member.isServed()) {
+        servedSlots.set(member.slot);
+        slotsByShardNumber[member.shardNumber] = member.slot;
+        feedsBySlot[member.slot] = member.feed;
+      }
+    }
+  }
+
+  /** Returns the slot of a served shard, or a negative number. */
+  int findSlot(int shardNumber) {
+    return shardNumber < slotsByShardNumber.length ? slotsByShardNumber[shardNumber] : NO_SLOT;
+  }
+
+  /** Returns whether the served {@code slot} has the documents of the store of {@code feed}. */
+  boolean hasFeed(int slot, ShardFeed feed) {
+    return feedsBySlot[slot] == feed;
+  }
+
+  /**
+   * Records a search of {@code slots}, and returns whether a recent one has named the same. Only
+   * then are their {@link SlotMasks} worth computing.
+   */
+  boolean recordSubset(BitSet slots) {
+    List<BitSet> known = recentSubsets;
+    if (known.contains(slots)) {
+      return true;
+    }
+    // One mask is left for the searches of all served slots.
+    recentSubsets =
+        Stream.concat(Stream.of(slots), known.stream())
+            .limit(SlotMasks.MAX_MASK_COUNT - 1)
+            .toList();
+    return false;
+  }
+}

@@ -1,0 +1,163 @@
+package wulan.engine.store.shared;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.index.IndexableField;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import wulan.engine.document.AnalyzedField;
+import wulan.engine.store.segment.Segment;
+
+/**
+ * Passes the changes of one store to the shared index while its shard is a member. They are
+ * buffered until the store publishes them, so the shared index always equals a snapshot of the
+ * shard. No method fails the store: the shard leaves the shared index instead. Unless a method says
+ * otherwise, the caller holds the store's monitor.
+ */
+public final class ShardFeed {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardFeed.class);
+
+  /** A parsed field without its text. */
+  private static final int FIELD_BYTES = 64;
+
+  /** A deletion if {@code block} is null. */
+  record Change(long seqNo, @Nullable List<Document> block, @Nullable Analyzer analyzer) {}
+
+  private final List<Change> changes = new ArrayList<>();
+  private long bufferedBytes;
+  private boolean closed;
+  private volatile @Nullable SharedIndex index;
+  private volatile @Nullable Member member;
+  private volatile @Nullable MemberStore store;
+  private volatile boolean covered;
+
+  /** Called once, by any thread, before the store is searched. */
+  void bindIndex(SharedIndex newIndex, MemberStore newStore) {
+    store = newStore;
+    index = newIndex;
+  }
+
+  /**
+   * Returns whether the shared index has this shard or is about to import it. Acquiring a snapshot
+   * then does not show that the shard's own index is searched. For any thread.
+   */
+  public boolean isCovered() {
+    return covered;
+  }
+
+  void setCovered(boolean newCovered) {
+    covered = newCovered;
+  }
+
+  /** Records that a search of a covered shard has needed its own index. For any thread. */
+  public void recordOwnSearch() {
+    requireNonNull(store).recordOwnSearch();
+  }
+
+  /** Returns whether the shared index has this shard, or is importing it. For any thread. */
+  boolean isMember() {
+    Member current = member;
+    return current != null && !current.removed;
+  }
+
+  /** Makes the shard a member of {@code state}, or returns null if that refuses it. */
+  @Nullable Member joinState(SharedState state, int shardNumber, MemberStore.ShardState shard) {
+    discardChanges();
+    Member joined = closed ? null : state.addMember(this, shardNumber, shard);
+    member = joined;
+    return joined;
+  }
+
+  /** Records a write. {@code block} is null if the document is not fully indexed. */
+  public void recordWrite(long seqNo, @Nullable List<Document> block, Analyzer analyzer) {
+    SharedIndex target = index;
+    if (target == null) {
+      return;
+    }
+    long byteCount = block == null ? 0 : estimateBytes(block);
+    target.recordWrite(byteCount);
+    if (!isMember()) {
+      return;
+    }
+    addBufferedBytes(byteCount);
+    if (block == null || seqNo > SharedFields.MAX_SEQ_NO) {
+      leaveIndex("a document is not fully indexed");
+    } else if (!target.canBuffer(bufferedBytes)) {
+      leaveIndex("its unrefreshed writes take too much heap");
+    } else {
+      changes.add(new Change(seqNo, block, analyzer));
+    }
+  }
+
+  /** Records that the write {@code record} of {@code segment}, which was live, is deleted. */
+  public void recordDeletion(Segment segment, int record) {
+    if (isMember()) {
+      try {
+        changes.add(new Change(segment.readSeqNo(record), null, null));
+        addBufferedBytes(FIELD_BYTES);
+      } catch (IOException | RuntimeException exception) {
+        leaveIndex(exception.toString());
+      }
+    }
+  }
+
+  /** Makes the recorded changes visible. {@code shard} has exactly those, and a snapshot. */
+  public void publishChanges(MemberStore.ShardState shard) {
+    Member current = member;
+    if (current != null && !current.removed) {
+      current.state.applyChanges(current, changes, shard);
+    } else if (current != null) {
+      member = null;
+    }
+    discardChanges();
+  }
+
+  /** Ends the membership, if there is one. A later search can start another. */
+  public void leaveIndex(String reason) {
+    Member current = member;
+    if (current != null) {
+      LOGGER.debug("shard {} leaves the shared index: {}", current.shardNumber, reason);
+      current.state.removeMember(current);
+      member = null;
+      discardChanges();
+    }
+  }
+
+  public void close() {
+    closed = true;
+    leaveIndex("its store is closed");
+    SharedIndex target = index;
+    if (target != null) {
+      target.removeShard(this);
+    }
+  }
+
+  private void discardChanges() {
+    changes.clear();
+    if (bufferedBytes > 0) {
+      addBufferedBytes(-bufferedBytes);
+    }
+  }
+
+  private void addBufferedBytes(long byteCount) {
+    bufferedBytes += byteCount;
+    requireNonNull(index).addHeapBytes(byteCount);
+  }
+
+  private static long estimateBytes(List<Document> block) {
+    long byteCount = 0;
+    for (Document document : block) {
+      for (IndexableField field : document) {
+        byteCount +=
+            FIELD_BYTES + (field instanceof AnalyzedField text ? text.stringValue().length() : 0);
+      }
+    }
+    return byteCount;
+  }
+}

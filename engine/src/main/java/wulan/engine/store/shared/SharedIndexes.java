@@ -1,0 +1,221 @@
+package wulan.engine.store.shared;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.store.file.SectionReaderPool;
+import wulan.engine.store.file.StoreFiles;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.ShardId;
+import wulan.runtime.budget.BackgroundBudget;
+import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
+
+/**
+ * The shared indexes of a node, with their threads, their directory and their bounds on heap and
+ * disk space. Thread-safe. Its threads are never interrupted.
+ */
+public final class SharedIndexes implements Closeable {
+  /** A file is written only if this many times the size of all files stays free. */
+  private static final int FREE_SPACE_FACTOR_TO_WRITE = 3;
+
+  /** An index is dropped once less than this many times their size is free. */
+  private static final int FREE_SPACE_FACTOR_TO_KEEP = 2;
+
+  /** Derived data never takes the last so many bytes of a disk. */
+  private static final long MIN_FREE_BYTES = 64 << 20;
+
+  /**
+   * The current sizes, and the searches since the node's start.
+   *
+   * @param shardCount the shard copies that shared indexes serve
+   * @param unsupportedSearchCount the searches of such copies that needed their own indexes
+   * @param failedSearchCount the searches that were repeated on the shards after an exception
+   * @param dropCount the builds that were dropped
+   * @param lastFailure the last exception that has caused such a search or a drop
+   */
+  public record Stats(
+      int shardCount,
+      int segmentCount,
+      long fileBytes,
+      long servedSearchCount,
+      long unsupportedSearchCount,
+      long failedSearchCount,
+      long dropCount,
+      @Nullable Exception lastFailure) {}
+
+  final LongAdder servedSearchCount = new LongAdder();
+  final LongAdder unsupportedSearchCount = new LongAdder();
+  final LongAdder failedSearchCount = new LongAdder();
+  final LongAdder dropCount = new LongAdder();
+
+  // An index has at most one task in the queue of each pool.
+  final ExecutorService flushPool;
+  final ExecutorService smallMergePool;
+  final ExecutorService largeTaskPool;
+
+  volatile @Nullable Exception lastFailure;
+
+  private final SharedLimits limits;
+  private final StoreFiles files;
+  private final BackgroundBudget budget;
+  private final MemoryBudget heap = MemoryBudgets.getCurrent().heap;
+  private final AtomicLong heapBytes = new AtomicLong();
+  private final ScheduledExecutorService timer;
+
+  /** Written under {@code this}. */
+  private final Map<IndexUuid, SharedIndex> indexesByUuid = new ConcurrentHashMap<>();
+
+  private volatile boolean enabled = true;
+  private volatile long tick;
+  private volatile int builtIndexCount;
+
+  /** Deletes the directory of {@code files}, which an earlier process can have left. */
+  public SharedIndexes(
+      StoreFiles files,
+      SharedLimits limits,
+      BackgroundBudget budget,
+      Function<String, ThreadFactory> threadFactories)
+      throws IOException {
+    IOUtils.rm(files.getDirectory().getPath());
+    this.files = files;
+    this.limits = limits;
+    this.budget = budget;
+    flushPool = SectionReaderPool.createFixed(1, threadFactories.apply("shared-flush-"));
+    smallMergePool = SectionReaderPool.createFixed(1, threadFactories.apply("shared-merge-"));
+    largeTaskPool = SectionReaderPool.createFixed(1, threadFactories.apply("shared-build-"));
+    timer = Executors.newSingleThreadScheduledExecutor(threadFactories.apply("shared-timer"));
+    timer.scheduleWithFixedDelay(
+        this::handleTick, limits.tickMillis(), limits.tickMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Makes an open store a candidate for its shared index, until {@code feed} is closed. */
+  public synchronized void addShard(ShardId shardId, ShardFeed feed, MemberStore store) {
+    indexesByUuid
+        .computeIfAbsent(shardId.index(), _ -> new SharedIndex(this))
+        .addShard(shardId.number(), feed, store);
+  }
+
+  /** With false, all indexes are dropped at the next tick, and none is built. */
+  public void setEnabled(boolean newEnabled) {
+    enabled = newEnabled;
+  }
+
+  /** Returns null if no store of {@code index} is open. Never blocks. */
+  public @Nullable SharedIndex findIndex(IndexUuid index) {
+    return indexesByUuid.get(index);
+  }
+
+  public Stats computeStats() {
+    List<SharedState> states = listStates();
+    return new Stats(
+        states.stream().mapToInt(SharedState::getServedCount).sum(),
+        states.stream().mapToInt(SharedState::getSegmentCount).sum(),
+        computeFileBytes(),
+        servedSearchCount.sum(),
+        unsupportedSearchCount.sum(),
+        failedSearchCount.sum(),
+        dropCount.sum(),
+        lastFailure);
+  }
+
+  /** Drops all indexes, waits for their tasks, and deletes their files. */
+  @Override
+  public void close() throws IOException {
+    timer.close();
+    indexesByUuid.values().forEach(SharedIndex::dropState);
+    List.of(flushPool, smallMergePool, largeTaskPool).forEach(ExecutorService::close);
+    files.close();
+    IOUtils.rm(files.getDirectory().getPath());
+  }
+
+  SharedLimits getLimits() {
+    return limits;
+  }
+
+  BackgroundBudget getBudget() {
+    return budget;
+  }
+
+  long getTick() {
+    return tick;
+  }
+
+  void removeIfEmpty(SharedIndex index) {
+    synchronized (this) {
+      if (!index.isEmpty() || !indexesByUuid.values().remove(index)) {
+        return;
+      }
+    }
+    index.dropState();
+  }
+
+  /** A committed operation cannot be refused, so tails leave less to requests instead. */
+  void addHeapBytes(long byteCount) {
+    heapBytes.addAndGet(byteCount);
+    heap.addBytes(byteCount);
+  }
+
+  /**
+   * Returns whether the budget is exceeded, and a tail of {@code byteCount} is a large part of it.
+   */
+  boolean isOverTailShare(long byteCount) {
+    return heapBytes.get() > limits.tailBudgetBytes() / 2
+        && 4 * byteCount * builtIndexCount > limits.tailBudgetBytes();
+  }
+
+  /** Writes never wait for a shared index, so one that exceeds this limit is dropped. */
+  boolean isOverTailLimit() {
+    return heapBytes.get() > limits.tailBudgetBytes();
+  }
+
+  /** Returns where to write a file of {@code byteCount}, or refuses if the disk has little room. */
+  StoreFiles prepareFiles(long byteCount) throws IOException {
+    Files.createDirectories(files.getDirectory().getPath());
+    files.checkFreeSpace(
+        MIN_FREE_BYTES + byteCount + FREE_SPACE_FACTOR_TO_WRITE * (computeFileBytes() + byteCount),
+        "a shared index");
+    return files;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the timer thread writes the tick.
+  private void handleTick() {
+    tick++;
+    long fileBytes = computeFileBytes();
+    if (fileBytes > 0
+        && files.getDirectory().getUsableBytes()
+            < MIN_FREE_BYTES + FREE_SPACE_FACTOR_TO_KEEP * fileBytes) {
+      listStates().stream()
+          .max(Comparator.comparingLong(SharedState::getFileBytes))
+          .ifPresent(state -> state.reportFailure(new IOException("the disk has little room")));
+    }
+    indexesByUuid.values().forEach(enabled ? SharedIndex::handleTick : SharedIndex::dropState);
+    builtIndexCount = listStates().size();
+  }
+
+  private List<SharedState> listStates() {
+    return indexesByUuid.values().stream()
+        .map(SharedIndex::findState)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private long computeFileBytes() {
+    return listStates().stream().mapToLong(SharedState::getFileBytes).sum();
+  }
+}

@@ -1,0 +1,125 @@
+package wulan.engine.store.shared;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.DocSet;
+import wulan.engine.store.MetaFields;
+import wulan.engine.store.tail.TailIndex;
+
+/** The segment on the heap that receives the writes of all members. */
+final class SharedTail extends SharedSegment {
+  /** A boxed entry of {@link #blockStartsByKey}. */
+  private static final int KEY_BYTES = 80;
+
+  private final TailIndex index = new TailIndex();
+  private final Map<Long, Integer> blockStartsByKey = new HashMap<>();
+  private final BitSet nestedDocs = new BitSet();
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final LongConsumer heapListener;
+
+  /** Replaced when a slot is added, because contents share it. */
+  private BitSet slotSet = new BitSet();
+
+  private @Nullable Content content;
+  private volatile long countedBytes;
+  private volatile boolean sealed;
+
+  /** {@code heapListener} receives each change of the tail's size, until its last release. */
+  SharedTail(LongConsumer heapListener) {
+    this.heapListener = heapListener;
+  }
+
+  /** Indexes {@code block}, which ends with its top level. The tail is unusable if this throws. */
+  void addBlock(int slot, long key, List<Document> block, Analyzer analyzer) throws IOException {
+    int start = index.getDocCount();
+    blockStartsByKey.put(key, start);
+    nestedDocs.set(start, start + block.size() - 1);
+    if (!slotSet.get(slot)) {
+      slotSet = (BitSet) slotSet.clone();
+      slotSet.set(slot);
+    }
+    for (Document document : block) {
+      List<IndexableField> fields = new ArrayList<>(document.getFields().size() + 2);
+      for (IndexableField field : document) {
+        if (!SharedFields.isOmitted(field.name())) {
+          fields.add(field);
+        }
+      }
+      fields.add(new NumericDocValuesField(MetaFields.SHARED_KEY, key));
+      fields.add(new NumericDocValuesField(SharedFields.SLOT, slot));
+      index.addDocument(fields, analyzer);
+    }
+    content = null;
+  }
+
+  /** Records that the tail receives no more documents. */
+  void sealTail() {
+    sealed = true;
+  }
+
+  boolean isSealed() {
+    return sealed;
+  }
+
+  /** Reports the growth since the previous call, and returns the heap that the tail takes. */
+  long countBytes() {
+    long byteCount = index.getMemoryBytes() + (long) KEY_BYTES * blockStartsByKey.size();
+    heapListener.accept(byteCount - countedBytes);
+    countedBytes = byteCount;
+    return byteCount;
+  }
+
+  @Override
+  int getDocCount() {
+    return index.getDocCount();
+  }
+
+  @Override
+  Content getContent() throws IOException {
+    if (content == null) {
+      FixedBitSet rootDocs = null;
+      if (!nestedDocs.isEmpty()) {
+        long[] words = Arrays.copyOf(nestedDocs.toLongArray(), DocSet.countBlocks(getDocCount()));
+        rootDocs = new FixedBitSet(words, getDocCount());
+        rootDocs.flip(0, getDocCount());
+      }
+      content = new Content(index.createView(), rootDocs, slotSet);
+    }
+    return content;
+  }
+
+  @Override
+  int findBlockStart(int slot, long key) {
+    return blockStartsByKey.getOrDefault(key, -1);
+  }
+
+  @Override
+  boolean isRootDoc(int doc) {
+    return !nestedDocs.get(doc);
+  }
+
+  @Override
+  void retainReference() {
+    referenceCount.incrementAndGet();
+  }
+
+  @Override
+  void releaseReference() {
+    if (referenceCount.decrementAndGet() == 0) {
+      heapListener.accept(-countedBytes);
+    }
+  }
+}

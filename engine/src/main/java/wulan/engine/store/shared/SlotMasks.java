@@ -1,0 +1,58 @@
+package wulan.engine.store.shared;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
+
+/**
+ * The documents of one segment without those of some slots, for the last few such sets.
+ * Thread-safe.
+ */
+final class SlotMasks {
+  static final int MAX_MASK_COUNT = 4;
+
+  private record Mask(SharedSegment.Content content, BitSet excludedSlots, long[] words) {}
+
+  /** Newest first. A lost race only repeats a computation. */
+  private volatile List<Mask> masks = List.of();
+
+  /** Returns the documents outside {@code slots} as bits, or null if those are all. */
+  long @Nullable [] findOtherDocs(SharedSegment.Content content, BitSet slots) {
+    if (!slots.intersects(content.slotSet())) {
+      return null;
+    }
+    BitSet excludedSlots = (BitSet) slots.clone();
+    excludedSlots.and(content.slotSet());
+    List<Mask> known = masks;
+    for (Mask mask : known) {
+      if (mask.content == content && mask.excludedSlots.equals(excludedSlots)) {
+        return mask.words;
+      }
+    }
+    Mask mask = new Mask(content, excludedSlots, computeWords(content, excludedSlots));
+    masks = Stream.concat(Stream.of(mask), known.stream()).limit(MAX_MASK_COUNT).toList();
+    return mask.words;
+  }
+
+  private static long[] computeWords(SharedSegment.Content content, BitSet excludedSlots) {
+    long[] words = new long[DocSet.countBlocks(content.index().getMaxDoc())];
+    Arrays.fill(words, -1L);
+    DocSet docs = Workspace.getCurrent().acquireSet();
+    for (int start = excludedSlots.nextSetBit(0), end;
+        start >= 0;
+        start = excludedSlots.nextSetBit(end)) {
+      end = excludedSlots.nextClearBit(start);
+      content.findDocs(start, end - 1, docs);
+      long[] excludedWords = docs.getShrinkableWords();
+      for (int block = docs.getStart(); block < docs.getEnd(); block++) {
+        words[block] &= ~excludedWords[block];
+      }
+    }
+    Workspace.getCurrent().returnSet(docs);
+    return words;
+  }
+}

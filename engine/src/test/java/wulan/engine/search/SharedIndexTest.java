@@ -1,0 +1,380 @@
+package wulan.engine.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static wulan.engine.store.TestIndices.waitUntil;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.util.IOBooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.api.query.Query;
+import wulan.api.search.Hit;
+import wulan.dsl.query.QueryParser;
+import wulan.engine.document.IndexSchemas;
+import wulan.engine.store.LuceneStoreProvider;
+import wulan.engine.store.TestIndices;
+import wulan.engine.store.file.StoreDirectory;
+import wulan.engine.store.shared.SharedLimits;
+import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.ShardSearchRequest;
+import wulan.runtime.Json;
+import wulan.runtime.memory.MemoryBudgets;
+
+/** How a shared index is built and dropped, and that searches have the right answer meanwhile. */
+class SharedIndexTest {
+  private static final int SHARD_COUNT = 3;
+  private static final int TAIL_DOC_COUNT = 20;
+  private static final long TAIL_BUDGET_BYTES = 4 << 20;
+  private static final String TEXT_SEARCH =
+      "{\"size\":500,\"query\":{\"match\":{\"title\":\"w1 w2 sofa\"}}}";
+
+  /** The directory of the shared files, whose calls a test can block or fail. */
+  private final class ControlledDirectory extends StoreDirectory {
+    ControlledDirectory(Path path) {
+      super(path);
+    }
+
+    @Override
+    public OutputStream createFile(String name) throws IOException {
+      createPermits.acquireUninterruptibly();
+      createPermits.release();
+      return super.createFile(name);
+    }
+
+    @Override
+    public int readFile(String name, FileChannel channel, ByteBuffer target, long offset)
+        throws IOException {
+      if (failsReads) {
+        failedReadCount.incrementAndGet();
+        throw new IOException("injected read error");
+      }
+      return super.readFile(name, channel, target, offset);
+    }
+
+    @Override
+    public long getUsableBytes() {
+      return usableBytes;
+    }
+  }
+
+  private final Semaphore createPermits = new Semaphore(1);
+  private final AtomicInteger failedReadCount = new AtomicInteger();
+  private final MemoryBudgets memory = new MemoryBudgets();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final RandomSearches documents = new RandomSearches(random.split());
+  private volatile boolean failsReads;
+  private volatile long usableBytes = Long.MAX_VALUE;
+  private Path sharedPath;
+  private LuceneStoreProvider provider;
+  private SearchedGroup group;
+
+  @TempDir Path directory;
+
+  private void openGroup(long writeBytesPerSearch) throws IOException {
+    IndexSchemas schemas = new IndexSchemas();
+    SharedLimits limits =
+        new SharedLimits(64 << 20, TAIL_BUDGET_BYTES, TAIL_DOC_COUNT, 1, writeBytesPerSearch, 5, 0);
+    sharedPath = directory.resolve("shared");
+    provider =
+        memory.callBound(
+            () -> TestIndices.createProvider(directory, schemas, limits, ControlledDirectory::new));
+    group = new SearchedGroup(provider, schemas, SHARD_COUNT);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      editShard(shard, 200);
+    }
+  }
+
+  @AfterEach
+  void closeProvider() throws IOException {
+    createPermits.release();
+    provider.close();
+    assertThat(sharedPath).doesNotExist();
+  }
+
+  private void editShard(int shard, int editCount) throws IOException {
+    group.applyEdits(shard, editCount, 150, documents, random);
+    group.getStore(shard).refreshReader();
+  }
+
+  private void writeDocument(int shard, String id, String source) throws IOException {
+    group.applyEdit(shard, id, source);
+    group.getStore(shard).refreshReader();
+  }
+
+  /** Returns the hits of all shards, which it compares with those of their own indexes. */
+  private List<Hit> searchGroup(String json) throws IOException {
+    List<Shard> shards = group.acquireShards(group.listShardNumbers());
+    try {
+      return group.compareWithSingleShards(SearchedGroup.parseJob(json), shards, json);
+    } finally {
+      SearchedGroup.releaseShards(shards);
+    }
+  }
+
+  /** As {@link #searchGroup}, and asserts that the shared index has served the search. */
+  private List<Hit> searchShared(String json) throws IOException {
+    long servedCount = provider.getSharedIndexes().computeStats().servedSearchCount();
+    List<Hit> hits = searchGroup(json);
+    assertThat(provider.getSharedIndexes().computeStats().servedSearchCount())
+        .isEqualTo(servedCount + 1);
+    return hits;
+  }
+
+  private void searchUntil(IOBooleanSupplier condition) throws IOException {
+    waitUntil(() -> !searchGroup(TEXT_SEARCH).isEmpty() && condition.get());
+  }
+
+  private void searchUntilServed(int shardCount) throws IOException {
+    searchUntil(() -> provider.getSharedIndexes().computeStats().shardCount() == shardCount);
+  }
+
+  private boolean hasNoSharedFile() throws IOException {
+    return !Files.exists(sharedPath) || new StoreDirectory(sharedPath).listFiles().isEmpty();
+  }
+
+  @Test
+  void showsEachWriteAtItsRefresh() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    String json = "{\"query\":{\"match\":{\"title\":\"sofa\"}}}";
+
+    group.applyEdit(1, "a", "{\"title\":\"sofa\"}");
+    writeDocument(2, "b", "{\"title\":\"table\"}");
+    assertThat(searchShared(json)).isEmpty();
+    group.getStore(1).refreshReader();
+    assertThat(searchShared(json)).hasSize(1);
+    writeDocument(1, "a", null);
+    assertThat(searchShared(json)).isEmpty();
+  }
+
+  @Test
+  void keepsTheViewOfAcquiredReaders() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    List<Hit> expected = searchShared(TEXT_SEARCH);
+    List<Shard> shards = group.acquireShards(group.listShardNumbers());
+
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      editShard(shard, 100);
+      searchShared(TEXT_SEARCH);
+      group.getStore(shard).forceMerge(1, () -> false);
+    }
+    group.getStore(0).close();
+    provider.getSharedIndexes().setEnabled(false);
+    waitUntil(() -> provider.getSharedIndexes().computeStats().dropCount() == 1);
+
+    assertThat(group.compareWithSingleShards(SearchedGroup.parseJob(TEXT_SEARCH), shards, ""))
+        .isEqualTo(expected);
+    SearchedGroup.releaseShards(shards);
+    waitUntil(this::hasNoSharedFile);
+  }
+
+  @Test
+  void repeatsTheDeletionsDuringAnImportAndAFlush() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    for (int round = 0; round < 2; round++) {
+      createPermits.acquireUninterruptibly();
+      editShard(0, 3 * TAIL_DOC_COUNT);
+      searchUntil(createPermits::hasQueuedThreads);
+      for (int shard = 0; shard < SHARD_COUNT; shard++) {
+        editShard(shard, 100);
+        searchGroup(TEXT_SEARCH);
+      }
+      long fileBytes = provider.getSharedIndexes().computeStats().fileBytes();
+      createPermits.release();
+
+      searchUntil(() -> provider.getSharedIndexes().computeStats().fileBytes() != fileBytes);
+      searchUntilServed(SHARD_COUNT);
+      searchShared(TEXT_SEARCH);
+    }
+    assertThat(provider.getSharedIndexes().computeStats().dropCount()).isZero();
+  }
+
+  @Test
+  void forgetsTheWritesThatAReopenedCopyHasLost() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    group.getStore(1).commitStore(new byte[0]);
+    searchUntilServed(SHARD_COUNT);
+    writeDocument(1, "a", "{\"title\":\"sofa\"}");
+
+    group.getStore(1).close();
+    group.openShard(1);
+    // This write has the sequence number of the lost one.
+    writeDocument(1, "b", "{\"title\":\"table\"}");
+    searchUntilServed(SHARD_COUNT);
+
+    assertThat(searchShared("{\"query\":{\"match\":{\"title\":\"sofa\"}}}")).isEmpty();
+    assertThat(searchShared("{\"query\":{\"match\":{\"title\":\"table\"}}}")).hasSize(1);
+  }
+
+  @Test
+  void searchesAFieldThatWasAddedAfterTheBuild() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+
+    group.addFields("{\"color\":{\"type\":\"text\"}}");
+    writeDocument(0, "a", "{\"color\":\"dark red\"}");
+    writeDocument(2, "a", "{\"color\":\"red\"}");
+
+    assertThat(searchShared("{\"query\":{\"match\":{\"color\":\"red\"}}}")).hasSize(2);
+  }
+
+  @Test
+  void leavesOutAShardWhileItHasAnIncompleteDocument() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+
+    writeDocument(1, "a", "{\"title\":");
+
+    assertThat(provider.getSharedIndexes().computeStats().shardCount()).isEqualTo(SHARD_COUNT - 1);
+    for (int attempt = 0; attempt < 50; attempt++) {
+      List<Shard> shards = group.acquireShards(group.listShardNumbers());
+      assertThatThrownBy(
+              () ->
+                  group
+                      .getSearcher()
+                      .searchShards(SearchedGroup.parseJob(TEXT_SEARCH), shards, () -> {}))
+          .hasMessageContaining("document [a] is not fully indexed");
+      SearchedGroup.releaseShards(shards);
+    }
+    writeDocument(1, "a", null);
+    searchUntilServed(SHARD_COUNT);
+  }
+
+  @Test
+  void leavesOutAShardWhoseUnrefreshedWritesTakeTooMuchHeap() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+
+    for (int i = 0; i < 20; i++) {
+      group.applyEdit(0, "large" + i, "{\"body\":\"" + "word ".repeat(20_000) + "\"}");
+    }
+
+    assertThat(provider.getSharedIndexes().computeStats().shardCount()).isEqualTo(SHARD_COUNT - 1);
+    searchGroup(TEXT_SEARCH);
+    group.getStore(0).refreshReader();
+    searchUntilServed(SHARD_COUNT);
+    assertThat(searchShared("{\"size\":50,\"query\":{\"match\":{\"body\":\"word\"}}}")).hasSize(20);
+  }
+
+  @Test
+  void isDroppedWhenItsFlushesFallBehind() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    createPermits.acquireUninterruptibly();
+
+    waitUntil(
+        () -> {
+          editShard(random.nextInt(SHARD_COUNT), 100);
+          return provider.getSharedIndexes().computeStats().dropCount() > 0;
+        });
+
+    searchGroup(TEXT_SEARCH);
+    createPermits.release();
+    searchUntilServed(SHARD_COUNT);
+  }
+
+  @Test
+  void isDroppedWhenItsWritesCostMoreThanItSaves() throws IOException {
+    openGroup(1);
+    searchUntilServed(SHARD_COUNT);
+
+    editShard(0, 100);
+
+    waitUntil(
+        () -> provider.getSharedIndexes().computeStats().dropCount() == 1 && hasNoSharedFile());
+  }
+
+  @Test
+  void givesUpItsDiskSpace() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+
+    usableBytes = 1 << 20;
+    searchUntil(
+        () -> provider.getSharedIndexes().computeStats().dropCount() > 0 && hasNoSharedFile());
+    editShard(0, 100);
+    searchGroup(TEXT_SEARCH);
+    assertThat(provider.getSharedIndexes().computeStats().shardCount()).isZero();
+
+    usableBytes = Long.MAX_VALUE;
+    searchUntilServed(SHARD_COUNT);
+  }
+
+  @Test
+  void failsNoShardWhenItsFilesAreUnreadable() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+
+    failsReads = true;
+    editShard(0, 3 * TAIL_DOC_COUNT);
+    searchUntil(
+        () ->
+            provider.getSharedIndexes().computeStats().dropCount() > 0
+                && failedReadCount.get() > 2);
+    failsReads = false;
+
+    searchUntilServed(SHARD_COUNT);
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      assertThat(group.getStore(shard).findFault()).isNull();
+    }
+  }
+
+  @Test
+  void deletesTheFilesOfAnEarlierProcess() throws IOException {
+    Path file = Files.createDirectories(directory.resolve("shared")).resolve("segment-1");
+    Files.writeString(file, "partial");
+
+    openGroup(Long.MAX_VALUE);
+
+    assertThat(file).doesNotExist();
+    assertThat(provider.listShards()).hasSize(SHARD_COUNT);
+  }
+
+  @Test
+  void releasesItsHeapAndFilesWithItsLastShard() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    editShard(0, 50);
+    group.applyEdits(1, 5, 150, documents, random);
+
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      group.getStore(shard).close();
+    }
+
+    waitUntil(() -> hasNoSharedFile() && memory.heap.getUsedBytes() == 0);
+  }
+
+  @Test
+  void appliesAnAliasFilterAndConfinesItsStatistics() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    Query filter = QueryParser.parseQuery(Json.parseJson("{\"term\":{\"kind\":\"k1\"}}"));
+    List<Shard> shards =
+        group.acquireShards(group.listShardNumbers()).stream()
+            .map(
+                shard ->
+                    new Shard(shard.ordinal(), shard.id(), shard.index(), filter, shard.reader()))
+            .toList();
+    ShardSearchRequest job = SearchedGroup.parseJob(TEXT_SEARCH);
+
+    List<Hit> filtered = group.compareWithSingleShards(job, shards, "filtered");
+    List<Hit> confined =
+        group.compareWithSingleShards(job.withBody(job.body().toConfined()), shards, "confined");
+
+    assertThat(confined).hasSameSizeAs(filtered).isNotEqualTo(filtered);
+    assertThat(filtered).hasSizeLessThan(searchGroup(TEXT_SEARCH).size());
+    SearchedGroup.releaseShards(shards);
+  }
+}
