@@ -98,7 +98,7 @@ public final class AdmissionController {
             createKey(request.kind, request.indexExpression),
             key -> new RequestFlow(key, nowNanos));
     boolean fitsCapacity = fitsCapacity(flow, request);
-    if (flow.findFirstWaiter() == null && fitsCapacity && flow.hasFreePermit(nowNanos)) {
+    if (flow.findFirstWaiter() == null && fitsCapacity && flow.hasFreePermit(request, nowNanos, stateSupplier.get())) {
       startRequest(flow, request, callback, action);
     } else if (flow.isQueueFull()) {
       callback.onFailure(createOverloadFailure(flow));
@@ -220,15 +220,16 @@ public final class AdmissionController {
 
   private void serveWaiters(RequestFlow flow) {
     long nowNanos = scheduler.getNanos();
-    for (Waiter waiter = flow.findFirstWaiter(); waiter != null; waiter = flow.findFirstWaiter()) {
-      if (flow.isOverloaded()
-          && nowNanos - waiter.arrivalNanos
-              > flow.key.kind().getMaxWaitNanos(stateSupplier.get())) {
-        flow.removeWaiter(waiter);
-        waiter.refuse.accept(createOverloadFailure(flow));
-      } else if (fitsCapacity(flow, waiter.request) && flow.hasFreePermit(nowNanos)) {
-        flow.removeWaiter(waiter);
-        waiter.start.run();
+    ClusterState state = stateSupplier.get();
+    long maxWaitNanos = flow.key.kind().getMaxWaitNanos(state);
+    for (Waiter oldest = flow.findFirstWaiter(); oldest != null; oldest = flow.findFirstWaiter()) {
+      Waiter next = flow.selectWaiter(nowNanos, maxWaitNanos);
+      if (flow.isOverloaded() && nowNanos - oldest.arrivalNanos > maxWaitNanos) {
+        flow.removeWaiter(oldest);
+        oldest.refuse.accept(createOverloadFailure(flow));
+      } else if (fitsCapacity(flow, next.request) && flow.hasFreePermit(next.request, nowNanos, state)) {
+        flow.removeWaiter(next);
+        next.start.run();
       } else {
         return;
       }

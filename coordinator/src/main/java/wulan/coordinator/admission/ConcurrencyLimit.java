@@ -52,6 +52,11 @@ final class ConcurrencyLimit {
     return servedCount == 0 ? 0 : (long) (latencyNanos / servedCount);
   }
 
+  /** Returns the mean latency without the delay; at least 1. */
+  double getMeanServiceNanos() {
+    return servedCount == 0 ? 1 : Math.max(1, serviceNanos / servedCount);
+  }
+
   void removeLimit() {
     limit = Double.POSITIVE_INFINITY;
   }
@@ -80,8 +85,9 @@ final class ConcurrencyLimit {
   /** {@code headroom} is the number of requests that the limit allows beyond Little's law. */
   void finishRound(long nowNanos, int runningCount, long targetDelayNanos, double headroom) {
     elapsedNanos += (double) (nowNanos - roundStartNanos);
+    // While a backlog drains, many slow requests end in one round, which overstates the throughput.
     double estimate =
-        (serviceNanos + servedCount * (double) targetDelayNanos) / elapsedNanos + headroom;
+        Math.min(limit, (serviceNanos + servedCount * (double) targetDelayNanos) / elapsedNanos) + headroom;
     if (2 * roundDelayedCount > roundRequestCount) {
       if (isLimited() || runningCount > Math.max(estimate, MAX_UNLIMITED_COUNT)) {
         limit = estimate;

@@ -17,11 +17,17 @@ final class OverloadDetector {
   private int maxBacklog;
   private int maximumCount;
   private long firstMaximumNanos;
+  private boolean growing;
   private boolean overloaded;
   private long overloadEndNanos;
 
   boolean isOverloaded() {
     return overloaded;
+  }
+
+  /** Returns whether the backlog has reached a new maximum in the last round, without overload. */
+  boolean isGrowing() {
+    return growing;
   }
 
   /**
@@ -31,13 +37,14 @@ final class OverloadDetector {
    * @param isExcessive whether the backlog and the longest wait are beyond what is tolerated
    */
   void recordRound(long nowNanos, int backlog, boolean isExcessive) {
+    growing = !overloaded && backlog > maxBacklog;
     if (overloaded) {
       if (nowNanos >= overloadEndNanos) {
         // The growth stays proven, so an excessive backlog is overload again at its next maximum.
         overloaded = false;
         maxBacklog = backlog;
       }
-    } else if (backlog > maxBacklog) {
+    } else if (growing) {
       maxBacklog = backlog;
       if (maximumCount++ == 0) {
         firstMaximumNanos = nowNanos;
@@ -52,6 +59,7 @@ final class OverloadDetector {
 
   /** Forgets the growth so far, unless it has already shown overload. */
   void forgetGrowth() {
+    growing = false;
     if (!overloaded) {
       maxBacklog = 0;
       maximumCount = 0;

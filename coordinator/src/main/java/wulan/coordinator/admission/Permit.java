@@ -10,6 +10,11 @@ public final class Permit {
 
   boolean rejected;
 
+  /** The end of the last round that {@link #recordRoundDelay} has added, and the delay before it. */
+  private long roundEndNanos;
+
+  private long earlierDelayNanos;
+
   Permit(long startNanos, boolean overloaded) {
     this.startNanos = startNanos;
     this.overloaded = overloaded;
@@ -31,6 +36,18 @@ public final class Permit {
    */
   public void recordDelay(long nanos) {
     delayNanos = Math.max(delayNanos, Math.max(0, nanos));
+  }
+
+  /**
+   * As {@link #recordDelay}, for a round of calls from {@code startNanos} to {@code endNanos}. The
+   * delays of consecutive rounds add up, and those of overlapping ones do not.
+   */
+  public void recordRoundDelay(long startNanos, long endNanos, long nanos) {
+    if (startNanos >= roundEndNanos) {
+      earlierDelayNanos = Math.max(0, delayNanos);
+      roundEndNanos = endNanos;
+    }
+    recordDelay(earlierDelayNanos + nanos);
   }
 
   /** Reports that a data node has rejected a call because its queue is full. */

@@ -45,6 +45,9 @@ final class RequestFlow {
 
   private static final double MIN_CLUSTER_HEADROOM = 4;
 
+  /** The cost of a search is not known from its size, so its service time bounds the headroom too. */
+  private static final double CLUSTER_HEADROOM_SEARCH_NANOS = Nanos.ofMillis(200);
+
   /** The limit is removed when no request has reached it for this long. */
   private static final long LIMIT_EXPIRY_NANOS = Nanos.ofSeconds(1);
 
@@ -54,6 +57,7 @@ final class RequestFlow {
   private static final long MIN_BLOCKED_NANOS = Nanos.ofSeconds(1);
 
   private static final int BLOCKED_LATENCY_FACTOR = 4;
+  private static final long DELAY_MEMORY_NANOS = Nanos.ofMillis(200);
   private static final long MAX_PACING_NANOS = Nanos.ofSeconds(2);
   private static final double ITEM_COUNT_SMOOTHING_FACTOR = 0.1;
 
@@ -63,6 +67,7 @@ final class RequestFlow {
   long waitingWeight;
 
   private final ConcurrencyLimit limit;
+  private final StartWindow startWindow = new StartWindow();
   private final OverloadDetector detector = new OverloadDetector();
   private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
 
@@ -76,6 +81,7 @@ final class RequestFlow {
   private int runningCount;
   private double meanItemCount;
   private long limitReachedNanos;
+  private long delayMemoryEndNanos;
 
   /** A limit below 1 leaves a pause after each request, which ends at this time. */
   private long pauseEndNanos;
@@ -102,10 +108,22 @@ final class RequestFlow {
     return waiters.isEmpty() ? null : waiters.getFirst();
   }
 
-  /** Returns whether the limit lets one more request start. */
-  boolean hasFreePermit(long nowNanos) {
-    if (!limit.isLimited()
-        || (countedPermits.size() < limit.getLimit() && nowNanos >= pauseEndNanos)) {
+  /**
+   * Returns the waiter that starts next. While the backlog grows, that is the newest one: the oldest
+   * are late already, and are refused if the growth turns out to be overload.
+   */
+  Waiter selectWaiter(long nowNanos, long maxWaitNanos) {
+    return detector.isGrowing() && nowNanos - waiters.getFirst().arrivalNanos > maxWaitNanos
+        ? waiters.getLast()
+        : waiters.getFirst();
+  }
+
+  /** Returns whether the limit lets {@code request} start. */
+  boolean hasFreePermit(AdmissionController.Request request, long nowNanos, ClusterState state) {
+    if (!limit.isLimited()) {
+      return startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos)
+          || key.kind.getMaxWaitNanos(state) < 0;
+    } else if (countedPermits.size() < limit.getLimit() && nowNanos >= pauseEndNanos) {
       return true;
     }
     limit.recordLimitReached();
@@ -153,9 +171,14 @@ final class RequestFlow {
   void releasePermit(Permit permit, long nowNanos, ClusterState state, boolean toleratesGrowth) {
     runningCount--;
     countedPermits.remove(permit);
+    long targetDelayNanos = key.kind.getTargetDelayNanos(state);
+    if (permit.rejected || permit.delayNanos > targetDelayNanos) {
+      delayMemoryEndNanos = nowNanos + DELAY_MEMORY_NANOS;
+    } else if (!limit.isLimited() && !waiters.isEmpty()) {
+      startWindow.recordUndelayedResponse();
+    }
     if (permit.rejected || permit.delayNanos >= 0) {
       long latencyNanos = nowNanos - permit.startNanos;
-      long targetDelayNanos = key.kind.getTargetDelayNanos(state);
       if (permit.rejected) {
         limit.recordRejected();
       } else {
@@ -185,11 +208,21 @@ final class RequestFlow {
     return key.kind.getPluralName() + " of [" + key.indexName + "]";
   }
 
+  /** Returns the headroom of all nodes together, in requests. */
+  private double computeClusterHeadroom() {
+    double headroom = CLUSTER_HEADROOM_ITEM_COUNT / Math.max(1, meanItemCount);
+    if (key.kind == RequestKind.SEARCH) {
+      headroom = Math.min(headroom, CLUSTER_HEADROOM_SEARCH_NANOS / limit.getMeanServiceNanos());
+    }
+    return Math.max(MIN_CLUSTER_HEADROOM, headroom);
+  }
+
   private void finishRound(long nowNanos, ClusterState state, boolean toleratesGrowth) {
     int nodeCount = Math.max(1, state.nodes().size());
-    double headroom =
-        Math.max(MIN_CLUSTER_HEADROOM, CLUSTER_HEADROOM_ITEM_COUNT / Math.max(1, meanItemCount))
-            / nodeCount;
+    double headroom = computeClusterHeadroom() / nodeCount;
+    if (waiters.isEmpty()) {
+      startWindow.recordRoundWithoutWaiters(countedPermits.size());
+    }
     if (!limit.isLimited()) {
       limitReachedNanos = nowNanos;
     }
@@ -208,7 +241,11 @@ final class RequestFlow {
     }
   }
 
+  /** While responses report delays, an old request is more likely queued than blocked. */
   private void uncountBlockedPermits(long nowNanos) {
+    if (nowNanos < delayMemoryEndNanos) {
+      return;
+    }
     long blockedNanos =
         Math.max(MIN_BLOCKED_NANOS, BLOCKED_LATENCY_FACTOR * limit.getMeanLatencyNanos());
     while (!countedPermits.isEmpty()

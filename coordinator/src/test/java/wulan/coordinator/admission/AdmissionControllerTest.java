@@ -60,6 +60,22 @@ class AdmissionControllerTest {
     assertThat(model.listLatencies("listings", 22 + recoverySeconds, 26)).doesNotContain(REFUSED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"SEARCH, 8, 2000, 10", "WRITE, 1, 8000, 3", "WRITE, 50, 400, 3", "WRITE, 50, 400, 10"})
+  void boundsTheDelayFromTheOnsetOfAnOverload(
+      RequestKind kind, int itemCount, int capacity, int factor) {
+    QueueModel model = new QueueModel(3, kind, itemCount, capacity);
+    model.sendOpenLoop("listings", 0.5 * capacity, 0, 2);
+    model.sendOpenLoop("listings", factor * capacity, 2, 7);
+
+    model.simulation.runFor(Nanos.ofSeconds(20));
+
+    List<Long> served = new ArrayList<>(model.listLatencies("listings", 2, 7));
+    served.removeIf(latency -> latency == REFUSED);
+    assertThat(served).hasSizeGreaterThan((int) (0.9 * capacity * 5));
+    assertThat(getPercentile(served, 99)).isLessThan(Nanos.ofMillis(300));
+  }
+
   @Test
   void sharesTheCapacityBetweenTwoOverloadedIndices() {
     QueueModel model = new QueueModel(3, RequestKind.SEARCH, 8, 1000);

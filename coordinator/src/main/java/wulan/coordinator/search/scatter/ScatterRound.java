@@ -67,6 +67,7 @@ public final class ScatterRound {
   private final Consumer<RoundOutcome> listener;
   private final ShardAttemptTracker tracker;
   private final CopyChooser chooser;
+  private final long startNanos;
   private final long copyWaitEndNanos;
 
   /** The shards that wait for {@link CopyChooser#confirmState}. */
@@ -94,9 +95,9 @@ public final class ScatterRound {
     this.listener = listener;
     this.tracker = new ShardAttemptTracker(plan.shards(), budget, plan.targets().contextId() != 0);
     this.chooser = new CopyChooser(services, plan.targets(), plan.hint());
-    long nowNanos = scheduler.getNanos();
+    this.startNanos = scheduler.getNanos();
     this.copyWaitEndNanos =
-        nowNanos + RetryPolicy.computeCopyWaitNanos(plan.deadlineNanos() - nowNanos);
+        startNanos + RetryPolicy.computeCopyWaitNanos(plan.deadlineNanos() - startNanos);
   }
 
   /**
@@ -190,7 +191,7 @@ public final class ScatterRound {
     if (outcome.hasFailure(FailureKind.REJECTED)) {
       task.getPermit().recordRejection();
     } else {
-      task.getPermit().recordDelay(maxQueueNanos);
+      task.getPermit().recordRoundDelay(startNanos, scheduler.getNanos(), maxQueueNanos);
     }
     listener.accept(outcome);
   }

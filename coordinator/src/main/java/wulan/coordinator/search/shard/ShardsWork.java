@@ -50,6 +50,7 @@ public final class ShardsWork {
   private final ResponseBudget budget;
   private final AtomicLong runNanos = new AtomicLong();
   private final AtomicLong queueNanos = new AtomicLong();
+  private final AtomicLong yieldNanos = new AtomicLong();
   private final long pinningEndNanos;
   private volatile boolean rejected;
   private volatile List<Shard> latestShards = List.of();
@@ -102,9 +103,9 @@ public final class ShardsWork {
     return runNanos.get();
   }
 
-  /** Returns the longest time that a task has waited for a thread. */
+  /** Returns the longest time that a task has waited for a thread, plus the waits for other long tasks. */
   long getQueueNanos() {
-    return queueNanos.get();
+    return queueNanos.get() + yieldNanos.get();
   }
 
   /** Runs {@code task} in the pool, and then {@code callback} on the search loop. */
@@ -143,6 +144,7 @@ public final class ShardsWork {
     long waitNanos = queue.yieldThread();
     if (waitNanos > 0) {
       runNanos.addAndGet(-waitNanos);
+      yieldNanos.addAndGet(waitNanos);
     }
   }
 
