@@ -212,6 +212,7 @@ final class Connection extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedOutput) {
     idleSweepCount = 0;
+    network.delayAcks(context.channel());
     decodeMessages(input);
     if (peer != null && address != null) {
       network.recordRead(address, input.isReadable() || incomingChunk != null);

@@ -67,6 +67,7 @@ public final class LaneNetwork implements Network {
   private final Map<Class<?>, BiConsumer<NodeIdentity, Message>> handlers = new HashMap<>();
   private final List<Consumer<NodeAddress>> disconnectListeners = new ArrayList<>();
   private final Map<NodeAddress, Long> partialArrivalNanos = new ConcurrentHashMap<>();
+  private final AckDelayer ackDelayer = new AckDelayer();
   private final AtomicLong sentBytes = new AtomicLong();
   private byte[] receiveBuffer = new byte[0];
   private boolean sweepScheduled;
@@ -131,6 +132,13 @@ public final class LaneNetwork implements Network {
   public boolean isReceivingMessage(NodeAddress source) {
     Long arrivalNanos = partialArrivalNanos.get(source);
     return arrivalNanos != null && scheduler.getNanos() - arrivalNanos < MAX_READ_GAP_NANOS;
+  }
+
+  /** Only these lanes have many connections that each carry an occasional request. */
+  void delayAcks(Channel channel) {
+    if (lane == Lane.Kind.DATA || lane == Lane.Kind.SEARCH) {
+      ackDelayer.recordRead(channel, scheduler.getNanos());
+    }
   }
 
   /** Records that bytes from {@code source} have arrived, and whether they end inside a message. */
