@@ -71,3 +71,21 @@ queue took 40 searches of each index however long those waited; it now takes 4 o
 
 `FairShares` gives a holder a multiple of what is free, as the buffers of a network switch do. A fixed half would have halved the budget of a cluster with one index,
 and two stalled indices would have taken all. The HTTP budgets need shares of their own, because their estimate of a request is 3 to 20 times the coordinator's.
+
+## The onset, on real processes
+
+On quiet cores the target was missed by far, and a tenfold overload did not end by itself. Three data nodes shared 4 cores, and an open-loop generator with prepared requests had 4 others.
+
+| cause | how I knew | change |
+|---|---|---|
+| No limit applied before the first delayed responses, about 100 ms, in which a second of work starts. | The first 2 s had the highest latencies. | `StartWindow` |
+| Those requests stopped counting after 1 s, as if blocked, so more started, until the flow held its whole share of the capacity. Its backlog was then constant, which is not overload. | Served bulks took 7 to 11 s, for as long as the overload lasted. | No request stops counting while responses report delays. |
+| Overload is certain only after 500 ms of growth, and the oldest waiters were served meanwhile. | The queue model | The newest waiter starts first while the backlog grows. |
+| A search with facets has several rounds, and only the longest delay counted. The wait of a long search for its turn did not count at all. | A trace showed 85% of the latency as service time. | The delays add up. |
+| The headroom of 32 searches was 350 ms of work for expensive ones. | Arithmetic | The service time bounds it too. |
+
+What failed:
+
+- A window that grew only while requests waited delayed writes that take 2 s without any queue. It now grows from half full.
+- A window that grew with time admitted every expensive search, because none completed for a second. For searches it grows only with responses.
+- Never raising the limit in a delayed round made it too low on 40 nodes, where each estimate is noisy: 2 requests were refused over 1 s after the overload. It can now double.

@@ -51,7 +51,12 @@ class FullCountMessageTest {
     for (int i = 0; i < 10; i++) {
       NodeProcess process = checked.cluster.listDataNodes().get(37 * i).getProcess();
       String id = "listing-" + i;
-      assertThat(listMessages(idleKinds, () -> checked.documents.indexDocuments(process, indices.getFirst(), List.of(id), WriteOptions.DEFAULT)))
+      assertThat(
+              listMessages(
+                  idleKinds,
+                  () ->
+                      checked.documents.indexDocuments(
+                          process, indices.getFirst(), List.of(id), WriteOptions.DEFAULT)))
           .isSubsetOf("Ack", "Append", "WriteRequest", "WriteResponse")
           .hasSizeBetween(2, 4);
       assertThat(listMessages(idleKinds, () -> sendSearch(process)))
@@ -75,13 +80,10 @@ class FullCountMessageTest {
   }
 
   private void sendSearch(NodeProcess process) {
-    FetchOptions fetch =
-        new FetchOptions(
-            SourceFilter.ALL, true, true, true, false, List.of(), List.of(), null, List.of(), false);
     SearchRequest request =
         new SearchRequest(
             new SearchScope(List.of("listings"), IndexOptions.DEFAULT, List.of(), Preference.NONE),
-            SearchBody.createBody(Query.MATCH_ALL, new HitsRequest(0, 20, List.of(), false, fetch)),
+            SearchBody.createBody(Query.MATCH_ALL, new HitsRequest(0, 20, List.of(), false, FetchOptions.DEFAULT)),
             SearchRequest.DEFAULT_TIMEOUT_NANOS,
             false,
             false);

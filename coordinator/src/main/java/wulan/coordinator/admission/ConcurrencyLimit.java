@@ -85,12 +85,12 @@ final class ConcurrencyLimit {
   /** {@code headroom} is the number of requests that the limit allows beyond Little's law. */
   void finishRound(long nowNanos, int runningCount, long targetDelayNanos, double headroom) {
     elapsedNanos += (double) (nowNanos - roundStartNanos);
-    // While a backlog drains, many slow requests end in one round, which overstates the throughput.
     double estimate =
-        Math.min(limit, (serviceNanos + servedCount * (double) targetDelayNanos) / elapsedNanos) + headroom;
+        (serviceNanos + servedCount * (double) targetDelayNanos) / elapsedNanos + headroom;
     if (2 * roundDelayedCount > roundRequestCount) {
       if (isLimited() || runningCount > Math.max(estimate, MAX_UNLIMITED_COUNT)) {
-        limit = estimate;
+        // While a backlog drains, many slow requests end in one round and overstate the estimate.
+        limit = Math.min(estimate, 2 * limit + headroom);
       }
     } else if (isLimited()) {
       limit = Math.max(estimate, isReachedInRound ? limit * GROWTH_FACTOR : limit);

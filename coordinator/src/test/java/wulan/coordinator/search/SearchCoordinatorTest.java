@@ -265,6 +265,9 @@ class SearchCoordinatorTest {
 
   @Test
   void rejectsSearchesOnceTooManyWaitForReadableCopies() {
+    // With a longer timeout, the searches would wait on their coordinators instead.
+    SearchRequest base = createRequest(0, 1, null);
+    SearchRequest request = new SearchRequest(base.scope(), base.body(), Nanos.ofMillis(999), base.allowPartialResults(), false);
     List<Integer> statuses = new ArrayList<>();
     for (Node node : cluster.nodes) {
       IntStream.range(0, SHARD_COUNT).forEach(node.unreadableShards::add);
@@ -276,7 +279,7 @@ class SearchCoordinatorTest {
             .executeTask(
                 () ->
                     node.coordinator.executeSearch(
-                        createRequest(0, 1, null),
+                        request,
                         Callback.createCallback(
                             _ -> statuses.add(200),
                             failure -> statuses.add(failure.getFailure().status()))));
