@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
 import wulan.api.query.Query;
 import wulan.api.search.FetchOptions;
@@ -83,7 +82,8 @@ class FullCountMessageTest {
     SearchRequest request =
         new SearchRequest(
             new SearchScope(List.of("listings"), IndexOptions.DEFAULT, List.of(), Preference.NONE),
-            SearchBody.createBody(Query.MATCH_ALL, new HitsRequest(0, 20, List.of(), false, FetchOptions.DEFAULT)),
+            SearchBody.createBody(
+                Query.MATCH_ALL, new HitsRequest(0, 20, List.of(), false, FetchOptions.DEFAULT)),
             SearchRequest.DEFAULT_TIMEOUT_NANOS,
             false,
             false);

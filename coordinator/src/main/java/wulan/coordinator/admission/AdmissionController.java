@@ -98,7 +98,9 @@ public final class AdmissionController {
             createKey(request.kind, request.indexExpression),
             key -> new RequestFlow(key, nowNanos));
     boolean fitsCapacity = fitsCapacity(flow, request);
-    if (flow.findFirstWaiter() == null && fitsCapacity && flow.hasFreePermit(request, nowNanos, stateSupplier.get())) {
+    if (flow.findFirstWaiter() == null
+        && fitsCapacity
+        && flow.hasFreePermit(request, nowNanos, stateSupplier.get())) {
       startRequest(flow, request, callback, action);
     } else if (flow.isQueueFull()) {
       callback.onFailure(createOverloadFailure(flow));
@@ -227,7 +229,8 @@ public final class AdmissionController {
       if (flow.isOverloaded() && nowNanos - oldest.arrivalNanos > maxWaitNanos) {
         flow.removeWaiter(oldest);
         oldest.refuse.accept(createOverloadFailure(flow));
-      } else if (fitsCapacity(flow, next.request) && flow.hasFreePermit(next.request, nowNanos, state)) {
+      } else if (fitsCapacity(flow, next.request)
+          && flow.hasFreePermit(next.request, nowNanos, state)) {
         flow.removeWaiter(next);
         next.start.run();
       } else {

@@ -10,7 +10,9 @@ public final class Permit {
 
   boolean rejected;
 
-  /** The end of the last round that {@link #recordRoundDelay} has added, and the delay before it. */
+  /**
+   * The end of the last round that {@link #recordRoundDelay} has added, and the delay before it.
+   */
   private long roundEndNanos;
 
   private long earlierDelayNanos;

@@ -45,7 +45,9 @@ final class RequestFlow {
 
   private static final double MIN_CLUSTER_HEADROOM = 4;
 
-  /** The cost of a search is not known from its size, so its service time bounds the headroom too. */
+  /**
+   * The cost of a search is not known from its size, so its service time bounds the headroom too.
+   */
   private static final double CLUSTER_HEADROOM_SEARCH_NANOS = Nanos.ofMillis(200);
 
   /** The limit is removed when no request has reached it for this long. */
@@ -109,8 +111,8 @@ final class RequestFlow {
   }
 
   /**
-   * Returns the waiter that starts next. While the backlog grows, that is the newest one: the oldest
-   * are late already, and are refused if the growth turns out to be overload.
+   * Returns the waiter that starts next. While the backlog grows, that is the newest one: the
+   * oldest are late already, and are refused if the growth turns out to be overload.
    */
   Waiter selectWaiter(long nowNanos, long maxWaitNanos) {
     return detector.isGrowing() && nowNanos - waiters.getFirst().arrivalNanos > maxWaitNanos

@@ -7,8 +7,9 @@ import wulan.runtime.Nanos;
  * responses of a tenfold overload arrive after about 100 ms, by when a second of work would have
  * started.
  *
- * <p>While requests wait for it, the window grows by one with each response that was not delayed, so
- * it doubles in each round trip. Except for searches, which avoid a silent node, it also grows with time: requests for a frozen node get no response.
+ * <p>While requests wait for it, the window grows by one with each response that was not delayed,
+ * so it doubles in each round trip. Except for searches, which avoid a silent node, it also grows
+ * with time: requests for a frozen node get no response.
  */
 final class StartWindow {
   private static final double INITIAL_ITEM_COUNT = 512;

@@ -81,18 +81,18 @@ public final class SearchFailures {
    */
   public static void checkFailures(
       List<ShardFailure> failures, int shardCount, boolean allowPartialResults) {
+    boolean allTimedOut = true;
+    boolean rejected = false;
     for (ShardFailure failure : failures) {
       // The limit is on the whole response, so no shard is at fault.
       if (ResponseBudget.isSizeFailure(failure.reason())) {
         throw failure.reason().toException();
       }
+      allTimedOut &= isTimeout(failure.reason());
+      rejected |= failure.reason().getKind() == FailureKind.REJECTED;
     }
-    boolean allShardsFailed =
-        failures.size() == shardCount
-            && !failures.stream().allMatch(failure -> isTimeout(failure.reason()));
+    boolean allShardsFailed = failures.size() == shardCount && !allTimedOut;
     // A client can retry a rejection, which serves it better than a partial result.
-    boolean rejected =
-        failures.stream().anyMatch(failure -> failure.reason().getKind() == FailureKind.REJECTED);
     if (allShardsFailed || rejected || !allowPartialResults) {
       throw createSearchFailure(failures, shardCount);
     }

@@ -61,7 +61,12 @@ class AdmissionControllerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"SEARCH, 8, 2000, 10", "WRITE, 1, 8000, 3", "WRITE, 50, 400, 3", "WRITE, 50, 400, 10"})
+  @CsvSource({
+    "SEARCH, 8, 2000, 10",
+    "WRITE, 1, 8000, 3",
+    "WRITE, 50, 400, 3",
+    "WRITE, 50, 400, 10"
+  })
   void boundsTheDelayFromTheOnsetOfAnOverload(
       RequestKind kind, int itemCount, int capacity, int factor) {
     QueueModel model = new QueueModel(3, kind, itemCount, capacity);

@@ -267,7 +267,9 @@ class SearchCoordinatorTest {
   void rejectsSearchesOnceTooManyWaitForReadableCopies() {
     // With a longer timeout, the searches would wait on their coordinators instead.
     SearchRequest base = createRequest(0, 1, null);
-    SearchRequest request = new SearchRequest(base.scope(), base.body(), Nanos.ofMillis(999), base.allowPartialResults(), false);
+    SearchRequest request =
+        new SearchRequest(
+            base.scope(), base.body(), Nanos.ofMillis(999), base.allowPartialResults(), false);
     List<Integer> statuses = new ArrayList<>();
     for (Node node : cluster.nodes) {
       IntStream.range(0, SHARD_COUNT).forEach(node.unreadableShards::add);

@@ -103,7 +103,10 @@ public final class ShardsWork {
     return runNanos.get();
   }
 
-  /** Returns the longest time that a task has waited for a thread, plus the waits for other long tasks. */
+  /**
+   * Returns the longest time that a task has waited for a thread, plus the waits for other long
+   * tasks.
+   */
   long getQueueNanos() {
     return queueNanos.get() + yieldNanos.get();
   }
