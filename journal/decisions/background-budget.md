@@ -27,7 +27,7 @@ Making a task slow makes everything that waits for it slow. These were found by 
 | waiter | answer |
 |---|---|
 | A shard's merges waited for its collection, which had the same thread and flag. | Collections have their own thread. |
-| Commits share a pool of three threads with force merges, which now take minutes. | A node runs one force merge for each 4 processors. |
+| Commits share a pool of three threads with force merges, which now take minutes. | Nothing: a node already ran one at a time. I had added a second limit, and removed it when its test also passed without it. |
 | Closing a store waits for its force merge. | It cancels it. |
 | A repair waits for the merge lock, and a recovery for the repair. | Work on a damaged store is urgent. |
 | A running task retains every section that the block cache evicts meanwhile. The scrubber's task was a whole store, or 100 minutes. | The scrubber has a task for each file, and a collection restarts its task every 4 MiB. |

@@ -11,7 +11,6 @@ import wulan.replication.group.WalMarkWriter;
 import wulan.replication.log.NodeLog;
 import wulan.replication.recovery.FileCopyAdmission;
 import wulan.replication.recovery.RecoveryThrottle;
-import wulan.replication.recovery.Slots;
 import wulan.replication.recovery.TrafficMonitor;
 import wulan.replication.shard.AlignedTimer;
 import wulan.replication.shard.BatchingExecutor;
@@ -82,10 +81,6 @@ public final class ReplicationContext {
   public final RecoveryThrottle throttle;
   public final TrafficMonitor trafficMonitor = new TrafficMonitor();
   public final FileCopyAdmission fileCopies;
-
-  /** Force merges wait for the budget, so they must leave background threads for the commits. */
-  public final Slots forceMerges;
-
   public final DiskMonitor diskMonitor;
   public final PeerProber peerProber;
   public final WalMarkWriter walMarks;
@@ -152,7 +147,6 @@ public final class ReplicationContext {
     this.throttle =
         new RecoveryThrottle(
             scheduler, runtime.getBackgroundBudget(), processorCount, clusterView.getState());
-    this.forceMerges = new Slots(() -> Math.max(1, processorCount / 4));
     this.fileCopies = new FileCopyAdmission(clusterView);
     // The other pools have long tasks, behind which a filling disk would be noticed too late.
     this.diskMonitor =

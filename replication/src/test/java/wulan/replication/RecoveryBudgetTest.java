@@ -87,29 +87,6 @@ final class RecoveryBudgetTest {
     assertThat(isActive(MOVED)).isTrue();
   }
 
-  @Test
-  void forceMergesOfANodeRunOneAfterAnotherAndDelayNoFlush() {
-    source.getStore().setMergeNanos(Nanos.ofSeconds(10));
-    MaintenanceRequest.Action merge = new MaintenanceRequest.ForceMerge(1);
-    Reply<MaintenanceResponse.Outcome> first = fixture.startMaintenance(source, merge, SHARD);
-    fixture.runForMillis(1000);
-    Reply<MaintenanceResponse.Outcome> second = fixture.startMaintenance(source, merge, MOVED);
-    fixture.runForMillis(1000);
-
-    recovery.writeItem(MOVED, createIndexItem("b", "1"));
-    assertThat(
-            fixture
-                .awaitReply(fixture.startMaintenance(source, new MaintenanceRequest.Flush(), MOVED))
-                .failure())
-        .isNull();
-    fixture.runForMillis(5000);
-
-    assertThat(first.done).isFalse();
-    assertThat(second.done).isFalse();
-    assertThat(fixture.awaitReply(first).failure()).isNull();
-    assertThat(fixture.awaitReply(second).failure()).isNull();
-  }
-
   private void putSettings(String deadline, String ceiling) {
     recovery.putClusterSettings(
         Map.of(

@@ -324,15 +324,10 @@ public final class ShardFixture {
 
   Reply<MaintenanceResponse.Outcome> startMaintenance(
       DataNode node, MaintenanceRequest.Action action) {
-    return startMaintenance(node, action, SHARD);
-  }
-
-  Reply<MaintenanceResponse.Outcome> startMaintenance(
-      DataNode node, MaintenanceRequest.Action action, ShardId shardId) {
     return callNode(
         node,
         new MaintenanceRequest(
-            getKnownState(node).version(), TIMEOUT_NANOS, action, List.of(shardId)),
+            getKnownState(node).version(), TIMEOUT_NANOS, action, List.of(SHARD)),
         response -> response.shards().getFirst());
   }
 

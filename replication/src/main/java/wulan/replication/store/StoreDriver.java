@@ -13,7 +13,6 @@ import wulan.replication.log.ShardLog;
 import wulan.replication.log.TermHistory;
 import wulan.replication.protocol.ShardFailures;
 import wulan.runtime.Callback;
-import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.Unit;
@@ -72,6 +71,7 @@ public final class StoreDriver implements StoreApplier.Owner {
 
   private long unflushedSinceNanos;
   private boolean committing;
+  private boolean merging;
   private boolean commitDue;
 
   /** No commit starts before this time, after the store has refused one. */
@@ -81,11 +81,6 @@ public final class StoreDriver implements StoreApplier.Owner {
   private volatile TermHistory committedTerms = TermHistory.EMPTY;
 
   private int taskCount;
-
-  /** Null unless a force merge runs, or waits for one of the node's slots. */
-  private @Nullable Cancellable mergeSlot;
-
-  private boolean merging;
 
   /** A force merge reads it on its own thread, and stops. */
   private volatile boolean closing;
@@ -254,9 +249,6 @@ public final class StoreDriver implements StoreApplier.Owner {
     closing = true;
     applier.close();
     failFlushWaiters(createClosedFailure());
-    if (!merging) {
-      releaseMergeSlot();
-    }
     while (!queuedMerges.isEmpty()) {
       queuedMerges.remove().run();
     }
@@ -314,9 +306,8 @@ public final class StoreDriver implements StoreApplier.Owner {
     if (closing) {
       return;
     }
-    if (mergeSlot == null && !queuedMerges.isEmpty()) {
-      mergeSlot = context.forceMerges.requestSlot(() -> queuedMerges.remove().run());
-      context.forceMerges.admitWaiting();
+    if (!merging && !queuedMerges.isEmpty()) {
+      queuedMerges.remove().run();
     }
     boolean flushDue = flushTarget > log.getFlushedSeqNo() && getAppliedSeqNo() >= flushTarget;
     if (!committing
@@ -328,10 +319,6 @@ public final class StoreDriver implements StoreApplier.Owner {
 
   /** A merge that fails without a fatal failure leaves the store as it was. */
   private void mergeStore(int maxSegmentCount, Callback<Unit> callback) {
-    if (closing) {
-      callback.onFailure(createClosedFailure());
-      return;
-    }
     merging = true;
     runTask(
         context.backgroundExecutor,
@@ -341,7 +328,7 @@ public final class StoreDriver implements StoreApplier.Owner {
         },
         Callback.createCallback(
             _ -> {
-              releaseMergeSlot();
+              merging = false;
               if (closing) {
                 callback.onFailure(createClosedFailure());
               } else {
@@ -350,19 +337,10 @@ public final class StoreDriver implements StoreApplier.Owner {
               }
             },
             failure -> {
-              releaseMergeSlot();
+              merging = false;
               callback.onFailure(failure);
               advanceStore();
             }));
-  }
-
-  private void releaseMergeSlot() {
-    merging = false;
-    if (mergeSlot != null) {
-      mergeSlot.cancelTask();
-      mergeSlot = null;
-      context.forceMerges.admitWaiting();
-    }
   }
 
   private List<Callback<Unit>> takeUncommittedMerges() {
