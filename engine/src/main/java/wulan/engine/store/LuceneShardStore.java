@@ -210,6 +210,11 @@ public final class LuceneShardStore implements ShardStore {
     return health.isOpen();
   }
 
+  /** Blocks until the segment files are in the block cache, as far as it has room. */
+  void preloadSegments() {
+    maintenance.runPreload();
+  }
+
   StoreVerifier getVerifier() {
     return verifier;
   }

@@ -62,6 +62,9 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   /** The shards whose last store found a corrupt block. Their next store verifies every block. */
   private final Set<ShardId> corruptShards = ConcurrentHashMap.newKeySet();
 
+  /** The shards whose next store is a new copy, which is loaded before it serves a search. */
+  private final Set<ShardId> receivedShards = ConcurrentHashMap.newKeySet();
+
   /** The directory of each shard's last store, whose state the next one inherits. */
   private final Map<ShardId, StoreDirectory> lastDirectories = new ConcurrentHashMap<>();
 
@@ -232,6 +235,9 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
         store.preloadSearchedSegments();
       }
       openListener.accept(shardId, index);
+      if (receivedShards.remove(shardId)) {
+        store.preloadSegments();
+      }
       return store;
     } catch (IOException exception) {
       throw classifyFailure(shardId, exception);
@@ -283,6 +289,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public FileReceiver openFileReceiver(ShardId shardId) throws IOException {
     corruptShards.remove(shardId);
+    receivedShards.add(shardId);
     return new CommitReceiver(resolveClosedShard(shardId));
   }
 
@@ -299,6 +306,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   public void deleteStore(ShardId shardId) throws IOException {
     resolveClosedShard(shardId).deleteAll();
     lastDirectories.remove(shardId);
+    receivedShards.remove(shardId);
     corruptShards.remove(shardId);
   }
 

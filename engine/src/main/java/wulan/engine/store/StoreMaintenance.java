@@ -434,7 +434,8 @@ final class StoreMaintenance implements Closeable {
       }
     }
 
-    private void runPreload() {
+    /** Loads the segment files into the block cache on the calling thread. */
+    void runPreload() {
       try {
         compactor.preloadSegments();
       } catch (IOException exception) {
