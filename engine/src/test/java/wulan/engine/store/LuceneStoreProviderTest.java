@@ -243,6 +243,23 @@ class LuceneStoreProviderTest {
   }
 
   @Test
+  void loadsAReceivedCopyBeforeItsFirstSearch() throws IOException {
+    for (int number = 0; number < 5000; number++) {
+      writeDocument("a" + number, "{\"title\":\"sepeda w%d x%d y%d\"}".formatted(number, number * 7919, number % 97));
+    }
+    store.commitStore(new byte[0]);
+    try (PinnedCommit pinned = store.pinLastCommit()) {
+      TestIndices.installCommit(pinned, target);
+    }
+
+    LuceneShardStore copy = (LuceneShardStore) target.openStore(SHARD_ID, index);
+    long receivedLoadBytes = target.getBlockCache().getLoadedBytes();
+    copy.preloadSegments();
+
+    assertThat(target.getBlockCache().getLoadedBytes()).isPositive().isEqualTo(receivedLoadBytes);
+  }
+
+  @Test
   void dropsACorruptReceivedFileAndRefusesToInstallWithoutIt() throws IOException {
     writeDocument("a", "{}");
     store.commitStore(new byte[0]);
