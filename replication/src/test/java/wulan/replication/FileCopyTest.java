@@ -89,6 +89,24 @@ final class FileCopyTest {
     assertThat(recovery.countFileBytes()).isPositive();
   }
 
+  /** The copy applies twice as fast as the writes arrive, and starts 1,200 operations behind. */
+  @Test
+  void newCopyBecomesActiveOnlyOnceItsStoreHasCaughtUp() {
+    recovery.putClusterSetting(RATE_CEILING, "128kb");
+    third.stores.setApplyNanos(Nanos.ofMillis(12));
+    fixture.addCopy(third, null);
+
+    int writeCount = 0;
+    for (; !fixture.isActive(third); writeCount++) {
+      assertThat(writeCount).isLessThan(5000);
+      fixture.startWrite(first, createIndexItem("load-" + writeCount, "1"));
+      fixture.runForMillis(25);
+    }
+
+    assertThat(writeCount).isGreaterThan(1200);
+    assertThat(third.getStore().getSearchableDocuments()).hasSizeGreaterThan(writeCount - 50);
+  }
+
   @Test
   void commitOfTheSourceMayTakeAnyTime() {
     fixture.putDocument("uncommitted", "1");

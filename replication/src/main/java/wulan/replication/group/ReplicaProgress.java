@@ -19,6 +19,9 @@ public final class ReplicaProgress {
   /** How many committed operations a required copy may have unapplied before writes wait. */
   public static final long MAX_APPLY_LAG = 20_000;
 
+  /** A copy may join with this many unapplied operations, however old they are. */
+  private static final long MAX_JOIN_APPLY_LAG = 32;
+
   private static final long WINDOW_BYTES = 4L * ShardLog.BATCH_BYTES;
 
   // Timeouts count ticks, not time, so that a pause of this process does not expire them.
@@ -98,6 +101,11 @@ public final class ReplicaProgress {
   private boolean serving;
   private boolean searchBlocked;
   private boolean floodStage;
+
+  /** The primary's commit points at the last tick, and at the one before it. */
+  private long lastTickCommitPoint = Long.MAX_VALUE;
+
+  private long previousTickCommitPoint = Long.MAX_VALUE;
 
   private int ticksSinceSend;
   private int silentTicks;
@@ -393,6 +401,23 @@ public final class ReplicaProgress {
     return awaited && ticksSinceSend >= (isFailing() ? FAILING_RESEND_TICKS : RESEND_TICKS);
   }
 
+  /** Called once for each tick. */
+  void recordCommitPoint(long commitPoint) {
+    previousTickCommitPoint = lastTickCommitPoint;
+    lastTickCommitPoint = commitPoint;
+  }
+
+  /**
+   * Returns whether the copy is excluded, and its store is more than one or two ticks behind. If it
+   * joined now, its first search and the writes after it would wait for the backlog that forms
+   * meanwhile. An unverified copy joins at once, because writes already wait for it.
+   */
+  boolean hasJoinBacklog(long commitPoint) {
+    return membership == Membership.EXCLUDED
+        && !unverified
+        && appliedSeqNo < Math.min(previousTickCommitPoint, Math.min(durableSeqNo, commitPoint) - MAX_JOIN_APPLY_LAG);
+  }
+
   /** Returns whether the copy's store is too far behind {@code commitPoint} for more writes. */
   boolean isCongested(long commitPoint) {
     return Math.min(durableSeqNo, commitPoint) - appliedSeqNo > MAX_APPLY_LAG;
@@ -448,6 +473,7 @@ public final class ReplicaProgress {
     return isStreaming()
         && nextSeqNo > primaryDurableSeqNo
         && !isCongested(commitPoint)
+        && !hasJoinBacklog(commitPoint)
         && silentTicks <= RESEND_TICKS
         && stalledLogTicks <= RESEND_TICKS
         && stalledStoreTicks < STALLED_STORE_TICKS;

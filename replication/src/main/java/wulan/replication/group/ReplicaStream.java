@@ -79,8 +79,10 @@ final class ReplicaStream {
     boolean logAwaited =
         !progress.isStreaming() || progress.getDurableSeqNo() < log.getDurableSeqNo();
     long committedSeqNo = Math.min(targets.commitLimit(), progress.getDurableSeqNo());
+    progress.recordCommitPoint(log.getCommitPoint());
     boolean storeAwaited =
         progress.isCongested(log.getCommitPoint())
+            || progress.hasJoinBacklog(log.getCommitPoint())
             || (required
                 && (progress.isBehindWindow(term.indexingCosts, log.getCommitPoint())
                     || progress.getVisibleSeqNo() < committedSeqNo
