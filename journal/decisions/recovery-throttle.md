@@ -106,3 +106,41 @@ while a shard has one copy, every search picks that copy's node first, and the f
 is 40% of all shard searches before the rebuild and 50% near its end. `ShardCover` now divides shared shards among the nodes that a search
 asks anyway, which lowers it to at most 35%. Doing that in a healthy cluster too raised the hottest of five nodes by 15% in
 `NodeReplacementTest`, so it applies only while the first pick has no choice. JIT compilation also rose by 0.2 to 0.4 cores a node for the first 20 s.
+
+## A budget and a deadline replace the controller (chosen)
+
+On a shard of 24.6 GB, the fourth controller with a floor of 8 MiB/s took 343 s, mostly at 30 to 70 MB/s, although search p99 was 2.9 ms at 40 to 60 MB/s
+and 3.7 ms at 144 to 256, against 3.0 to 5.2 without a copy. On copies of 1.6 GB, feedback took 23 and 47 s at a p99 of 17.8 ms, and a fixed 110 MiB/s took 15 to 17 s
+at 16.5 ms. The deadline needs 105 MB/s as a floor, so feedback could only have chosen a surplus that no target needs. I removed it, and did not build a
+fifth controller. The only signal left is whether the node has traffic at all, so another node's latency cannot slow a stream. See `background-budget.md`.
+
+One more comparison was meant to be at half of capacity, but the five nodes were still compiling and refused 7 to 11% of the operations before the loss. There, 40
+copies took 21 s with feedback and 15 s with the budget, at a search p99 of 618 and 659 ms, against 627 and 705 just before. So feedback bought nothing under overload either.
+
+Without stalls, a stream under the budget moved 111 to 123 MB/s. It fell to 33 to 64 while other programs loaded the machine. Only a deadline makes up for that.
+
+## Why five nodes are slow
+
+CPU time of each thread, summed over four surviving nodes of 2 cores, at 1,000 operations/s of `production`:
+
+| cores | before the copies | during them |
+|---|---|---|
+| searches | 1.3 to 1.5 | 1.3 to 1.4 |
+| the C2 compiler | 0.1 to 0.5 | 1.4 to 2.7 |
+| `copy` threads, which also open and warm the stores | 0 | 0.5 to 1.4 |
+| data loops | 0.2 | 0.35 to 0.5 |
+
+I had expected cold copies or one hot node. But searches cost no more, and all nodes were nearly saturated at once, mostly by the compiler. In a second run on a busy machine,
+C2 code was deoptimized 369 times in the first 21 s of the rebuild and 134 times in the 21 s before. The new sites were type checks in Netty's buffers and channels, `java.nio.Buffer`
+and the replication group: a first file copy passes new types through the code of every request.
+
+The commit "Copy a shard's files during the warm-up" runs three file copies inside the warm-up. Its only run was the overloaded one above, in which the compiler was busy
+throughout (31 against 34 CPU s), so it showed no gain, and it takes time from a warm-up of 10 s. A later commit reverts it. It is the first thing to measure on settled nodes.
+A low priority for the compiler has already failed; see `runtime-tuning.md`.
+
+## The backlog of a new copy
+
+At the moment that a 5 GB copy became active, writes waited 2 s and search p99 rose from 11 to 80 ms. A copy could join with 20,000 unapplied operations. It was added once it had
+applied those, but a second backlog had formed meanwhile. Its first search waits for that backlog, and from then on so does every write. A copy now starts to join only when it is within
+32 operations or two ticks of the commit point. The backpressure of recoveries already halves the writes if it would never get there. That target had also never served a search, so
+part of its slow searches was probably a cold JVM.
