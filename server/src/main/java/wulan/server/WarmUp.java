@@ -142,9 +142,6 @@ final class WarmUp {
       Closeable lastNode = startNodes(sockets, resources);
       WarmUpLoad load = new WarmUpLoad(settings);
       resources.push(load::close);
-      WarmUpFileCopy fileCopy = new WarmUpFileCopy(settings);
-      resources.push(fileCopy);
-      fileCopy.scheduleCopies(duration);
       FutureTask<Long> task = new FutureTask<>(() -> load.sendLoad(end, lastNode));
       Thread.ofPlatform().name("warm-up").daemon().start(task);
       return task.get(duration.plus(overrunTimeout).toNanos(), TimeUnit.NANOSECONDS);
