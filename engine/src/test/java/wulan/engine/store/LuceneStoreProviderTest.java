@@ -245,7 +245,9 @@ class LuceneStoreProviderTest {
   @Test
   void loadsAReceivedCopyBeforeItsFirstSearch() throws IOException {
     for (int number = 0; number < 5000; number++) {
-      writeDocument("a" + number, "{\"title\":\"sepeda w%d x%d y%d\"}".formatted(number, number * 7919, number % 97));
+      writeDocument(
+          "a" + number,
+          "{\"title\":\"sepeda w%d x%d y%d\"}".formatted(number, number * 7919, number % 97));
     }
     store.commitStore(new byte[0]);
     try (PinnedCommit pinned = store.pinLastCommit()) {

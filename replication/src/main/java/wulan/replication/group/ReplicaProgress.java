@@ -415,7 +415,9 @@ public final class ReplicaProgress {
   boolean hasJoinBacklog(long commitPoint) {
     return membership == Membership.EXCLUDED
         && !unverified
-        && appliedSeqNo < Math.min(previousTickCommitPoint, Math.min(durableSeqNo, commitPoint) - MAX_JOIN_APPLY_LAG);
+        && appliedSeqNo
+            < Math.min(
+                previousTickCommitPoint, Math.min(durableSeqNo, commitPoint) - MAX_JOIN_APPLY_LAG);
   }
 
   /** Returns whether the copy's store is too far behind {@code commitPoint} for more writes. */
