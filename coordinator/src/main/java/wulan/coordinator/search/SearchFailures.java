@@ -1,7 +1,9 @@
 package wulan.coordinator.search;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import wulan.api.search.ShardFailure;
 import wulan.runtime.Failure;
@@ -22,6 +24,10 @@ public final class SearchFailures {
    * The refusals of an unmapped field by a sort, a collapse, a score function, and a nested or geo
    * query.
    */
+  private static final Comparator<ShardFailure> REPORT_ORDER =
+      Comparator.comparing(SearchFailures::isUnmappedField)
+          .thenComparing(failure -> failure.reason().getKind());
+
   private static final Pattern UNMAPPED_FIELD_REASON =
       Pattern.compile(
           "[Nn]o mapping found for |failed to find (nested object|geo_point field) "
@@ -107,12 +113,7 @@ public final class SearchFailures {
    * field ranks last, because a write to a shard that failed otherwise can have added it.
    */
   public static WulanException createSearchFailure(List<ShardFailure> failures, int shardCount) {
-    ShardFailure first =
-        failures.stream()
-            .min(
-                Comparator.comparing(SearchFailures::isUnmappedField)
-                    .thenComparing(failure -> failure.reason().getKind()))
-            .orElseThrow();
+    ShardFailure first = Collections.min(failures, REPORT_ORDER);
     String reason =
         failures.size() == shardCount
             ? "all shards failed"
@@ -125,10 +126,13 @@ public final class SearchFailures {
                 + "]["
                 + first.shard()
                 + "]";
-    return first
-        .reason()
-        .wrapFailure("search_phase_execution_exception", reason)
-        .withDetail("phase", "query")
+    Failure cause = first.reason();
+    return new Failure(
+            cause.status(),
+            "search_phase_execution_exception",
+            reason,
+            Map.of("phase", "query"),
+            cause)
         .toException();
   }
 }
