@@ -8,6 +8,7 @@ import static wulan.replication.ShardFixture.createItem;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import wulan.api.write.WriteItem;
@@ -89,22 +90,28 @@ final class FileCopyTest {
     assertThat(recovery.countFileBytes()).isPositive();
   }
 
-  /** The copy applies twice as fast as the writes arrive, and starts 1,200 operations behind. */
+  /** The copy applies twice as fast as the writes arrive, and starts 600 operations behind. */
   @Test
-  void newCopyBecomesActiveOnlyOnceItsStoreHasCaughtUp() {
-    recovery.putClusterSetting(RATE_CEILING, "128kb");
-    third.stores.setApplyNanos(Nanos.ofMillis(12));
-    fixture.addCopy(third, null);
+  void returningCopyBecomesActiveOnlyOnceItsStoreHasCaughtUp() {
+    fixture.flushCopy(second);
+    second.crashNode();
+    // One request, so that the primary's WAL still has all of its operations.
+    fixture.writeItems(
+        IntStream.range(0, 600)
+            .mapToObj(number -> createIndexItem("missed-" + number, "1"))
+            .toArray(WriteItem[]::new));
+    second.startNode();
+    second.stores.setApplyNanos(Nanos.ofMillis(12));
 
-    int writeCount = 0;
-    for (; !fixture.isActive(third); writeCount++) {
-      assertThat(writeCount).isLessThan(5000);
-      fixture.startWrite(first, createIndexItem("load-" + writeCount, "1"));
+    for (int number = 0; !fixture.isActive(second); number++) {
+      assertThat(number).isLessThan(5000);
+      fixture.startWrite(first, createIndexItem("load-" + number, "1"));
       fixture.runForMillis(25);
     }
 
-    assertThat(writeCount).isGreaterThan(1200);
-    assertThat(third.getStore().getSearchableDocuments()).hasSizeGreaterThan(writeCount - 50);
+    long activeNanos = fixture.simulation.getNanos();
+    fixture.waitUntil(second::isReadable);
+    assertThat(fixture.simulation.getNanos() - activeNanos).isLessThan(Nanos.ofSeconds(1));
   }
 
   @Test

@@ -210,9 +210,15 @@ public final class LuceneShardStore implements ShardStore {
     return health.isOpen();
   }
 
-  /** Blocks until the segment files are in the block cache, as far as it has room. */
+  /** Blocks until the whole segment files are in the block cache, as far as it has room. */
   void preloadSegments() {
-    maintenance.runPreload();
+    try (SegmentList segments = state.acquireSegments()) {
+      for (DiskSegment segment : segments.listDiskSegments().reversed()) {
+        segment.preloadBlocks(true);
+      }
+    } catch (IOException _) {
+      // The store reports its own failure, and a search reads again what is not loaded.
+    }
   }
 
   StoreVerifier getVerifier() {

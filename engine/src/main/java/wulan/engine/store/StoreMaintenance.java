@@ -434,8 +434,7 @@ final class StoreMaintenance implements Closeable {
       }
     }
 
-    /** Loads the segment files into the block cache on the calling thread. */
-    void runPreload() {
+    private void runPreload() {
       try {
         compactor.preloadSegments();
       } catch (IOException exception) {

@@ -1,6 +1,7 @@
 package wulan.engine.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static wulan.engine.store.TestIndices.SHARD_ID;
@@ -244,21 +245,20 @@ class LuceneStoreProviderTest {
 
   @Test
   void loadsAReceivedCopyBeforeItsFirstSearch() throws IOException {
-    for (int number = 0; number < 5000; number++) {
-      writeDocument(
-          "a" + number,
-          "{\"title\":\"sepeda w%d x%d y%d\"}".formatted(number, number * 7919, number % 97));
+    Random random = new Random(1);
+    for (int number = 0; number < 3000; number++) {
+      String title = random.longs(40).mapToObj(Long::toHexString).collect(joining(" "));
+      writeDocument("a" + number, "{\"title\":\"" + title + "\"}");
     }
     store.commitStore(new byte[0]);
     try (PinnedCommit pinned = store.pinLastCommit()) {
       TestIndices.installCommit(pinned, target);
     }
 
-    LuceneShardStore copy = (LuceneShardStore) target.openStore(SHARD_ID, index);
-    long receivedLoadBytes = target.getBlockCache().getLoadedBytes();
-    copy.preloadSegments();
+    target.openStore(SHARD_ID, index);
 
-    assertThat(target.getBlockCache().getLoadedBytes()).isPositive().isEqualTo(receivedLoadBytes);
+    // The 120,000 random terms alone take over a megabyte, of which opening a store reads none.
+    assertThat(target.getBlockCache().getLoadedBytes()).isGreaterThan(1_000_000);
   }
 
   @Test
