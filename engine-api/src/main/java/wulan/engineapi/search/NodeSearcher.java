@@ -39,12 +39,20 @@ public interface NodeSearcher {
     default void compileSearch(List<Shard> shards, Runnable checkDeadline) throws IOException {}
 
     /**
-     * Returns the result of {@code shards} if they share an index that serves the search, so that
-     * each part of a split would repeat most of the work. Otherwise, or after an error, returns
-     * null.
+     * Returns into how many parts, at most {@code maxCount}, to split the search of {@code shards}
+     * with {@link #trySearchPart}. Returns 0 unless they share an index, in which case each subset
+     * of the shards would repeat most of the work.
      */
-    default @Nullable PartialResult trySearchUnsplit(List<Shard> shards, Runnable checkDeadline)
-        throws IOException {
+    default int countParts(List<Shard> shards, int maxCount) {
+      return 0;
+    }
+
+    /**
+     * Returns the result of a part of the documents of {@code shards}. After null for any part, the
+     * caller discards the other parts and calls {@link #searchShards}, which reports any error.
+     */
+    default @Nullable PartialResult trySearchPart(
+        List<Shard> shards, int part, int partCount, Runnable checkDeadline) {
       return null;
     }
 

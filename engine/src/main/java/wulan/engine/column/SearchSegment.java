@@ -25,6 +25,8 @@ public final class SearchSegment {
   private final @Nullable FixedBitSet rootDocs;
   private final @Nullable SharedView sharedView;
   private final String tieField;
+  private final int startBlock;
+  private final int endBlock;
 
   SearchSegment(ShardSnapshot snapshot, LeafReaderContext leaf) throws IOException {
     this.leaf = leaf;
@@ -33,9 +35,13 @@ public final class SearchSegment {
     tieField = snapshot.getTieField();
     if (snapshot instanceof SharedSnapshot shared) {
       sharedView = shared.getView(leaf);
+      startBlock = shared.getStartBlock(leaf);
+      endBlock = shared.getEndBlock(leaf);
       liveDocs = shared.findSelectedDocs(leaf);
     } else {
       sharedView = null;
+      startBlock = 0;
+      endBlock = DocSet.countBlocks(maxDoc);
       FixedBitSet live = ((SegmentReader) leaf.reader()).getLiveDocs();
       liveDocs = live == null ? null : live.getBits();
     }
@@ -78,8 +84,14 @@ public final class SearchSegment {
     return ((SegmentReader) leaf.reader()).countLiveDocs(postings);
   }
 
+  /** Sets the span of {@code docs} to the blocks that have the searchable documents. */
+  public void resetSpan(DocSet docs) {
+    docs.resetSpan(startBlock, endBlock);
+  }
+
   /** Removes the deleted and the nested documents from {@code docs}. */
   public void retainSearchableDocs(DocSet docs) {
+    docs.narrowSpan(startBlock, endBlock);
 
     if (liveDocs != null) {
       docs.intersectWords(liveDocs);

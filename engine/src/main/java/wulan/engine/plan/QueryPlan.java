@@ -182,7 +182,7 @@ public final class QueryPlan {
    */
   public boolean findSpan(int segmentIndex, DocSet docs) throws IOException {
     bindSegment(segmentIndex);
-    docs.resetSpan(0, DocSet.countBlocks(context.segment.getMaxDoc()));
+    context.segment.resetSpan(docs);
     root.narrowSpan(context, docs);
     context.spanSegment = context.segment;
     context.spanStart = docs.getStart();

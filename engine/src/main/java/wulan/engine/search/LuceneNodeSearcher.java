@@ -15,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.api.aggregation.DeferredHit;
 import wulan.api.search.Hit;
+import wulan.api.search.SearchBody;
 import wulan.api.suggest.Suggestion;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.index.Cancellation;
@@ -75,18 +76,39 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     }
 
     @Override
-    public @Nullable PartialResult trySearchUnsplit(List<Shard> shards, Runnable checkDeadline)
-        throws IOException {
+    public int countParts(List<Shard> shards, int maxCount) {
       SharedSearch shared = requiresShards ? null : SharedSearch.selectMembers(shards);
-      if (shared == null || !shared.otherShards().isEmpty()) {
-        return null;
+      if (shared == null) {
+        // A subset of the members must not select its documents for one task.
+        requiresShards |=
+            shards.stream().anyMatch(shard -> SnapshotReader.getReader(shard).shared() != null);
+        return 0;
+      } else if (!shared.otherShards().isEmpty()) {
+        return 1;
       }
+      // In any other search, each part would count and rank as much as the whole does.
+      SearchBody body = request.body();
+      boolean readsAllMatches =
+          !body.aggregations().isEmpty() || body.totalHitsLimit() == SearchBody.COUNT_ALL;
+      // The window of a rescorer is defined on a whole shard.
+      return readsAllMatches && body.rescore() == null ? maxCount : 1;
+    }
+
+    @Override
+    public @Nullable PartialResult trySearchPart(
+        List<Shard> shards, int part, int partCount, Runnable checkDeadline) {
+      SharedSearch shared = requiresShards ? null : SharedSearch.selectMembers(shards);
       try {
+        if (shared == null) {
+          return null;
+        } else if (!shared.otherShards().isEmpty()) {
+          return partCount == 1 ? searchShards(shards, checkDeadline) : null;
+        }
+        SharedSearch selected = shared.selectPart(part, partCount);
         return runTask(
-                shards, checkDeadline, () -> Optional.ofNullable(trySearchShared(this, shared)))
+                shards, checkDeadline, () -> Optional.ofNullable(trySearchShared(this, selected)))
             .orElse(null);
-      } catch (WulanException _) {
-        // The search of each part fails only the shards that have the cause.
+      } catch (IOException | RuntimeException _) {
         requiresShards = true;
         return null;
       }
@@ -247,9 +269,11 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     try {
       PartialResult result =
           TaskMemory.runTask(() -> shared.searchMembers(job, queries, executorFactory));
-      index.recordServedSearch(shared.members().size());
-      recordSharedFilters(index, job, queries);
-      warmer.recordSearch(first.id().index(), job);
+      if (shared.snapshot().isFirstPart()) {
+        index.recordServedSearch(shared.members().size());
+        recordSharedFilters(index, job, queries);
+        warmer.recordSearch(first.id().index(), job);
+      }
       return result;
     } catch (IOException | RuntimeException exception) {
       Cancellation.getCurrent().checkNow();

@@ -95,7 +95,7 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
       shared = shared == null ? readerShared : shared;
       if (shared != null
           && shared == readerShared
-          && getFirstOrdinal(shard) == getFirstOrdinal(shards.getFirst())) {
+          && (members.isEmpty() || getFirstOrdinal(shard) == getFirstOrdinal(members.getFirst()))) {
         slots.set(shared.findSlot(shard.id().number()));
         members.add(shard);
       } else {
@@ -105,6 +105,11 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
     SharedSnapshot selected =
         shared == null || members.size() < 2 ? null : shared.selectSlots(slots);
     return selected == null ? null : new SharedSearch(selected, members, otherShards);
+  }
+
+  /** See {@link SharedSnapshot#selectPart}. */
+  SharedSearch selectPart(int part, int partCount) {
+    return new SharedSearch(snapshot.selectPart(part, partCount), members, otherShards);
   }
 
   /** Returns the ordinal of shard 0 of the index. */

@@ -42,6 +42,8 @@ class GroupEquivalenceTest {
   /** A subset of the shards is searched this many times in a row. */
   private static final int SEARCHES_PER_SUBSET = 25;
 
+  private static final String FILTERED_BODY = "{\"query\":{\"term\":{\"kind\":\"k1\"}}}";
+
   /** The searches that {@link RandomSearches} does not generate. */
   private static final List<String> FURTHER_BODIES =
       List.of(
@@ -89,6 +91,7 @@ class GroupEquivalenceTest {
       List<Integer> numbers = List.of();
       for (int i = 0; i < SEARCH_COUNT; i++) {
         if (i % SEARCHES_PER_SUBSET == 0) {
+          waitUntilServed(provider, group);
           numbers = selectShards(group, random);
         } else if (random.nextInt(100) == 0) {
           int shard = random.nextInt(ID_COUNTS.size());
@@ -102,8 +105,23 @@ class GroupEquivalenceTest {
       SharedIndexes.Stats stats = provider.getSharedIndexes().computeStats();
       assertThat(stats.lastFailure()).isNull();
       assertThat(stats.dropCount()).isZero();
+      assertThat(group.getSplitSearchCount()).isPositive();
       assertThat(stats.servedSearchCount()).isGreaterThan(SEARCH_COUNT / 2);
     }
+  }
+
+  private static void waitUntilServed(LuceneStoreProvider provider, SearchedGroup group)
+      throws IOException {
+    TestIndices.waitUntil(
+        () -> {
+          for (int shard : group.listShardNumbers()) {
+            group.getStore(shard).refreshReader();
+          }
+          List<Shard> shards = group.acquireShards(group.listShardNumbers());
+          group.getSearcher().searchShards(SearchedGroup.parseJob(FILTERED_BODY), shards, () -> {});
+          SearchedGroup.releaseShards(shards);
+          return provider.getSharedIndexes().computeStats().shardCount() == ID_COUNTS.size();
+        });
   }
 
   private static List<Integer> selectShards(SearchedGroup group, SplittableRandom random) {

@@ -18,6 +18,7 @@ import wulan.api.search.SearchBody;
 import wulan.dsl.search.SearchBodyParser;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.LuceneStoreProvider;
+import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ShardSearchRequest;
@@ -36,11 +37,14 @@ final class SearchedGroup {
   /** The ordinal of shard 0, as if the search had an earlier index. */
   private static final int FIRST_ORDINAL = 3;
 
+  private static final int PART_COUNT = 3;
+
   private final LuceneStoreProvider provider;
   private final LuceneNodeSearcher searcher;
   private final ShardStore[] stores;
   private final long[] nextSeqNos;
   private volatile IndexMetadata index;
+  private int splitSearchCount;
 
   SearchedGroup(LuceneStoreProvider provider, IndexSchemas schemas, int shardCount)
       throws IOException {
@@ -158,7 +162,30 @@ final class SearchedGroup {
     PartialResult expected = PartialResult.mergeResults(body, parts);
     PartialResult actual = searcher.searchShards(job, shards, () -> {});
     assertEqualResults(body, expected, actual, description);
+    if (Math.floorMod(description.hashCode(), 4) == 0 && body.rescore() == null) {
+      compareParts(job, shards, expected, description + " in parts");
+    }
     return actual.hits().hits();
+  }
+
+  private void compareParts(
+      ShardSearchRequest job, List<Shard> shards, PartialResult expected, String description)
+      throws IOException {
+    NodeSearcher.PreparedSearch search = searcher.prepareSearch(job);
+    List<PartialResult> parts = new ArrayList<>();
+    for (int part = 0; part < PART_COUNT; part++) {
+      parts.add(search.trySearchPart(shards, part, PART_COUNT, () -> {}));
+    }
+    if (!parts.contains(null)) {
+      assertEqualResults(
+          job.body(), expected, PartialResult.mergeResults(job.body(), parts), description);
+      splitSearchCount++;
+    }
+  }
+
+  /** Returns how many searches were also compared in parts of their documents. */
+  int getSplitSearchCount() {
+    return splitSearchCount;
   }
 
   static void assertEqualResults(

@@ -127,7 +127,7 @@ class SharedIndexTest {
     long servedCount = provider.getSharedIndexes().computeStats().servedSearchCount();
     List<Hit> hits = searchGroup(json);
     assertThat(provider.getSharedIndexes().computeStats().servedSearchCount())
-        .isEqualTo(servedCount + 1);
+        .isGreaterThan(servedCount);
     return hits;
   }
 

@@ -47,6 +47,9 @@ public final class NodeQuery {
   private record Preparation(
       ShardSearchRequest request, NodeSearcher.PreparedSearch search, boolean limitsHits) {}
 
+  /** {@code outcome} is null unless the first task has run the whole search. */
+  private record Split(int partCount, @Nullable Outcome outcome) {}
+
   private final NodeSearcher searcher;
   private final RunQuery query;
   private final List<Shard> shards;
@@ -80,7 +83,8 @@ public final class NodeQuery {
   }
 
   /**
-   * Splits the shards among {@code taskCount} pool tasks. Calls back when no task is left running.
+   * Splits the search among up to {@code taskCount} pool tasks. Calls back when no task is left
+   * running.
    */
   public void runQuery(int taskCount, Callback<Outcome> outcomeCallback) {
     Callback<Outcome> callback = outcomeCallback.runBefore(unmergedMemory::close);
@@ -92,18 +96,57 @@ public final class NodeQuery {
         () -> {
           NodeSearcher.PreparedSearch search = getPreparation().search();
           search.compileSearch(shards, work::checkDeadline);
-          PartialResult result = search.trySearchUnsplit(shards, work::checkDeadline);
-          return result == null
-              ? Optional.<Outcome>empty()
-              : Optional.of(fetchQuota(List.of(result)));
+          int partCount = search.countParts(shards, taskCount);
+          PartialResult result =
+              partCount == 1 ? search.trySearchPart(shards, 0, 1, work::checkDeadline) : null;
+          return new Split(partCount, result == null ? null : fetchQuota(List.of(result)));
         },
         callback.onResult(
-            outcome ->
-                outcome.ifPresentOrElse(
-                    callback::onSuccess, () -> splitQuery(taskCount, callback))));
+            split -> {
+              if (split.outcome() != null) {
+                callback.onSuccess(split.outcome());
+              } else if (split.partCount() > 1) {
+                splitDocuments(split.partCount(), callback);
+              } else {
+                splitShards(taskCount, callback);
+              }
+            }));
   }
 
-  private void splitQuery(int taskCount, Callback<Outcome> callback) {
+  /** Searches a part of the documents in each task. If one fails, the shards are split instead. */
+  private void splitDocuments(int partCount, Callback<Outcome> callback) {
+    Map<Integer, Optional<PartialResult>> resultsByPart = new TreeMap<>();
+    for (int i = 0; i < partCount; i++) {
+      int part = i;
+      Consumer<Optional<PartialResult>> addResult =
+          result -> {
+            resultsByPart.put(part, result);
+            if (resultsByPart.size() < partCount) {
+              return;
+            }
+            List<PartialResult> results =
+                resultsByPart.values().stream().flatMap(Optional::stream).toList();
+            if (results.size() == partCount) {
+              work.submitTask(() -> fetchQuota(results), callback);
+            } else {
+              unmergedMemory.reserveBytes(-unmergedMemory.getHeldBytes());
+              splitShards(partCount, callback);
+            }
+          };
+      work.submitTask(
+          () -> {
+            PartialResult result =
+                getPreparation()
+                    .search()
+                    .trySearchPart(shards, part, partCount, work::checkDeadline);
+            unmergedMemory.reserveBytes(result == null ? 0 : result.estimateBytes());
+            return Optional.ofNullable(result);
+          },
+          Callback.createCallback(addResult, _ -> addResult.accept(Optional.empty())));
+    }
+  }
+
+  private void splitShards(int taskCount, Callback<Outcome> callback) {
     // Results are merged in shard order, so that floating-point sums do not depend on timing.
     Map<Integer, List<PartialResult>> resultsByTask = new TreeMap<>();
     for (int i = 0; i < taskCount; i++) {

@@ -15,6 +15,7 @@ import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.FieldStatistics;
+import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.index.ShardRequiredException;
@@ -40,6 +41,8 @@ public final class SharedSnapshot implements ShardSnapshot {
   private final Membership membership;
   private final @Nullable ShardSnapshot[] snapshotsBySlot;
   private final BitSet selectedSlots;
+  private final int part;
+  private final int partCount;
 
   /** Keeps the segments and the files of all members. */
   private final ReferenceCount references;
@@ -59,10 +62,14 @@ public final class SharedSnapshot implements ShardSnapshot {
     this.snapshotsBySlot = snapshotsBySlot;
     this.references = references;
     selectedSlots = membership.servedSlots;
+    part = 0;
+    partCount = 1;
     totalsByField = new ConcurrentHashMap<>(4);
   }
 
-  private SharedSnapshot(SharedSnapshot whole, BitSet selectedSlots) {
+  private SharedSnapshot(SharedSnapshot whole, BitSet selectedSlots, int part, int partCount) {
+    this.part = part;
+    this.partCount = partCount;
     views = whole.views;
     membership = whole.membership;
     snapshotsBySlot = whole.snapshotsBySlot;
@@ -103,8 +110,31 @@ public final class SharedSnapshot implements ShardSnapshot {
     }
     return slots.cardinality() * MAX_SUBSET_DIVISOR >= membership.servedSlots.cardinality()
             && membership.recordSubset(slots)
-        ? new SharedSnapshot(this, slots)
+        ? new SharedSnapshot(this, slots, part, partCount)
         : null;
+  }
+
+  /**
+   * Returns a snapshot with the same references in which only one of {@code partCount} ranges of
+   * each segment's top-level documents matches. Statistics stay those of all documents.
+   */
+  public SharedSnapshot selectPart(int newPart, int newPartCount) {
+    return newPartCount == 1
+        ? this
+        : new SharedSnapshot(this, selectedSlots, newPart, newPartCount);
+  }
+
+  public boolean isFirstPart() {
+    return part == 0;
+  }
+
+  /** Returns the first {@link wulan.engine.index.DocSet} block of {@code leaf} that can match. */
+  public int getStartBlock(LeafReaderContext leaf) {
+    return DocSet.countBlocks(getView(leaf).getMaxDoc()) * part / partCount;
+  }
+
+  public int getEndBlock(LeafReaderContext leaf) {
+    return DocSet.countBlocks(getView(leaf).getMaxDoc()) * (part + 1) / partCount;
   }
 
   /** Returns the slots whose documents match. Do not modify. */

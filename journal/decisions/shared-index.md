@@ -1,0 +1,65 @@
+# One derived index for a node's shards of an index
+
+## Problem
+
+A search of `production` visited 350 segments on two nodes, and its profile was flat: the cost followed the number of segments. See [kernel-ranges-and-leads.md](kernel-ranges-and-leads.md).
+
+## Upper bound
+
+The kernel of that day, on one shard of 8.5 million listings in 15 segments and on 50 shards of 170,000. Thread CPU time in µs, two runs each, in separate processes on a loaded machine.
+
+| layout | keywords | by date | by price | facets | geo | seller | mix |
+|---|---|---|---|---|---|---|---|
+| 50 shards | 2,847; 3,050 | 652; 665 | 1,182; 1,244 | 5,385; 5,696 | 2,033; 2,180 | 418; 458 | 2,190; 2,326 |
+| one shard | 1,478; 1,666 | 139; 156 | 365; 416 | 3,672; 3,968 | 696; 770 | 170; 178 | 1,110; 1,231 |
+
+So sharing alone can give about 2x, not the 5x of the goal. Searches that read little gain 3x to 4.5x. Keywords and facets read a fixed share of the documents, and gain under 2x.
+The variant that shares only the large segments was not measured. It would remove 50 of a node's 175 segments, and none of its tails.
+
+## Shared files or a derived index
+
+Only the derived index was built. The first column is reasoning.
+
+| | the shards share their files | the shared index is derived |
+|---|---|---|
+| recovery, move, snapshot | Each extracts a shard from files of 50, so none can copy or reuse a file. | unchanged |
+| stored format | new, with a conversion and no way back | none; the files end with the process |
+| a corrupt block, a failed flush | fails every shard of the node | The index is dropped. |
+| a copy that rolls back | needs a commit point for each shard in common files | It leaves, and is imported again. |
+| a search of one shard, or by one shard's terms | filters 50 times the documents | uses the shard's own index |
+| disk | as before | 160 bytes more for a listing: 1.36 GB beside 3.3 GB |
+| memory | as before | The same 160 bytes. The shards' own indexes need not be cached. |
+| a write | indexed and merged once | parsed once, indexed into two tails, and merged lazily in the shard |
+| restart | at once | The shards serve while the import takes about 100 s of one core for 8.5 million listings. |
+
+The derived index won because it cannot lose data, and because every hard case has one answer: use the shards.
+
+## Design
+
+- **A shared snapshot contains its members' snapshots.** A store buffers its parsed writes, and publishes them to both indexes in one refresh. So a hit is a document of a shard's snapshot, and the fetch,
+  `explain`, inner hits and scrolls did not change. Matching independently acquired snapshots was rejected: with 5,000 writes a second, 50 of them rarely belong to one moment.
+- **The executor sees one shard.** The tie-breaking column holds the shard's number above `_seq_no`, which is the order of a search of several shards. Only term weights know of shards.
+- **What depends on a shard throws.** A list of supported queries would give a wrong answer for each new query that nobody adds to it. Instead the shared reader refuses its live documents, its omitted fields, term statistics
+  and any rewrite that reads the index, and the search is repeated on the shards. Scripts were added on the same day, and needed no change.
+- **Writes never wait.** A shared index that cannot keep up is dropped, because the shards can always serve.
+- **It is built on demand.** A search saves about 25 µs on each shard, and a listing's write was estimated to cost twice that. An index that is only written, or rarely searched, gets none.
+
+## Statistics of each shard
+
+A term needs its live document frequency in each of 50 shards, and nothing in a shared segment keeps a shard's documents together.
+
+| option | result |
+|---|---|
+| Read it from the shards' own indexes | Not built: those are the 175 lookups that sharing removes. |
+| A forward index, so that a deletion corrects a table | Not built. It would take an estimated 75 bytes for each listing, to save a tenth of the kernel's time. |
+| **Count on first use, and correct for later deletions** | Chosen. It took 22% of the kernel's time in the first minute, most of it first uses. |
+
+A bound for all shards is looser than each shard's own. Where many documents tie, as for a scored keyword, the shard with the highest weight has the whole page, and its own index let a search skip all others.
+A shared segment therefore computes a bound for each shard once the threshold is near the common one, and filters by the column of shards.
+
+## What went wrong
+
+- The equivalence test passed on its first run, because its writes outweighed its searches and no shared index was ever built. It now asserts how many searches were served.
+- Repeating a failed search on the shards hides defects. The test therefore asserts that nothing has failed, and it then failed once in about 20 seeds, with a dropped index whose cause was not recorded.
+  Reading the code found a defect that explains it: a merge left out inputs without a live document, which shifted the maps by which it repeats deletions. Such segments are now removed before inputs are selected.
+- The first build started after 1,700 searches, which took a cold node two minutes, while the shards reordered segments that no search would read. It now starts after a tenth of that.
