@@ -14,10 +14,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What scripts do beyond the recorded responses of OpenSearch. */
 class ScriptApiTest {
   private static final String INCREMENT = "'script':'ctx._source.views++'";
+  private static final String EVENT = "version_type=external&version=";
 
   private static TestCluster cluster;
 
@@ -139,6 +143,60 @@ class ScriptApiTest {
 
     cluster.sendExpecting(409, "POST", path + 8, "{" + INCREMENT + "}");
     assertThat(cluster.sendOk("GET", "/events/_source/1", null)).hasToString("{\"views\":0}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"noop", "delete"})
+  void scriptedUpsertThatCreatesNoDocumentStoresItsExternalVersion(String operation) {
+    String index = "/upserted-" + operation;
+    String body = "{" + createOperationScript(operation) + ",'scripted_upsert':true,'upsert':{}}";
+
+    JsonNode response = sendPost(index + "/_update/1?_source=true&" + EVENT + 5, body);
+
+    assertThat(response.path("result").asText()).isEqualTo("deleted");
+    cluster.sendExpecting(404, "GET", index + "/_doc/1", null);
+    cluster.sendExpecting(409, "PUT", index + "/_doc/1?" + EVENT + 4, "{}");
+    cluster.sendExpecting(201, "PUT", index + "/_doc/1?" + EVENT + 6, "{}");
+    assertThat(sendPost(index + "/_update/2", body).path("result").asText()).isEqualTo("noop");
+  }
+
+  /** The destination has document 1 with a lower version, 2 with a higher one, and lacks 3. */
+  @ParameterizedTest
+  @CsvSource({
+    "noop, 200, 3, 0, 0",
+    "delete, 404, 0, 1, 1",
+  })
+  void reindexKeepsTheExternalVersionsOfDocumentsThatItsScriptOmits(
+      String operation, int olderStatus, int noopCount, int deletedCount, int conflictCount) {
+    String source = "listed-" + operation;
+    String destination = "omitted-" + operation;
+    for (int id = 1; id <= 3; id++) {
+      cluster.sendOk("PUT", "/" + source + "/_doc/" + id + "?" + EVENT + 5, "{}");
+    }
+    String documentPath = "/" + destination + "/_doc/";
+    cluster.sendOk("PUT", documentPath + "1?" + EVENT + 2, "{}");
+    cluster.sendOk("PUT", documentPath + "2?" + EVENT + 9, "{}");
+    String body = "{'conflicts':'proceed','source':{'index':'%s'},'dest':{'index':'%s'}%s}";
+
+    JsonNode counts =
+        sendPost(
+            "/_reindex",
+            body.formatted(source, destination, "," + createOperationScript(operation)));
+
+    cluster.sendExpecting(409, "PUT", documentPath + "3?" + EVENT + 4, "{}");
+    cluster.sendExpecting(olderStatus, "GET", documentPath + 1, null);
+    cluster.sendExpecting(200, "GET", documentPath + 2, null);
+    assertThat(List.of("noops", "deleted", "version_conflicts"))
+        .map(name -> counts.path(name).asInt())
+        .containsExactly(noopCount, deletedCount, conflictCount);
+
+    sendPost("/_reindex", body.formatted(source, destination, ""));
+    cluster.sendExpecting(200, "GET", documentPath + 1, null);
+    cluster.sendExpecting(200, "GET", documentPath + 3, null);
+  }
+
+  private static String createOperationScript(String operation) {
+    return "'script':{'source':'ctx.op = params.op','params':{'op':'" + operation + "'}}";
   }
 
   @Test

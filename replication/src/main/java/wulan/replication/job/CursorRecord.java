@@ -60,7 +60,11 @@ public record CursorRecord(List<JobCursor> cursors, List<Step> steps, @Since(3) 
     /** Removed a document that the job has created, and creates again in another shard. */
     @TypeId(8)
     @Since(4)
-    RETRACTED(true, new JobCounts(-1, 0, 0, 0, 0, 0));
+    RETRACTED(true, new JobCounts(-1, 0, 0, 0, 0, 0)),
+    /** Wrote only the versions of a document that the job's script skips. */
+    @TypeId(9)
+    @Since(4)
+    EXCLUDED(true, new JobCounts(0, 0, 0, 1, 0, 0));
 
     private final boolean writes;
 

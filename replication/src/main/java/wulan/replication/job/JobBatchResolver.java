@@ -62,7 +62,9 @@ public final class JobBatchResolver {
 
   /** Decides about one item of a reindex. Throws a {@link WulanException} that fails the item. */
   public interface CopyPolicy {
-    CopyDecision decideItem(ReplacedRecord replaced, Format3CopyPolicy.SourceReader sourceReader)
+    /** {@code excluded} is true if the job's script has skipped the item's document. */
+    CopyDecision decideItem(
+        ReplacedRecord replaced, boolean excluded, Format3CopyPolicy.SourceReader sourceReader)
         throws IOException;
   }
 
@@ -217,12 +219,17 @@ public final class JobBatchResolver {
     return resolver.resolveJobItem(
         item,
         itemIndex,
-        (replaced, sourceReader) -> {
-          CopyDecision decision =
-              item.condition() instanceof WriteItem.Merged
-                  ? ReindexConflictPolicy.mergeItem(advance, item, replaced)
-                  : new Format3CopyPolicy(findSwapSource(job), advance.source(), sourceReader)
-                      .decideItem(item, replaced);
+        (replaced, excluded, sourceReader) -> {
+          CopyDecision decision;
+          if (excluded) {
+            decision = ReindexConflictPolicy.excludeItem(advance, item, replaced);
+          } else if (item.condition() instanceof WriteItem.Merged) {
+            decision = ReindexConflictPolicy.mergeItem(advance, item, replaced);
+          } else {
+            decision =
+                new Format3CopyPolicy(findSwapSource(job), advance.source(), sourceReader)
+                    .decideItem(item, replaced);
+          }
           counting = decision instanceof CopyDecision.Write write ? write.counting() : counting;
           return decision;
         });
@@ -258,6 +265,8 @@ public final class JobBatchResolver {
       case WriteResult.Success _ when counting == CopyDecision.Counting.NONE -> Outcome.UNCOUNTED;
       case WriteResult.Success _ when counting == CopyDecision.Counting.RETRACTION ->
           Outcome.RETRACTED;
+      case WriteResult.Success _ when counting == CopyDecision.Counting.EXCLUSION ->
+          Outcome.EXCLUDED;
       case WriteResult.Success success ->
           switch (success.kind()) {
             case CREATED -> Outcome.CREATED;

@@ -79,6 +79,40 @@ public final class ReindexConflictPolicy {
     return live == null ? policy.mergeIntoTombstone() : policy.mergeDeletesInto(live);
   }
 
+  /**
+   * Decides about {@code item} after a script has skipped its document. As for a document that the
+   * job's query excludes, the destination gets its version marker and the deletes of its ID.
+   */
+  public static CopyDecision excludeItem(
+      WriteItem.AdvanceCursor batch, WriteItem item, ReplacedRecord replaced) {
+    WriteItem.Merged copy = (WriteItem.Merged) item.condition();
+    WriteItem.Merged versions =
+        new WriteItem.Merged(
+            copy.rules(),
+            copy.sourceRouting(),
+            copy.version(),
+            VersionStamp.NONE,
+            copy.sourceSeqNo(),
+            copy.deletes(),
+            copy.stamp().hasExternalVersion()
+                ? VersionMarker.selectNewer(copy.marker(), VersionMarker.ofStamp(copy.stamp()))
+                : copy.marker(),
+            copy.clientStamp(),
+            copy.moved(),
+            List.of(),
+            copy.duplicate(),
+            copy.orphan());
+    CopyDecision decision =
+        mergeItem(
+            batch,
+            new WriteItem(item.id(), item.routing(), new WriteItem.Delete(), versions),
+            replaced);
+    return decision instanceof CopyDecision.Write write && write.counting() == Counting.NONE
+        ? new CopyDecision.Write(
+            write.action(), write.routing(), write.versions(), Counting.EXCLUSION)
+        : decision;
+  }
+
   /** In its {@code secondPass}, a job sends documents that it can have copied and counted. */
   private CopyDecision mergeDocument(boolean secondPass) {
     StoredDocument live = replaced.findLive();

@@ -91,10 +91,11 @@ final class ItemResults {
 
   /**
    * {@code deleted} is true if the item's operation is known to be a delete, as a script's can be.
+   * An update that leaves a tombstone has succeeded, also if the document has not {@code existed}.
    */
   static Kind getResultKind(WriteItem item, boolean deleted, boolean existed) {
     if (deleted || item.action() instanceof WriteItem.Delete) {
-      return existed ? Kind.DELETED : Kind.NOT_FOUND;
+      return existed || item.action() instanceof WriteItem.Update ? Kind.DELETED : Kind.NOT_FOUND;
     }
     return existed ? Kind.UPDATED : Kind.CREATED;
   }

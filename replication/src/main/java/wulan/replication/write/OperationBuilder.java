@@ -189,22 +189,25 @@ final class OperationBuilder {
                 source));
     return switch (output.decision()) {
       case INDEX -> applyPolicy(item, itemIndex, policy, new WriteItem.Index(output.source()));
-      case NOOP -> NOOP_WITHOUT_DOCUMENT;
-      case DELETE ->
-          resolveItem(
-              new WriteItem(
-                  item.id(), item.routing(), new WriteItem.Delete(), WriteItem.Condition.NONE),
-              itemIndex);
+      case NOOP -> applyPolicy(item, itemIndex, policy, null);
+      case DELETE -> applyPolicy(item, itemIndex, policy, new WriteItem.Delete());
     };
   }
 
-  /** {@code action} replaces that of {@code item} if the policy decides to execute that. */
+  /**
+   * {@code action} replaces that of {@code item} if the policy decides to execute that, and so has
+   * its conflicts and stores its versions. It is null if a script has skipped the document.
+   */
   private @Nullable WriteResult applyPolicy(
-      WriteItem item, int itemIndex, JobBatchResolver.CopyPolicy policy, WriteItem.Action action)
+      WriteItem item,
+      int itemIndex,
+      JobBatchResolver.CopyPolicy policy,
+      WriteItem.@Nullable Action action)
       throws IOException {
     ReplacedRecord replaced = records.readReplacedRecord(item.id(), null, getNextSeqNo());
-    return switch (policy.decideItem(replaced, () -> records.findReadableSource(item.id()))) {
-      case CopyDecision.Skip _ -> JobBatchResolver.SKIPPED;
+    return switch (policy.decideItem(
+        replaced, action == null, () -> records.findReadableSource(item.id()))) {
+      case CopyDecision.Skip _ -> action == null ? NOOP_WITHOUT_DOCUMENT : JobBatchResolver.SKIPPED;
       case CopyDecision.Conflict(String reason) -> throw createConflict(item, reason);
       case CopyDecision.Write copy -> {
         Target target =
@@ -212,7 +215,7 @@ final class OperationBuilder {
                 new WriteItem(
                     item.id(),
                     copy.routing(),
-                    copy.action() == item.action() ? action : copy.action(),
+                    copy.action() == item.action() ? requireNonNull(action) : copy.action(),
                     WriteItem.Condition.NONE),
                 itemIndex,
                 replaced,
@@ -363,14 +366,15 @@ final class OperationBuilder {
                 target.findRouting(),
                 base == null ? null : base.version(),
                 source));
-    if (output.decision() != Decision.INDEX && base == null) {
+    boolean storesVersion = item.condition() instanceof WriteItem.ExternalVersion;
+    boolean staysMissing = output.decision() != Decision.INDEX && base == null;
+    if (staysMissing && !storesVersion) {
       return NOOP_WITHOUT_DOCUMENT;
-    } else if (output.decision() == Decision.DELETE) {
+    } else if (staysMissing || output.decision() == Decision.DELETE) {
       WriteItem delete =
           new WriteItem(item.id(), target.findRouting(), new WriteItem.Delete(), item.condition());
       return resolveWrite(new Target(delete, target.itemIndex, target.replaced, null), null, null);
-    } else if (output.decision() == Decision.NOOP
-        && !(item.condition() instanceof WriteItem.ExternalVersion)) {
+    } else if (output.decision() == Decision.NOOP && !storesVersion) {
       return results.reserveResponse(
           ItemResults.createSuccess(
               item, Kind.NOOP, StoredDocument.fromOperation(requireNonNull(base), true)));
@@ -421,7 +425,8 @@ final class OperationBuilder {
         results.reserveResponse(
             ItemResults.createSuccess(
                 item,
-                ItemResults.getResultKind(item, source == null, existed),
+                ItemResults.getResultKind(
+                    write.request.items().get(itemIndex), source == null, existed),
                 StoredDocument.fromOperation(operation, true)));
     if (patch != null) {
       patchedIndex = patchedIndex.withMapping(patchedIndex.mapping().mergePatch(patch));
