@@ -123,3 +123,16 @@ Only stores with a learned order do that, because an archive would otherwise fil
 
 A reindex's destination takes its order from the node's other indices. Sending the source's order with the job would be exact also on nodes that hold neither the source nor a similar index. It needs a new field in the
 index metadata and a report from the source's copies, and was not built. A wrong guess costs what no guess costs: one rewrite.
+
+### Result
+
+[Availability](../../docs/availability.md#cold-nodes-and-restarts) has the comparison with release 0.3.0. A restart is 9 s shorter, and refuses under half as much after a crash of all nodes.
+The first searches after a bulk load barely improved, and I did not profile that case at its size. In a smaller run, flushes and merges took 2 of 7 cores during the first 5 s of searches, and a first index has no order to inherit.
+On a saturated machine the warm-up of 10 s served only 517 operations, so it should perhaps end by a count instead.
+
+### The demo on 2 cores
+
+Its search p99 was 3.0 to 4.9 s, and 5 to 46 of 437 operations failed around the kill. All errors were requests that were in flight on the killed node, so their number follows that node's backlog.
+The demo searched directly after its load, at the full rate. The first searches then started the flush of every tail (0.35 cores for 8 s), beside class loading and the generator's own C2 (0.1 cores).
+It now flushes as part of the load, compiles the generator with C1 only, and raises its rate in steps, which takes 6 to 7 s instead of a fixed 3 s. Two runs had a p99 of 0.2 and 0.7 s, and 3 and 8 errors.
+The three changes were not measured apart, and the last one moves the cold seconds out of the measurement instead of shortening them.
