@@ -12,6 +12,7 @@ import wulan.coordinator.search.SearchCoordinator;
 import wulan.dsl.aggregation.BucketLabels;
 import wulan.dsl.query.QueryParser;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.document.SchemaTermVectorAnalyzer;
 import wulan.engine.document.SchemaTextAnalyzer;
 import wulan.engine.document.SchemaValidator;
 import wulan.engine.document.SourceProcessor;
@@ -202,7 +203,8 @@ final class NodeAssembly implements Closeable {
         services.getDocumentCoordinator(),
         searches,
         (index, patterns, source) ->
-            new StoredFields(schemas.getSchema(index), patterns).extractFields(source));
+            new StoredFields(schemas.getSchema(index), patterns).extractFields(source),
+        new SchemaTermVectorAnalyzer(schemas));
     AdminRoutes.registerRoutes(
         router, adminContext, options.name, Version.LATEST.toString(), options.getMaxBodyBytes());
     SnapshotRoutes.registerRoutes(router, adminContext, services.getSnapshotService());

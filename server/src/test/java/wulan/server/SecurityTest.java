@@ -307,6 +307,9 @@ class SecurityTest {
     assertThat(suggestions.findValuesAsText("text"))
         .containsExactly("sepata", "sepeda", "sepata", "sepeda");
     assertThat(suggestions.findValuesAsText("freq")).containsExactly("1");
+    for (String path : List.of("/seller-1/_termvectors/1", "/seller-1/_mtermvectors?ids=1")) {
+      assertThat(sendRequest(key, "GET", path, null).status()).as(path).isEqualTo(403);
+    }
     assertThat(sendRequest(adminCredential, "POST", "/listings/_search", body).body().toString())
         .contains("sepatu");
   }

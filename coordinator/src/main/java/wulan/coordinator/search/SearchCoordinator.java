@@ -35,6 +35,7 @@ import wulan.coordinator.search.routing.HedgePolicy;
 import wulan.coordinator.search.routing.OfflinePeers;
 import wulan.coordinator.search.routing.SearchTargets;
 import wulan.coordinator.search.routing.TargetCache;
+import wulan.engineapi.search.ScoreStatistics;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
 import wulan.runtime.Nanos;
@@ -235,6 +236,23 @@ public final class SearchCoordinator {
             done.onFailure(failure);
           }
         });
+  }
+
+  /**
+   * Returns the statistics of the terms that {@code request} scores with, summed over its shards.
+   */
+  public void collectStatistics(SearchRequest request, Callback<ScoreStatistics> callback) {
+    admitSearch(
+        request.scope().toIndexExpression(),
+        request.timeoutNanos(),
+        callback,
+        (state, permit, done) ->
+            StatisticsRound.startRound(
+                services,
+                new SearchTask(permit),
+                targetCache.resolveTargets(state, request.scope()),
+                request,
+                done));
   }
 
   /** Returns the searches that this node coordinates. */

@@ -22,34 +22,47 @@ record DocumentReader(DocumentCoordinator coordinator, RefreshedReader refreshed
       RestRequest request,
       List<GetSpec> gets,
       Function<List<ReadOutcome>, RestResponse> responder) {
+    ReadOptions options = ReadOptions.parseOptions(request);
+    return callback ->
+        readDocuments(
+            gets,
+            options,
+            callback.onResult(
+                outcomes ->
+                    callback.onSuccess(
+                        responder
+                            .apply(outcomes)
+                            .withAdmittedBytes(
+                                outcomes.stream()
+                                    .mapToLong(
+                                        outcome ->
+                                            StoredDocument.countSourceBytes(outcome.document()))
+                                    .sum()))));
+  }
+
+  /**
+   * A realtime get has one right answer, which only the primary can give, whatever the preference.
+   */
+  record ReadOptions(boolean refresh, boolean realtime, Preference preference) {
+    static ReadOptions parseOptions(RestRequest request) {
+      return new ReadOptions(
+          request.getBoolean("refresh", false),
+          request.getBoolean("realtime", true),
+          Preference.parsePreference(request.getString("preference")));
+    }
+  }
+
+  void readDocuments(
+      List<GetSpec> gets, ReadOptions options, Callback<List<ReadOutcome>> callback) {
     List<DocumentRead> reads = gets.stream().map(GetSpec::read).toList();
-    boolean refresh = request.getBoolean("refresh", false);
-    boolean realtime = request.getBoolean("realtime", true);
-    // A realtime get has one right answer, which only the primary can give, whatever the
-    // preference.
-    Preference preference = Preference.parsePreference(request.getString("preference"));
-    return callback -> {
-      Callback<List<ReadOutcome>> respond =
-          callback.onResult(
-              outcomes ->
-                  callback.onSuccess(
-                      responder
-                          .apply(outcomes)
-                          .withAdmittedBytes(
-                              outcomes.stream()
-                                  .mapToLong(
-                                      outcome ->
-                                          StoredDocument.countSourceBytes(outcome.document()))
-                                  .sum())));
-      Runnable readDocuments =
-          realtime
-              ? () -> coordinator.readDocuments(reads, respond)
-              : () -> refreshedReader.readDocuments(reads, preference, respond);
-      if (refresh) {
-        coordinator.refreshShards(reads, callback.onResult(_ -> readDocuments.run()));
-      } else {
-        readDocuments.run();
-      }
-    };
+    Runnable read =
+        options.realtime
+            ? () -> coordinator.readDocuments(reads, callback)
+            : () -> refreshedReader.readDocuments(reads, options.preference, callback);
+    if (options.refresh) {
+      coordinator.refreshShards(reads, callback.onResult(_ -> read.run()));
+    } else {
+      read.run();
+    }
   }
 }

@@ -4,6 +4,7 @@ import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.RefreshedReader;
 import wulan.coordinator.document.StoredFieldExtractor;
 import wulan.coordinator.search.SearchCoordinator;
+import wulan.engineapi.document.TermVectorAnalyzer;
 import wulan.rest.http.Access;
 import wulan.rest.http.RestRouter;
 import wulan.runtime.NodeRuntime;
@@ -19,7 +20,8 @@ public final class DocumentRoutes {
       ClusterView clusterView,
       DocumentCoordinator coordinator,
       SearchCoordinator searchCoordinator,
-      StoredFieldExtractor extractor) {
+      StoredFieldExtractor extractor,
+      TermVectorAnalyzer analyzer) {
     WriteHandler indexHandler = new WriteHandler(coordinator, "index");
     router.registerRoute("PUT,POST", Access.WRITE, indexHandler, "/{index}/_doc/{id}");
     router.registerRoute("POST", Access.WRITE, indexHandler, "/{index}/_doc");
@@ -41,5 +43,15 @@ public final class DocumentRoutes {
         "GET,HEAD", Access.READ, new GetHandler(reader, extractor, true), "/{index}/_source/{id}");
     router.registerRoute(
         "GET,POST", null, new MultiGetHandler(reader, extractor), "/_mget", "/{index}/_mget");
+    TermVectorsHandler vectors =
+        new TermVectorsHandler(runtime, clusterView, reader, searchCoordinator, analyzer);
+    router.registerRoute(
+        "GET,POST",
+        Access.READ,
+        vectors::prepareSingle,
+        "/{index}/_termvectors",
+        "/{index}/_termvectors/{id}");
+    router.registerRoute(
+        "GET,POST", null, vectors::prepareMultiple, "/_mtermvectors", "/{index}/_mtermvectors");
   }
 }

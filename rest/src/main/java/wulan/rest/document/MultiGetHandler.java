@@ -21,7 +21,7 @@ import wulan.runtime.WulanException;
 record MultiGetHandler(DocumentReader reader, StoredFieldExtractor extractor)
     implements RestHandler {
 
-  private static final List<String> FAILURE_PATHS = List.of("docs.error.type", "docs.error.reason");
+  static final List<String> FAILURE_PATHS = List.of("docs.error.type", "docs.error.reason");
 
   /** The URL's parameters, which an element of {@code docs} can override. */
   private record Defaults(

@@ -33,7 +33,8 @@ class RecordedRequestsTest {
         "diagnosis",
         "field-types",
         "scripts",
-        "suggesters"
+        "suggesters",
+        "term-vectors"
       })
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 2);

@@ -1,11 +1,10 @@
 package wulan.coordinator.search.phase;
 
 import java.util.List;
+import wulan.coordinator.search.StatisticsRound;
 import wulan.coordinator.search.protocol.EncodedShardRequest;
 import wulan.coordinator.search.protocol.SearchMessages.CollectStatistics;
-import wulan.coordinator.search.protocol.SearchMessages.StatisticsResult;
 import wulan.coordinator.search.routing.SearchTargets;
-import wulan.engineapi.search.ScoreStatistics;
 
 /** Sums the term statistics of all shards, with which {@code dfs_query_then_fetch} then scores. */
 final class StatisticsPhase implements SearchPhase {
@@ -26,12 +25,8 @@ final class StatisticsPhase implements SearchPhase {
         _ -> operation,
         outcome -> {
           if (attempt.acceptOutcome(shards, outcome)) {
-            List<ScoreStatistics> statistics =
-                outcome.parts().stream()
-                    .map(part -> ((StatisticsResult) part.result()).statistics())
-                    .toList();
             attempt.shardRequest =
-                attempt.shardRequest.withStatistics(ScoreStatistics.sumStatistics(statistics));
+                attempt.shardRequest.withStatistics(StatisticsRound.sumParts(outcome));
             attempt.completePhase();
           }
         });

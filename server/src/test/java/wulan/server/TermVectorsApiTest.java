@@ -1,0 +1,89 @@
+package wulan.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What term vectors do beyond the recorded responses of OpenSearch. */
+class TermVectorsApiTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 2);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void countsTheLiveDocumentsOfAllShardsForAGivenDocument() {
+    cluster.sendExpecting(200, "PUT", "/words", "{'settings':{'number_of_shards':3}}");
+    for (int id = 0; id < 9; id++) {
+      cluster.sendExpecting(
+          201,
+          "PUT",
+          "/words/_doc/" + id,
+          "{'title':'sepeda " + (id == 0 ? "terjual" : "baru") + "'}");
+    }
+    cluster.sendOk("DELETE", "/words/_doc/0", null);
+
+    JsonNode terms =
+        cluster
+            .sendExpecting(
+                200,
+                "POST",
+                "/words/_termvectors?term_statistics",
+                "{'doc':{'title':'sepeda terjual'}}")
+            .at("/term_vectors/title/terms");
+
+    assertThat(terms.at("/sepeda/doc_freq").asInt()).isEqualTo(8);
+    assertThat(terms.path("terjual").fieldNames())
+        .toIterable()
+        .containsExactly("term_freq", "tokens");
+    cluster.sendExpecting(409, "GET", "/words/_termvectors/1?version=7", null);
+  }
+
+  @Test
+  void hasStatisticsForMoreTermsThanAQueryHasClauses() {
+    String text =
+        IntStream.range(0, 2500).mapToObj(index -> "w" + index).collect(Collectors.joining(" "));
+    cluster.sendExpecting(201, "PUT", "/long/_doc/1", "{'text':'" + text + "'}");
+
+    JsonNode response =
+        cluster.sendOk("GET", "/long/_termvectors/1?fields=text&term_statistics", null);
+
+    assertThat(response.findValuesAsText("doc_freq")).hasSize(2500).containsOnly("1");
+    assertThat(response.at("/term_vectors/text/field_statistics/doc_count").asInt()).isOne();
+    assertThat(
+            cluster
+                .sendExpecting(
+                    400,
+                    "POST",
+                    "/long/_termvectors",
+                    "{'doc':{'text':'" + "a ".repeat(100_001) + "'}}")
+                .toString())
+        .contains("too many tokens");
+  }
+
+  @Test
+  void omitsTheValuesThatTheMappingExcludesFromTheSource() {
+    cluster.sendExpecting(
+        200, "PUT", "/private", "{'mappings':{'_source':{'excludes':['phone']}}}");
+    cluster.sendExpecting(201, "PUT", "/private/_doc/1", "{'title':'meja','phone':'secret'}");
+
+    assertThat(cluster.sendOk("GET", "/private/_termvectors/1?fields=*", null).toString())
+        .contains("meja")
+        .doesNotContain("secret");
+  }
+}
