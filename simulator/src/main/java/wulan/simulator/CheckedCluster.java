@@ -76,7 +76,7 @@ final class CheckedCluster {
   CheckedCluster(Simulation simulation, ClusterShape shape) {
     this.simulation = simulation;
     checker = new GuaranteeChecker();
-    simulation.addInvariant(checker.getLeases()::checkLeases);
+    simulation.addInvariant(() -> checker.getLeases().checkLeases(simulation.getActiveMachine()));
     cluster = new SimulatedCluster(simulation, shape, checker);
     health = new ClusterHealth(cluster);
     supervisor = new NodeSupervisor(cluster);

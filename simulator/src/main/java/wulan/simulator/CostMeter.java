@@ -1,5 +1,11 @@
 package wulan.simulator;
 
+import wulan.master.protocol.FetchSnapshot;
+import wulan.master.protocol.Publication;
+import wulan.runtime.Nanos;
+import java.util.HashMap;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Map;
@@ -18,10 +24,19 @@ import wulan.simulator.fault.MessageKinds;
 
 /**
  * Attributes the real CPU time of events, and the encoded size of messages, to masters and data
- * nodes.
+ * nodes. Deltas and snapshots queue for their sender's link, and other messages pass them.
  */
 final class CostMeter {
   private static final int REPORTED_KIND_COUNT = 4;
+
+  /** 1 Gbit/s. */
+  private static final long LINK_NANOS_PER_BYTE = 8;
+
+  private static final Set<String> STATE_KINDS =
+      Set.of(
+          Publication.Deltas.class.getName(),
+          Publication.RelayFetch.Response.class.getName(),
+          FetchSnapshot.Chunk.class.getName());
 
   /** The costs of one phase. */
   static final class Costs {
@@ -30,6 +45,10 @@ final class CostMeter {
     long dataCpuNanos;
     long longestDataTaskNanos;
     long messageCount;
+
+    /** The most bytes that one master has sent within a second. */
+    long peakMasterBytesPerSecond;
+
     final Map<String, Long> masterBytesByKind = new TreeMap<>();
 
     long getMasterBytes() {
@@ -47,9 +66,27 @@ final class CostMeter {
     }
   }
 
+  private record Transmission(long nanos, long byteCount) {}
+
+  /** The outgoing link of one machine. */
+  private static final class Uplink {
+    final Deque<Transmission> lastSecond = new ArrayDeque<>();
+    long lastSecondBytes;
+    long busyUntilNanos;
+
+    void recordBytes(long byteCount, long nowNanos) {
+      lastSecond.add(new Transmission(nowNanos, byteCount));
+      lastSecondBytes += byteCount;
+      while (lastSecond.element().nanos() <= nowNanos - Nanos.ofSeconds(1)) {
+        lastSecondBytes -= lastSecond.remove().byteCount();
+      }
+    }
+  }
+
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Simulation simulation;
   private final Set<NodeAddress> masters;
+  private final Map<NodeAddress, Uplink> uplinks = new HashMap<>();
   private Costs costs = new Costs();
   private long lastCpuNanos;
 
@@ -59,6 +96,7 @@ final class CostMeter {
         cluster.listMasters().stream().map(SimulatedNode::getAddress).collect(Collectors.toSet());
     simulation.addInvariant(this::recordEvent);
     simulation.getNetwork().addFilter(this::recordMessage);
+    simulation.getNetwork().addRetransmissionRule(this::computeLinkDelayNanos);
   }
 
   /** Returns the costs from now until the next call. */
@@ -91,11 +129,29 @@ final class CostMeter {
       NodeAddress source, NodeAddress unusedDestination, Message message) {
     costs.messageCount++;
     if (masters.contains(source)) {
-      costs.masterBytesByKind.merge(
-          MessageKinds.computeKind(message),
-          (long) MessageTypes.CODEC.encodeValue(message, FormatVersions.getLatest()).length,
-          Long::sum);
+      long byteCount = measureBytes(message);
+      costs.masterBytesByKind.merge(MessageKinds.computeKind(message), byteCount, Long::sum);
+      Uplink uplink = uplinks.computeIfAbsent(source, _ -> new Uplink());
+      uplink.recordBytes(byteCount, simulation.getNanos());
+      costs.peakMasterBytesPerSecond =
+          Math.max(costs.peakMasterBytesPerSecond, uplink.lastSecondBytes);
     }
     return true;
+  }
+
+  private long computeLinkDelayNanos(
+      NodeAddress source, NodeAddress unusedDestination, Message message) {
+    if (!STATE_KINDS.contains(MessageKinds.computeKind(message))) {
+      return 0;
+    }
+    Uplink uplink = uplinks.computeIfAbsent(source, _ -> new Uplink());
+    uplink.busyUntilNanos =
+        Math.max(uplink.busyUntilNanos, simulation.getNanos())
+            + measureBytes(message) * LINK_NANOS_PER_BYTE;
+    return uplink.busyUntilNanos - simulation.getNanos();
+  }
+
+  private static long measureBytes(Message message) {
+    return MessageTypes.CODEC.encodeValue(message, FormatVersions.getLatest()).length;
   }
 }

@@ -47,8 +47,8 @@ final class ScaleCommand implements Runnable {
     }
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     output.println(
-        "| phase | virtual ms | versions | elections | masters: CPU ms | longest task ms | data node: mean CPU ms | longest task ms | messages | sent by the masters |");
-    output.println("|---".repeat(10) + "|");
+        "| phase | virtual ms: answered | settled | versions | elections | masters: CPU ms | longest task ms | data node: mean CPU ms | longest task ms | messages | one master's peak MB/s | sent by the masters |");
+    output.println("|---".repeat(12) + "|");
     new ScaleRun(seed, dataNodeCount, indexCount, shardCount, phase -> printPhase(output, phase))
         .executeRun();
   }
@@ -57,9 +57,10 @@ final class ScaleCommand implements Runnable {
     CostMeter.Costs costs = phase.costs();
     output.printf(
         Locale.ROOT,
-        "| %s | %,d | %,d | %d | %,.0f | %.1f | %,.1f | %.1f | %,d | %,d kB: %s |%n",
+        "| %s | %,d | %,d | %,d | %d | %,.0f | %.1f | %,.1f | %.1f | %,d | %.1f | %,d kB: %s |%n",
         phase.name(),
-        phase.virtualMillis(),
+        phase.answeredMillis(),
+        phase.settledMillis(),
         phase.versionCount(),
         phase.electionCount(),
         costs.masterCpuNanos / 1e6,
@@ -67,6 +68,7 @@ final class ScaleCommand implements Runnable {
         costs.dataCpuNanos / 1e6 / dataNodeCount,
         costs.longestDataTaskNanos / 1e6,
         costs.messageCount,
+        costs.peakMasterBytesPerSecond / 1e6,
         costs.getMasterBytes() / 1000,
         costs.describeLargestKinds());
   }

@@ -35,10 +35,14 @@ final class ScaleRun {
   /** The measurements of one phase. Virtual time counts delays and timers, but no CPU time. */
   record Phase(
       String name,
-      long virtualMillis,
+      long answeredMillis,
+      long settledMillis,
       long versionCount,
       long electionCount,
       CostMeter.Costs costs) {}
+
+  /** The warm-up of a node, and one interval of the capacity reports. */
+  private static final long HAND_OVER_DELAY_NANOS = Nanos.ofSeconds(95);
 
   private final CheckedCluster checked;
   private final SimulatedCluster cluster;
@@ -72,6 +76,8 @@ final class ScaleRun {
 
     runPhase("lose a zone, write to every shard", this::loseZone);
     runPhase("restart that zone", () -> startNodes(cluster.listNodes()));
+    runPhase("wait for hand-overs", this::waitForHandOvers);
+    runPhase("kill a data node during hand-overs, write to its shards", this::killDataNode);
     runPhase(
         "restart all nodes",
         () -> {
@@ -88,6 +94,7 @@ final class ScaleRun {
     CostMeter.Costs costs = meter.startPhase();
     action.run();
     waitUntilSolved(checked.history::findUnansweredRequest);
+    long answeredNanos = checked.simulation.getNanos();
     waitUntilSolved(checked.health::findNodeProblem);
     List<Failure> failures = checked.documents.takeFailures();
     checkCondition(
@@ -97,6 +104,7 @@ final class ScaleRun {
     listener.accept(
         new Phase(
             name,
+            Nanos.toMillis(answeredNanos - startNanos),
             Nanos.toMillis(checked.simulation.getNanos() - startNanos),
             after.version() - before.version(),
             after.term() - before.term(),
@@ -197,6 +205,28 @@ final class ScaleRun {
         .filter(node -> node.getZone().equals(zone))
         .forEach(node -> node.getMachine().losePower());
     writeToAllShards();
+  }
+
+  /** The restarted zone has no primaries, and takes them over once its nodes are warm. */
+  private void waitForHandOvers() {
+    long version = checked.checker.getLatestState().version();
+    checked.simulation.runFor(HAND_OVER_DELAY_NANOS);
+    checkCondition(
+        checked.checker.getLatestState().version() > version, () -> "no hand-over has started");
+  }
+
+  private void killDataNode() {
+    NodeProcess process = drawDataProcess();
+    ClusterState state = checked.checker.getLatestState();
+    process.node().getMachine().killProcess();
+    for (IndexMetadata index : indices) {
+      if (requireNonNull(state.getIndex(index.uuid())).shards().stream()
+          .anyMatch(routing -> routing.findCopy(process.getIdentity().id()) != null)) {
+        checked.documents.indexDocuments(
+            drawDataProcess(), index, listIds(index), WriteOptions.DEFAULT);
+      }
+    }
+    meter.skipElapsedTime();
   }
 
   private NodeProcess drawDataProcess() {

@@ -1,5 +1,10 @@
 package wulan.coordinator.cluster;
 
+import wulan.master.protocol.SendBudget;
+import wulan.runtime.Callback;
+import wulan.runtime.codec.Feature;
+import wulan.runtime.Nanos;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +31,15 @@ import wulan.state.StateLineage;
  * loop. Stops the node if a delta does not continue its hash chain. State loop only, unless noted.
  */
 final class StateApplier {
+  private static final long RELAY_TIMEOUT_NANOS = Nanos.ofMillis(200);
 
-  private static final long MAX_HISTORY_BYTES = 2L << 20;
+  /** Each byte extends {@link #RELAY_TIMEOUT_NANOS} by this, for a rate of 20 MB/s. */
+  private static final long RELAY_NANOS_PER_BYTE = 50;
+
+  /** The rate of a grantor's deltas in a large cluster, where every node can ask at once. */
+  private static final long FETCHED_BYTES_PER_SECOND = 6_000_000;
+
+  private static final long FETCHED_BURST_BYTES = 1_000_000;
 
   /** Asks a lease grantor for the deltas after {@code version}; it answers with a publication. */
   @TypeId(701)
@@ -43,7 +55,8 @@ final class StateApplier {
   private final AppliedPositionFile appliedPosition;
   private final LeasedClusterView view;
   private final SnapshotFetcher snapshotFetcher;
-  private final DeltaHistory history = new DeltaHistory(MAX_HISTORY_BYTES);
+  private final DeltaHistory history = new DeltaHistory(DeltaHistory.NODE_HISTORY_BYTES);
+  private final SendBudget fetchBudget = new SendBudget(FETCHED_BYTES_PER_SECOND, FETCHED_BURST_BYTES);
   private boolean joined;
   private Runnable progressListener = () -> {};
   private volatile ClusterState state = ClusterState.EMPTY;
@@ -62,6 +75,14 @@ final class StateApplier {
     snapshotFetcher = new SnapshotFetcher(runtime);
     lane.network().registerHandler(Publication.class, this::handlePublication);
     lane.network().registerHandler(FetchDeltas.class, this::handleFetch);
+    lane.rpc()
+        .registerHandler(
+            Publication.RelayFetch.class,
+            (_, fetch, reply) ->
+                reply.onSuccess(
+                    new Publication.RelayFetch.Response(
+                        listDeltas(fetch.clusterUuid(), fetch.version()))));
+    MessageTypes.registerTypes(Publication.RelayFailure.class);
     // A node answers a grantor's publication as it answers the master's.
     MessageTypes.registerTypes(Publication.Applied.class);
   }
@@ -108,9 +129,17 @@ final class StateApplier {
                     .sendMessage(source, new FetchDeltas(state.clusterUuid(), state.version())));
   }
 
+  private List<byte[]> listDeltas(long clusterUuid, long afterVersion) {
+    return clusterUuid == state.clusterUuid() ? history.listDeltasAfter(afterVersion) : List.of();
+  }
+
+  /** A node whose fetch exceeds the budget repeats it in its next round of lease requests. */
   private void handleFetch(NodeIdentity sender, FetchDeltas fetch) {
-    List<byte[]> deltas = history.listDeltasAfter(fetch.version());
-    if (fetch.clusterUuid() == state.clusterUuid() && !deltas.isEmpty()) {
+    long nowNanos = lane.scheduler().getNanos();
+    List<byte[]> deltas = listDeltas(fetch.clusterUuid(), fetch.version());
+    if (!deltas.isEmpty()
+        && (!Publication.isLargeCluster(state) || fetchBudget.computeDelayNanos(nowNanos) == 0)) {
+      fetchBudget.recordBytes(DeltaHistory.sumBytes(deltas), nowNanos);
       lane.network()
           .sendMessage(
               sender.address(),
@@ -135,7 +164,31 @@ final class StateApplier {
                 acknowledgePublication(sender);
               });
       case Publication.SnapshotOffer _ -> acknowledgePublication(sender);
+      case Publication.RelayOffer offer -> fetchFromRelay(sender, offer);
     }
+  }
+
+  /** Before its format has relays, a node ignores the offer, and the master then sends deltas. */
+  private void fetchFromRelay(NodeIdentity master, Publication.RelayOffer offer) {
+    if (!Feature.RELAYED_PUBLICATION.isEnabled(runtime.getFormat().getVersion())) {
+      return;
+    }
+    long version = state.version();
+    Consumer<List<byte[]>> onFetched =
+        deltas -> {
+          applyDeltas(new Publication.Deltas(offer.clusterUuid(), version + 1, deltas));
+          acknowledgePublication(master);
+          if (state.version() == version) {
+            lane.network().sendMessage(master.address(), new Publication.RelayFailure());
+          }
+        };
+    lane.rpc()
+        .callNode(
+            offer.relay(),
+            new Publication.RelayFetch(offer.clusterUuid(), version),
+            RELAY_TIMEOUT_NANOS + offer.byteCount() * RELAY_NANOS_PER_BYTE,
+            Callback.createCallback(
+                response -> onFetched.accept(response.deltas()), _ -> onFetched.accept(List.of())));
   }
 
   private void applyDeltas(Publication.Deltas deltas) {

@@ -1,5 +1,6 @@
 package wulan.coordinator.cluster;
 
+import wulan.runtime.codec.FormatVersions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -59,7 +60,7 @@ class PublicationScaleTest {
     cluster.network.addFilter(
         (source, _, message) -> {
           if (source.equals(leader.getAddress()) && message instanceof Publication) {
-            masterBytes += MessageTypes.CODEC.encodeValue(message).length;
+            masterBytes += MessageTypes.CODEC.encodeValue(message, FormatVersions.getLatest()).length;
           }
           return true;
         });

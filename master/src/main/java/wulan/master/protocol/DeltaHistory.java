@@ -9,6 +9,9 @@ import java.util.TreeMap;
  * The latest encoded deltas, bounded in count and bytes; the oldest are dropped. Not thread-safe.
  */
 public final class DeltaHistory {
+  /** The size of the history from which any node serves other nodes. */
+  public static final long NODE_HISTORY_BYTES = 4L << 20;
+
   private static final int MAX_DELTA_COUNT = 4096;
   private static final int MAX_MESSAGE_BYTES = 256 * 1024;
 
@@ -33,9 +36,28 @@ public final class DeltaHistory {
     }
   }
 
-  /** Returns the oldest version that the deltas lead from to {@code currentVersion}. */
-  public long getBaseVersion(long currentVersion) {
-    return deltas.containsKey(currentVersion) ? deltas.firstKey() - 1 : currentVersion;
+  /**
+   * Returns the oldest version from which the deltas to {@code currentVersion} are held here, and
+   * also by a history of {@code limitBytes}.
+   */
+  public long findBaseVersion(long currentVersion, long limitBytes) {
+    if (!deltas.containsKey(currentVersion)) {
+      return currentVersion;
+    }
+    long baseVersion = deltas.firstKey() - 1;
+    long remainingBytes = byteCount;
+    for (byte[] delta : deltas.headMap(currentVersion).values()) {
+      if (remainingBytes <= limitBytes) {
+        break;
+      }
+      remainingBytes -= delta.length;
+      baseVersion++;
+    }
+    return baseVersion;
+  }
+
+  public static long sumBytes(List<byte[]> deltas) {
+    return deltas.stream().mapToLong(delta -> delta.length).sum();
   }
 
   /** Returns one message's worth of deltas after {@code version}; none if the next is not held. */

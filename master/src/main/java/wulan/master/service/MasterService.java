@@ -180,6 +180,10 @@ public final class MasterService {
         .registerHandler(
             Publication.Applied.class,
             (sender, applied) -> runInTerm(term -> term.handleApplied(sender, applied.version())));
+    lane.network()
+        .registerHandler(
+            Publication.RelayFailure.class,
+            (sender, _) -> runInTerm(term -> term.handleRelayFailure(sender)));
   }
 
   private MasterTerm requireTerm() {

@@ -114,9 +114,7 @@ final class MasterTerm implements MasterContext {
             runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler),
             this::scheduleBatch);
     earlierRequests = new EarlierRequests(committed.getState(), dependencies.requestTableSize());
-    publisher =
-        new Publisher(
-            lane, committed, runtime.getIdentity().address(), dependencies.otherMasters());
+    publisher = new Publisher(runtime, committed, dependencies.otherMasters());
     acknowledgements =
         new AcknowledgementTracker(scheduler, publisher, dependencies.nodeProgress());
     membership =
@@ -137,6 +135,7 @@ final class MasterTerm implements MasterContext {
         MasterCalls.createRetryFailure("this node no longer leads term " + term);
     requests.failRequests(failure);
     acknowledgements.close(failure);
+    publisher.close();
   }
 
   @Override
@@ -241,6 +240,10 @@ final class MasterTerm implements MasterContext {
   void handleApplied(NodeIdentity sender, long version) {
     publisher.handleApplied(sender, version);
     acknowledgements.handleProgress(sender.id());
+  }
+
+  void handleRelayFailure(NodeIdentity sender) {
+    publisher.handleRelayFailure(sender);
   }
 
   void handleSuspicion(Suspicion suspicion) {

@@ -22,7 +22,7 @@ import wulan.state.ClusterState;
  */
 final class SnapshotServer {
   private static final int CHUNK_BYTES = 256 * 1024;
-  private static final long BYTES_PER_SECOND = 64L << 20;
+  private static final long BYTES_PER_SECOND = 32_000_000;
   private static final long MAX_DELAY_NANOS = Nanos.ofSeconds(2);
   private static final int MAX_WAITING_REQUESTS = 4096;
 

@@ -29,6 +29,8 @@ public enum Feature {
   VERSION_STAMPS(4),
   /** An index can set {@code auto_expand_replicas} and {@code total_shards_per_node}. */
   PLACEMENT_SETTINGS(4),
+  /** The master of a large cluster lets nodes fetch large deltas from each other. */
+  RELAYED_PUBLICATION(4),
   /** A new job stores its client's credential, and ends when that is deleted. */
   JOB_CREDENTIALS(4),
   /** Nodes report lost documents and a missing vote in {@code NodeInfo.problems}. */

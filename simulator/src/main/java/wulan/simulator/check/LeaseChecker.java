@@ -1,5 +1,9 @@
 package wulan.simulator.check;
 
+import wulan.simulation.SimulatedMachine;
+import wulan.runtime.network.NodeAddress;
+import java.util.LinkedHashMap;
+import java.util.Collection;
 import static wulan.simulator.check.Checks.checkCondition;
 
 import java.util.ArrayList;
@@ -29,7 +33,7 @@ import wulan.state.shard.ShardRouting;
  * changes are found by comparing states, independently of the grantors' rule.
  */
 public final class LeaseChecker {
-  private final List<NodeProcess> processes = new ArrayList<>();
+  private final Map<NodeAddress, NodeProcess> processes = new LinkedHashMap<>();
 
   /** The versions that changed metadata or the grantors. */
   private final NavigableSet<Long> commonVersions = new TreeSet<>(Set.of(0L));
@@ -44,8 +48,7 @@ public final class LeaseChecker {
   }
 
   void addProcess(NodeProcess process) {
-    processes.removeIf(other -> other.node().equals(process.node()));
-    processes.add(process);
+    processes.put(process.node().getAddress(), process);
   }
 
   /** Takes the first application of {@code current}, which directly follows {@code previous}. */
@@ -69,15 +72,24 @@ public final class LeaseChecker {
     }
   }
 
-  /** The invariant. */
-  public void checkLeases() {
-    for (NodeProcess process : processes) {
+  /**
+   * The invariant, after an event of {@code machine}, or of none if that is null. Such an event
+   * affects other machines only through the acknowledged version.
+   */
+  public void checkLeases(@Nullable SimulatedMachine machine) {
+    Collection<NodeProcess> changedProcesses =
+        machine == null
+            ? processes.values()
+            : Stream.ofNullable(processes.get(machine.getAddress())).toList();
+    long previousVersion = acknowledgedVersion;
+    for (NodeProcess process : changedProcesses) {
       MasterService master = process.services().getMasterService();
       if (master != null) {
         acknowledgedVersion = Math.max(acknowledgedVersion, master.getAcknowledgedVersion());
       }
     }
-    for (NodeProcess process : processes) {
+    for (NodeProcess process :
+        acknowledgedVersion > previousVersion ? processes.values() : changedProcesses) {
       long version = process.getState().version();
       if (version < acknowledgedVersion
           && process.isRunning()
