@@ -3,6 +3,7 @@ package wulan.rest;
 import java.util.List;
 import wulan.rest.admin.AdminContext;
 import wulan.rest.admin.NodeStats;
+import wulan.rest.cluster.AllocationAdviceHandler;
 import wulan.rest.cluster.AllocationExplainHandler;
 import wulan.rest.cluster.ClusterStateHandler;
 import wulan.rest.cluster.ConfirmStoppedHandler;
@@ -221,6 +222,8 @@ public final class AdminRoutes {
         Access.MONITOR,
         new AllocationExplainHandler(context),
         "/_cluster/allocation/explain");
+    router.registerRoute(
+        "GET", Access.MONITOR, new AllocationAdviceHandler(context), "/_cluster/allocation/advice");
     router.registerRoute("POST", Access.ADMIN, new RerouteHandler(context), "/_cluster/reroute");
 
     router.registerRoute("DELETE", Access.ADMIN, new ForgetNodeHandler(context), "/_nodes/{node}");

@@ -36,6 +36,13 @@ class AdminApiTest {
   }
 
   @Test
+  void allocationAdviceIsEmptyWithoutAMeasuredLoad() {
+    TestCluster.Response response = cluster.sendRequest("GET", "/_cluster/allocation/advice", null);
+
+    assertThat(response.body()).isEqualTo("{\"load_measured\":false,\"indices\":[]}");
+  }
+
+  @Test
   void createdIndexIsGreenAndDescribedOnEveryNode() {
     JsonNode created =
         cluster.sendOk(

@@ -1,17 +1,17 @@
 package wulan.simulator;
 
-import wulan.master.protocol.FetchSnapshot;
-import wulan.master.protocol.Publication;
-import wulan.runtime.Nanos;
-import java.util.HashMap;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import wulan.master.protocol.FetchSnapshot;
+import wulan.master.protocol.Publication;
+import wulan.runtime.Nanos;
 import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.network.Message;
@@ -28,6 +28,8 @@ import wulan.simulator.fault.MessageKinds;
  */
 final class CostMeter {
   private static final int REPORTED_KIND_COUNT = 4;
+
+  private static final long MAX_SHORT_EVENT_NANOS = 200_000;
 
   /** 1 Gbit/s. */
   private static final long LINK_NANOS_PER_BYTE = 8;
@@ -89,6 +91,7 @@ final class CostMeter {
   private final Map<NodeAddress, Uplink> uplinks = new HashMap<>();
   private Costs costs = new Costs();
   private long lastCpuNanos;
+  private long lastWallNanos = System.nanoTime();
 
   CostMeter(SimulatedCluster cluster) {
     simulation = cluster.getSimulation();
@@ -108,13 +111,29 @@ final class CostMeter {
 
   /** Keeps the time since the last event from being attributed to the next one. */
   void skipElapsedTime() {
+    measureElapsedNanos();
+  }
+
+  /**
+   * Returns the CPU time since the last call. Reading the CPU clock costs more than a short event,
+   * in which the thread has hardly been descheduled, so those are measured by the wall clock.
+   */
+  private long measureElapsedNanos() {
+    long nowNanos = System.nanoTime();
+    long nanos = nowNanos - lastWallNanos;
+    lastWallNanos = nowNanos;
+    if (nanos < MAX_SHORT_EVENT_NANOS) {
+      lastCpuNanos += nanos;
+      return nanos;
+    }
+    long previousCpuNanos = lastCpuNanos;
     lastCpuNanos = threads.getCurrentThreadCpuTime();
+    lastWallNanos = System.nanoTime();
+    return Math.clamp(lastCpuNanos - previousCpuNanos, 0, nanos);
   }
 
   private void recordEvent() {
-    long previousCpuNanos = lastCpuNanos;
-    skipElapsedTime();
-    long nanos = lastCpuNanos - previousCpuNanos;
+    long nanos = measureElapsedNanos();
     SimulatedMachine machine = simulation.getActiveMachine();
     if (machine != null && masters.contains(machine.getAddress())) {
       costs.masterCpuNanos += nanos;

@@ -1,19 +1,19 @@
 package wulan.coordinator.cluster;
 
-import wulan.master.protocol.SendBudget;
-import wulan.runtime.Callback;
-import wulan.runtime.codec.Feature;
-import wulan.runtime.Nanos;
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import wulan.lease.LeaseGrantor;
 import wulan.master.protocol.DeltaCodec;
 import wulan.master.protocol.DeltaHistory;
 import wulan.master.protocol.Publication;
+import wulan.master.protocol.SendBudget;
+import wulan.runtime.Callback;
+import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.codec.MessageTypes;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.codec.UnsupportedFormatException;
@@ -56,7 +56,8 @@ final class StateApplier {
   private final LeasedClusterView view;
   private final SnapshotFetcher snapshotFetcher;
   private final DeltaHistory history = new DeltaHistory(DeltaHistory.NODE_HISTORY_BYTES);
-  private final SendBudget fetchBudget = new SendBudget(FETCHED_BYTES_PER_SECOND, FETCHED_BURST_BYTES);
+  private final SendBudget fetchBudget =
+      new SendBudget(FETCHED_BYTES_PER_SECOND, FETCHED_BURST_BYTES);
   private boolean joined;
   private Runnable progressListener = () -> {};
   private volatile ClusterState state = ClusterState.EMPTY;

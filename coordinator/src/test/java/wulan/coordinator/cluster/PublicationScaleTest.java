@@ -1,6 +1,5 @@
 package wulan.coordinator.cluster;
 
-import wulan.runtime.codec.FormatVersions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -21,6 +20,7 @@ import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.MessageTypes;
 import wulan.state.MasterClient;
 import wulan.state.StateChange;
@@ -60,7 +60,8 @@ class PublicationScaleTest {
     cluster.network.addFilter(
         (source, _, message) -> {
           if (source.equals(leader.getAddress()) && message instanceof Publication) {
-            masterBytes += MessageTypes.CODEC.encodeValue(message, FormatVersions.getLatest()).length;
+            masterBytes +=
+                MessageTypes.CODEC.encodeValue(message, FormatVersions.getLatest()).length;
           }
           return true;
         });

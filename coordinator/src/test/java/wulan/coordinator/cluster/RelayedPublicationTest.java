@@ -112,7 +112,8 @@ class RelayedPublicationTest {
   private long commitLargeDelta() {
     byte[] bytes = new byte[DELTA_BYTES];
     cluster.simulation.getRandom().nextBytes(bytes);
-    Settings settings = Settings.EMPTY.withSetting("key", Base64.getEncoder().encodeToString(bytes));
+    Settings settings =
+        Settings.EMPTY.withSetting("key", Base64.getEncoder().encodeToString(bytes));
     return leader
         .submitRequest(
             new ControlPlaneCluster.ApplyChanges(

@@ -16,8 +16,10 @@ import wulan.state.StateBuilder;
 import wulan.state.admin.AllocationExplanation;
 import wulan.state.admin.CancelCopyRequest;
 import wulan.state.admin.CapacityReport;
+import wulan.state.admin.ClientLatencyReport;
 import wulan.state.admin.ExplainAllocationRequest;
 import wulan.state.admin.MoveCopyRequest;
+import wulan.state.admin.ReplicaAdviceRequest;
 import wulan.state.admin.SearchLoadReport;
 import wulan.state.shard.ShardCopy;
 
@@ -44,6 +46,10 @@ public final class Allocator implements MasterComponent {
   private final Vacancies vacancies;
   private final PrimaryBalancer primaryBalancer;
   private final ReplicaExpander replicaExpander;
+  private final LoadModel model;
+  private final GroupReservations reservations;
+  private final MovePacer pacer;
+  private final ReplicaAdviser adviser;
   private long nextPeriodicCheckNanos;
   private long plannedVersion = -1;
   private long nextUnconditionalPlanNanos;
@@ -56,12 +62,33 @@ public final class Allocator implements MasterComponent {
     rules = new PlacementRules(context, tracker);
     DemandAssessor assessor = new DemandAssessor(tracker, rules, scheduler);
     TargetSelector selector = new TargetSelector(rules, scheduler.getRandom());
-    copyScheduler = new CopyScheduler(tracker, rules, assessor, selector, scheduler);
+    model = new LoadModel(tracker, rules, searchLoads);
+    GroupTargetSelector groupSelector = new GroupTargetSelector(rules, model, scheduler);
+    vacancies = new Vacancies(tracker);
+    reservations = new GroupReservations(tracker, rules, model, groupSelector, vacancies);
+    pacer = new MovePacer(scheduler.getNanos());
+    copyScheduler =
+        new CopyScheduler(
+            tracker, rules, assessor, selector, reservations, vacancies, pacer, scheduler);
     condition = new ClusterCondition(context, tracker, rules);
     replicaExpander = new ReplicaExpander(tracker);
-    vacancies = new Vacancies(tracker);
-    rebalancer = new Rebalancer(tracker, rules, searchLoads, selector, condition, vacancies);
-    primaryBalancer = new PrimaryBalancer(tracker, scheduler);
+    adviser = new ReplicaAdviser(tracker, model);
+    rebalancer =
+        new Rebalancer(tracker, rules, model, groupSelector, pacer, selector, condition, vacancies);
+    primaryBalancer = new PrimaryBalancer(tracker, pacer, scheduler);
+    context.registerQueryHandler(
+        ClientLatencyReport.class,
+        (_, report, reply) -> {
+          pacer.addReport(report);
+          reply.onSuccess(Unit.INSTANCE);
+        });
+    context.registerQueryHandler(
+        ReplicaAdviceRequest.class,
+        (_, _, reply) -> {
+          reservations.updateModel();
+          reply.onSuccess(
+              new ReplicaAdviceRequest.Response(searchLoads.isMeasured(), model.listAdvice()));
+        });
     context.registerQueryHandler(
         CapacityReport.class,
         (sender, report, reply) -> reply.onSuccess(handleCapacityReport(sender, report)));
@@ -110,7 +137,7 @@ public final class Allocator implements MasterComponent {
       runPeriodicChecks();
     }
     if (!copyScheduler.hasQueuedRecoveries()) {
-      rebalancer.startMoves();
+      rebalancer.startMoves(scheduler.getNanos());
     }
   }
 
@@ -120,12 +147,15 @@ public final class Allocator implements MasterComponent {
     condition.updateCondition();
     rebalancer.drainFullDisks();
     searchLoads.advanceWindow(state, rules.getAvailableNodes().size(), nowNanos);
+    pacer.advanceWindow(rules.getAvailableNodes().size(), nowNanos);
     if (!copyScheduler.hasQueuedRecoveries()
         && !searchLoads.isMeasurementPending(rules.getAvailableNodes().size(), nowNanos)
         && (state.version() != plannedVersion || nowNanos >= nextUnconditionalPlanNanos)) {
       plannedVersion = state.version();
       nextUnconditionalPlanNanos = nowNanos + MAX_PLAN_INTERVAL_NANOS;
+      reservations.updateModel();
       rebalancer.planMoves(nowNanos);
+      adviser.logAdvice(nowNanos);
     }
   }
 

@@ -6,6 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.ShardId;
 import wulan.runtime.task.Scheduler;
 import wulan.state.index.IndexMetadata;
@@ -27,6 +29,9 @@ final class CopyScheduler {
   private final DemandAssessor assessor;
   private final TargetSelector selector;
   private final GroupPlanner groupPlanner;
+  private final GroupReservations reservations;
+  private final Vacancies vacancies;
+  private final MovePacer pacer;
   private final Scheduler scheduler;
 
   /** Shards that wait for a recovery slot, ranked by priority. Entries are checked when used. */
@@ -42,7 +47,13 @@ final class CopyScheduler {
       PlacementRules rules,
       DemandAssessor assessor,
       TargetSelector selector,
+      GroupReservations reservations,
+      Vacancies vacancies,
+      MovePacer pacer,
       Scheduler scheduler) {
+    this.reservations = reservations;
+    this.vacancies = vacancies;
+    this.pacer = pacer;
     this.tracker = tracker;
     this.rules = rules;
     this.assessor = assessor;
@@ -62,9 +73,13 @@ final class CopyScheduler {
     }
     List<TrackedShard> dirtyShards = tracker.drainDirtyShards();
     allocateRestoredPrimaries(dirtyShards);
+    reservations.startPass();
     dirtyShards.forEach(this::reconcileShard);
     retryLimitedShards(dirtyShards);
     startRecoveries();
+    if (recoveryQueue.isEmpty()) {
+      reservations.clearReservations();
+    }
   }
 
   boolean hasQueuedRecoveries() {
@@ -100,7 +115,10 @@ final class CopyScheduler {
     }
     switch (demand) {
       case ShardDemand.AddCopy _ when shard.isNew() -> allocateNewShard(shard);
-      case ShardDemand.AddCopy add -> recoveryQueue.add(new QueueEntry(add.priority(), shard.id));
+      case ShardDemand.AddCopy add -> {
+        reservations.reserveGroup(shard, add.replacedCopy());
+        recoveryQueue.add(new QueueEntry(add.priority(), shard.id));
+      }
       case ShardDemand.Deferred deferred ->
           timers.add(new QueueEntry(deferred.dueNanos(), shard.id));
       case ShardDemand.Satisfied _
@@ -179,19 +197,28 @@ final class CopyScheduler {
     Iterator<QueueEntry> entries = recoveryQueue.iterator();
     while (entries.hasNext() && throttledCount < MAX_THROTTLED_ATTEMPTS) {
       QueueEntry entry = entries.next();
+      boolean paced = entry.rank() == DemandAssessor.EVICTION_PRIORITY;
+      if (paced && !pacer.hasPermit(scheduler.getNanos())) {
+        return; // The remaining entries are evictions too.
+      }
       TrackedShard shard = tracker.findShard(entry.shardId());
       TrackedShard.Copy primary = shard == null ? null : shard.findActivePrimary();
-      if (primary != null && primary.node().outgoingRecoveryCount >= limit) {
+      if ((primary != null && primary.node().outgoingRecoveryCount >= limit)
+          || reservations.isThrottled(entry.shardId(), limit)) {
         continue;
       }
       if (shard != null
           && assessor.assessShard(shard)
               instanceof ShardDemand.AddCopy(var replacedCopy, int priority)
           && priority == entry.rank()) {
-        List<TrackedNode> allowedNodes = selector.listAllowedNodes(shard, replacedCopy);
+        List<TrackedNode> allowedNodes = listTargets(shard, replacedCopy);
         TrackedNode target = selector.selectTarget(shard, allowedNodes, limit);
         if (target != null) {
+          reservations.releaseTarget(shard, replacedCopy);
           tracker.addCopies(shard, List.of(target), replacedCopy);
+          if (paced) {
+            pacer.recordStart();
+          }
         } else if (allowedNodes.isEmpty()) {
           shardsWithoutTarget.add(shard.id);
         } else {
@@ -201,5 +228,24 @@ final class CopyScheduler {
       }
       entries.remove();
     }
+  }
+
+  /** Returns the allowed nodes that keep the group of the copy, or else all allowed nodes. */
+  private List<TrackedNode> listTargets(
+      TrackedShard shard, TrackedShard.@Nullable Copy replacedCopy) {
+    TrackedNode reservedNode = reservations.findTarget(shard, replacedCopy);
+    // A copy leaves an available node when a zone has returned, whose node then takes it back.
+    List<TrackedNode> preferredNodes =
+        replacedCopy != null && replacedCopy.node().isAvailable()
+            ? vacancies.listReturnedNodes(shard.id)
+            : Stream.ofNullable(reservedNode).toList();
+    var targetTest = rules.createTargetTest(shard, replacedCopy);
+    List<TrackedNode> allowedNodes =
+        preferredNodes.stream()
+            .filter(
+                node ->
+                    !node.getId().equals(shard.lastFailedNode) && targetTest.apply(node) == null)
+            .toList();
+    return allowedNodes.isEmpty() ? selector.listAllowedNodes(shard, replacedCopy) : allowedNodes;
   }
 }

@@ -15,7 +15,7 @@ import wulan.state.settings.ClusterSettings;
 /** Compares a shard's copies with what its index and the placement rules ask for. */
 final class DemandAssessor {
   /** Evictions rank behind the rebuild of any missing copy. */
-  private static final int EVICTION_PRIORITY = Integer.MAX_VALUE;
+  static final int EVICTION_PRIORITY = Integer.MAX_VALUE;
 
   /** A smaller copy starts again on another node instead of waiting for its target to return. */
   private static final long MIN_RESUMED_BYTES = 16 << 20;

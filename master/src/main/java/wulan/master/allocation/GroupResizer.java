@@ -2,20 +2,17 @@ package wulan.master.allocation;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.state.shard.ShardCover;
 
 /** Plans to split the groups that are too large for their load, and to merge small ones. */
 final class GroupResizer {
@@ -36,21 +33,30 @@ final class GroupResizer {
           .filter(
               index ->
                   plan.isIdle(source)
-                      && source.getGroupSize(index) > plan.getSizing(index).splitAbove())
+                      && plan.getSizing(index).needsSplit(source.getGroupSize(index)))
           .max(Comparator.comparingDouble(index -> plan.getGroupLoad(source, index)))
           .ifPresent(index -> splitGroup(index, source, nodesByLoad));
     }
   }
 
-  /** Merges groups of the indices that have no move under way, the busiest first. */
-  void planMerges() {
+  /**
+   * Merges groups of the indices that have no move under way, the busiest first. One copy set of an
+   * index merges at a time, because the moves of one restrict the zones of the other.
+   */
+  void planMerges(Set<IndexUuid> skippedIndices) {
     for (IndexUuid index :
         plan.getSizings().keySet().stream()
+            .filter(uuid -> plan.hasMergeableGroups(uuid) && !skippedIndices.contains(uuid))
             .sorted(Comparator.comparingDouble(uuid -> -plan.getSizing(uuid).copyLoad()))
             .toList()) {
-      GroupSizing sizing = plan.getSizing(index);
-      if (sizing.mergeUpTo() > 1 && !plan.hasMoves(index)) {
-        listCopySets(index).forEach(nodes -> mergeGroups(index, nodes, sizing));
+      if (plan.hasMoves(index)
+          || !tracker.getShards(index).stream().allMatch(TrackedShard::isSettled)) {
+        continue;
+      }
+      for (List<TrackedNode> copySet : listCopySets(index)) {
+        if (!plan.hasMoves(index)) {
+          mergeGroups(index, copySet, plan.getSizing(index));
+        }
       }
     }
   }
@@ -81,29 +87,30 @@ final class GroupResizer {
     }
   }
 
-  /** Fills the largest groups of {@code copySet} with its smallest ones. */
+  /**
+   * Fills the largest groups of {@code copySet} with its smallest ones. A group that has grown
+   * waits until its node is idle, so that no further group grows and then has to move again.
+   */
   private void mergeGroups(IndexUuid index, List<TrackedNode> copySet, GroupSizing sizing) {
-    List<TrackedNode> nodes =
-        copySet.stream()
-            .filter(node -> plan.isIdle(node) && node.getGroupSize(index) < sizing.mergeUpTo())
-            .sorted(
-                Comparator.<TrackedNode>comparingInt(node -> -node.getGroupSize(index))
-                    .thenComparingInt(node -> node.copyCount))
-            .toList();
-    for (TrackedNode target : nodes) {
-      if (!plan.isIdle(target)) {
-        continue;
-      }
+    int maxSize = Math.min(sizing.mergeUpTo(), plan.getNodeLimit(index));
+    List<TrackedNode> nodes = new ArrayList<>(copySet);
+    nodes.sort(
+        Comparator.<TrackedNode>comparingInt(node -> -node.getGroupSize(index))
+            .thenComparing(node -> !plan.isIdle(node))
+            .thenComparingDouble(plan::computeMergeRank));
+    while (nodes.size() > 1) {
+      TrackedNode target = nodes.removeFirst();
+      boolean idle = plan.isIdle(target);
       int addedCount = 0;
-      for (TrackedNode source : nodes.reversed()) {
+      for (TrackedNode source : List.copyOf(nodes.reversed())) {
         int count = addedCount + source.getGroupSize(index);
-        if (source != target
-            && plan.isIdle(source)
-            && target.getGroupSize(index) + count
-                <= Math.min(sizing.mergeUpTo(), plan.getNodeLimit(index))
-            && plan.hasCapacityForCopies(target, count)
-            && (sizing.explicit() || plan.hasCapacityForMerge(target, sizing.copyLoad() * count))
-            && plan.moveGroup(index, source, target)) {
+        if (target.getGroupSize(index) + count <= maxSize
+            && (!idle
+                || (plan.hasCapacityForCopies(target, count)
+                    && (sizing.explicit()
+                        || plan.hasCapacityForMerge(target, sizing.copyLoad() * count))
+                    && plan.moveGroup(index, source, target)))) {
+          nodes.remove(source);
           addedCount = count;
         }
       }
@@ -111,39 +118,29 @@ final class GroupResizer {
   }
 
   /**
-   * Partitions the nodes of {@code index} into sets in which no two share a shard, by breadth-first
-   * coloring. Merging only within a set keeps the grid's property that one set covers the index.
+   * Partitions the nodes of {@code index} into sets in which no two share a shard, by covering the
+   * index repeatedly as a search does. Merging only within a set keeps each set a cover.
    */
-  private Collection<List<TrackedNode>> listCopySets(IndexUuid index) {
-    List<TrackedShard> shards = tracker.getShards(index);
-    Map<TrackedNode, Integer> colors = new LinkedHashMap<>();
-    for (TrackedShard startShard : shards) {
-      Deque<TrackedNode> queue = new ArrayDeque<>();
-      startShard.listStayingCopies().stream().limit(1).forEach(copy -> queue.add(copy.node()));
-      while (!queue.isEmpty()) {
-        TrackedNode node = queue.remove();
-        if (colors.containsKey(node)) {
-          continue;
-        }
-        BitSet neighborColors = new BitSet();
-        requireNonNull(node.groups.get(index)).stream()
-            .mapToObj(shards::get)
-            .flatMap(shard -> shard.listStayingCopies().stream())
-            .forEach(
-                copy -> {
-                  Integer color = colors.get(copy.node());
-                  if (color == null) {
-                    queue.add(copy.node());
-                  } else {
-                    neighborColors.set(color);
-                  }
-                });
-        colors.put(node, neighborColors.nextClearBit(0));
-      }
+  private List<List<TrackedNode>> listCopySets(IndexUuid index) {
+    List<List<TrackedNode>> candidates = new ArrayList<>();
+    for (TrackedShard shard : tracker.getShards(index)) {
+      candidates.add(
+          shard.listStayingCopies().stream()
+              .map(TrackedShard.Copy::node)
+              .collect(Collectors.toCollection(ArrayList::new)));
     }
-    Map<Integer, List<TrackedNode>> nodesByColor = new TreeMap<>();
-    colors.forEach(
-        (node, color) -> nodesByColor.computeIfAbsent(color, _ -> new ArrayList<>()).add(node));
-    return nodesByColor.values();
+    List<List<TrackedNode>> copySets = new ArrayList<>();
+    for (candidates.removeIf(List::isEmpty);
+        !candidates.isEmpty();
+        candidates.removeIf(List::isEmpty)) {
+      Map<TrackedNode, BitSet> cover = ShardCover.selectNodes(candidates, 0, _ -> 1);
+      copySets.add(
+          cover.keySet().stream()
+              .filter(
+                  node -> requireNonNull(cover.get(node)).cardinality() == node.getGroupSize(index))
+              .toList());
+      candidates.forEach(nodes -> nodes.removeIf(cover::containsKey));
+    }
+    return copySets;
   }
 }

@@ -6,13 +6,14 @@ import wulan.state.index.IndexSettings;
 
 /**
  * The bounds on the size of one index's groups. Nothing merges above a size that splits, so
- * regrouping ends.
+ * regrouping ends. Loads are shares of the cluster's shard search time.
  *
- * @param copyLoad the share of the cluster's shard search time that one copy serves; 0 if unknown
+ * @param copyLoad the load that one copy serves; 0 if unknown
  * @param requestCost the cost of a node request, in shard searches
- * @param splitAbove a larger group is split
+ * @param splitAbove the largest part of a group that {@link #needsSplit}
  * @param mergeUpTo groups are merged while their combined size is at most this
  * @param keepWholeUpTo a group up to this size is not divided just to even out copy counts
+ * @param grownSize {@code mergeUpTo} if only small shards allow that size, and otherwise 0
  * @param explicit whether the index sets the size, which then holds whatever the load
  */
 record GroupSizing(
@@ -21,18 +22,13 @@ record GroupSizing(
     int splitAbove,
     int mergeUpTo,
     int keepWholeUpTo,
+    int grownSize,
     boolean explicit) {
-  /** A group may take this much of the mean node's load. */
-  private static final double MAX_GROUP_LOAD = 0.5;
-
-  /** Groups split at this factor above that load, and merge up to this factor below it. */
+  /** Groups merge only up to their load limit divided by this. */
   private static final double HYSTERESIS = 1.25;
 
   /** Up to this fan-out, merging saves too little to be worth moving copies. */
   private static final int SMALL_FAN_OUT = 4;
-
-  /** The cost of a node request in searches of a shard of 170,000 documents. */
-  private static final double FULL_SHARD_REQUEST_COST = 5;
 
   /**
    * Groups exceed the grid's only while their shard searches cost less than this many requests. So
@@ -43,54 +39,92 @@ record GroupSizing(
   /** A group whose shards have grown is split at this factor above its largest size. */
   private static final double MAX_OVERSIZE = 1.5;
 
+  /**
+   * Returns the sizing of {@code index}.
+   *
+   * @param maxGroupLoad the load above which a group is split, down to {@link #computeMinSize}
+   * @param mayGrow whether the index has enough load for groups beyond their initial size
+   */
   static GroupSizing computeSizing(
-      IndexMetadata index, Layout layout, int nodeCount, SearchLoads.@Nullable IndexLoad load) {
+      IndexMetadata index,
+      Layout layout,
+      int nodeCount,
+      SearchLoads.@Nullable IndexLoad load,
+      double maxGroupLoad,
+      boolean mayGrow) {
     double copyLoad =
         load == null || layout == Layout.SPREAD ? 0 : load.share() / index.getCopyCount();
     double requestCost = load == null ? 0 : load.requestCost();
     int explicitSize = IndexSettings.GROUP_SIZE.getValue(index.settings());
     if (explicitSize > 0) {
       int size = Math.max(explicitSize, Math.ceilDiv(index.getCopyCount(), nodeCount));
-      return new GroupSizing(copyLoad, requestCost, size, size, size, true);
+      return new GroupSizing(copyLoad, requestCost, size, size, size, 0, true);
     }
     int initialNodeCount = layout.countInitialNodes(index, nodeCount);
     int initialSize = index.getCopyCount() / initialNodeCount;
     if (load == null || layout == Layout.SPREAD) {
-      return new GroupSizing(0, 0, index.shardCount(), 0, initialSize, false);
+      return new GroupSizing(0, 0, index.shardCount(), 0, initialSize, 0, false);
     }
+    int minSize = computeMinSize(requestCost);
     int gridSize = Math.max(initialSize, Layout.GRID_SIDE);
-    // Splitting a group leaves the request on every part, so the more that costs, the larger the
-    // load that is worth keeping together.
-    double loadSize =
-        MAX_GROUP_LOAD / nodeCount / copyLoad * Math.max(1, requestCost / FULL_SHARD_REQUEST_COST);
     double maxSize = Math.max(gridSize, MAX_REQUEST_COST_MULTIPLE * requestCost);
+    double loadSize = copyLoad == 0 ? Double.POSITIVE_INFINITY : maxGroupLoad / copyLoad;
     int mergeSize =
-        initialNodeCount > SMALL_FAN_OUT * (1 + index.replicaCount())
-            ? roundGroupSize(Math.min(loadSize / HYSTERESIS, maxSize))
-            : 0;
-    double splitSize =
+        Math.max(
+            Math.min(minSize, initialSize),
+            roundGroupSize(
+                Math.min(loadSize / HYSTERESIS - requestCost, mayGrow ? maxSize : initialSize),
+                gridSize));
+    int splitSize =
         requestCost == 0
             ? index.shardCount()
-            : Math.min(loadSize * HYSTERESIS, maxSize * MAX_OVERSIZE);
+            : Math.max(
+                minSize,
+                roundGroupSize(Math.min(loadSize - requestCost, maxSize * MAX_OVERSIZE), gridSize));
+    if (initialNodeCount <= SMALL_FAN_OUT * (1 + index.replicaCount())) {
+      mergeSize = 0;
+    }
     return new GroupSizing(
         copyLoad,
         requestCost,
-        roundGroupSize(Math.max(splitSize, Math.min(Math.ceil(requestCost), Layout.GRID_SIDE))),
+        splitSize,
         mergeSize,
         Math.max(initialSize, mergeSize),
+        mergeSize > gridSize ? Math.min(mergeSize, index.shardCount()) : 0,
         false);
   }
 
   /**
-   * Small groups divide the grid's side evenly, because a search always prefers the larger of two
-   * unequal groups, which then gets the load of both.
+   * Splitting leaves the node request on every part, so below this size it multiplies the total
+   * load and hardly relieves a node.
    */
-  private static int roundGroupSize(double size) {
+  static int computeMinSize(double requestCost) {
+    return roundGroupSize(Math.min(Math.ceil(requestCost), Layout.GRID_SIDE), Layout.GRID_SIDE);
+  }
+
+  /**
+   * Small groups divide the grid's side evenly, because a search always prefers the larger of two
+   * unequal groups, which then gets the load of both. Large ones are multiples of {@code gridSize}.
+   */
+  private static int roundGroupSize(double size, int gridSize) {
     int roundedSize = Math.max(1, (int) size);
+    if (roundedSize > gridSize) {
+      return roundedSize / gridSize * gridSize;
+    }
     while (roundedSize < Layout.GRID_SIDE && Layout.GRID_SIDE % roundedSize != 0) {
       roundedSize--;
     }
     return roundedSize;
+  }
+
+  /** A group that has taken in a few rebuilt copies stays whole. */
+  boolean needsSplit(int groupSize) {
+    return groupSize > (explicit ? splitAbove : HYSTERESIS * splitAbove);
+  }
+
+  /** Returns the size of a group that is neither split nor merged. */
+  int getTargetSize() {
+    return Math.min(splitAbove, keepWholeUpTo);
   }
 
   /** Returns the load of a group, its node request included. */

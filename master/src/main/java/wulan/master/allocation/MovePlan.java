@@ -11,7 +11,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.runtime.IndexUuid;
@@ -29,23 +28,24 @@ final class MovePlan {
   /** Relocates one copy. */
   record Move(ShardId shardId, TrackedNode source, TrackedNode target) {}
 
-  /** No move takes a node above this multiple of its share of the copies. */
+  /** No move takes a node above this multiple of its share of the copies, or a grown group more. */
   private static final double MAX_RELATIVE_COPY_COUNT = 1.25;
 
-  /** A move that is not made for the sake of load keeps its target below this relative load. */
-  private static final double MAX_RELATIVE_TARGET_LOAD = 1.1;
+  /** Copy counts that differ by at most this share of the mean, or by 1, count as even. */
+  private static final double COPY_COUNT_TOLERANCE = 0.1;
 
   /** A node that is still warming up takes at most this much of the mean load. */
-  private static final double MAX_RELATIVE_COLD_LOAD = 0.5;
+  static final double MAX_RELATIVE_COLD_LOAD = 0.5;
 
   private final PlacementTracker tracker;
   private final PlacementRules rules;
-  private final Map<IndexUuid, GroupSizing> sizings = new TreeMap<>();
+  private final LoadModel model;
   private final Map<NodeId, Double> loads = new HashMap<>();
 
   /** For each host with several nodes, how far the sum of their loads is above their share. */
   private final Map<String, Double> excessByHost = new HashMap<>();
 
+  private final Map<String, Integer> nodeCountsByHost = new HashMap<>();
   private final Set<TrackedNode> idleNodes = new LinkedHashSet<>();
   private final Map<ShardId, List<Move>> movesByShard = new HashMap<>();
 
@@ -53,6 +53,11 @@ final class MovePlan {
   private final Set<Set<TrackedNode>> plannedPairs = new HashSet<>();
 
   private final Set<IndexUuid> movingIndices = new HashSet<>();
+  private final Set<IndexUuid> mergeableIndices = new HashSet<>();
+
+  /** Balancing the copy counts more finely than this would move several groups for each merge. */
+  private final int maxGrownSize;
+
   private final List<Move> moves = new ArrayList<>();
   private final double meanCopyCount;
   private final double meanLoad;
@@ -60,45 +65,34 @@ final class MovePlan {
   private final boolean distinctPartners;
   private final long nowNanos;
 
-  /** Groups are sized as if the {@code vacancyCount} lost nodes had been replaced. */
+  /** {@code model} has just been updated. */
   MovePlan(
       PlacementTracker tracker,
       PlacementRules rules,
-      SearchLoads searchLoads,
+      LoadModel model,
       List<Move> pendingMoves,
-      int vacancyCount,
       long nowNanos) {
     this.nowNanos = nowNanos;
     this.distinctPartners = rules.keepsPartnersDistinct();
     this.tracker = tracker;
     this.rules = rules;
+    this.model = model;
+    meanCopyCount = model.getMeanCopyCount();
+    meanLoad = model.getMeanLoad();
+    maxGrownSize =
+        model.getSizings().values().stream().mapToInt(GroupSizing::grownSize).max().orElse(0);
     List<TrackedNode> nodes = rules.getAvailableNodes();
-    Layout layout = Layout.readLayout(tracker.getState());
-    tracker
-        .getState()
-        .indices()
-        .forEach(
-            (uuid, index) ->
-                sizings.put(
-                    uuid,
-                    GroupSizing.computeSizing(
-                        index.metadata(),
-                        layout,
-                        nodes.size() + vacancyCount,
-                        searchLoads.findLoad(uuid))));
     for (TrackedNode node : nodes) {
-      loads.put(
-          node.getId(),
-          node.groups.keySet().stream().mapToDouble(index -> getGroupLoad(node, index)).sum());
+      loads.put(node.getId(), node.load);
       if (node.incomingRecoveryCount == 0) {
         idleNodes.add(node);
       }
-    }
-
-    meanCopyCount = nodes.stream().mapToInt(node -> node.copyCount).average().orElse(0);
-    meanLoad = nodes.stream().mapToDouble(this::getOwnLoad).average().orElse(0);
-    for (TrackedNode node : nodes) {
-      node.busy = getOwnLoad(node) > MAX_RELATIVE_TARGET_LOAD * meanLoad * node.loadWeight;
+      node.groups.forEach(
+          (index, group) -> {
+            if (2 * group.cardinality() <= getSizing(index).mergeUpTo()) {
+              mergeableIndices.add(index);
+            }
+          });
       node.filled |= node.copyCount > 0 && node.getFill() >= meanCopyCount / 2;
     }
     maxLoad = nodes.stream().mapToDouble(this::getLoad).max().orElse(0);
@@ -107,6 +101,7 @@ final class MovePlan {
         .forEach(
             (host, hostNodes) -> {
               if (hostNodes.size() > 1) {
+                nodeCountsByHost.put(host, hostNodes.size());
                 excessByHost.put(
                     host, hostNodes.stream().mapToDouble(node -> getLoad(node) - meanLoad).sum());
               }
@@ -120,11 +115,11 @@ final class MovePlan {
   }
 
   Map<IndexUuid, GroupSizing> getSizings() {
-    return sizings;
+    return model.getSizings();
   }
 
   GroupSizing getSizing(IndexUuid index) {
-    return requireNonNull(sizings.get(index));
+    return model.getSizing(index);
   }
 
   double getMeanCopyCount() {
@@ -139,6 +134,14 @@ final class MovePlan {
     return getOwnLoad(node)
         + meanLoad * (1 - node.loadWeight)
         + excessByHost.getOrDefault(node.getHost(), 0.0);
+  }
+
+  /**
+   * Returns whether the nodes of a shared host exceed {@code factor} times their share together.
+   */
+  boolean isHostOverloaded(TrackedNode node, double factor) {
+    return excessByHost.getOrDefault(node.getHost(), 0.0)
+        > (factor - 1) * meanLoad * nodeCountsByHost.getOrDefault(node.getHost(), 1);
   }
 
   /** Returns by how many copies {@code node} is above its share, which is negative below it. */
@@ -167,8 +170,24 @@ final class MovePlan {
     return rules.getNodeLimit(index);
   }
 
+  /**
+   * Returns whether {@code index} has a group of at most half of the size up to which they merge.
+   */
+  boolean hasMergeableGroups(IndexUuid index) {
+    return mergeableIndices.contains(index);
+  }
+
+  /** Returns by how many copies two nodes of one size may differ. */
+  double getCopyCountTolerance() {
+    return Math.max(Math.max(1, COPY_COUNT_TOLERANCE * meanCopyCount), maxGrownSize);
+  }
+
   boolean hasMoves(IndexUuid index) {
     return movingIndices.contains(index);
+  }
+
+  boolean hasMoves(ShardId shardId) {
+    return movesByShard.containsKey(shardId);
   }
 
   boolean isIdle(TrackedNode node) {
@@ -182,7 +201,8 @@ final class MovePlan {
 
   boolean hasCapacityForCopies(TrackedNode target, int copyCount) {
     double share = meanCopyCount * target.copyWeight;
-    return target.copyCount + copyCount <= Math.max(share + 1, MAX_RELATIVE_COPY_COUNT * share);
+    return target.copyCount + copyCount
+        <= Math.max(share + Math.max(1, maxGrownSize), MAX_RELATIVE_COPY_COUNT * share);
   }
 
   boolean isTooColdForLoad(TrackedNode target, double load) {
@@ -212,12 +232,21 @@ final class MovePlan {
   }
 
   boolean hasCapacityForLoad(TrackedNode target, double load) {
-    return load == 0 || getLoad(target) + load <= MAX_RELATIVE_TARGET_LOAD * meanLoad;
+    return load == 0
+        || getLimitingLoad(target) + load <= LoadModel.MAX_RELATIVE_TARGET_LOAD * meanLoad;
   }
 
-  /** A merge lowers the total load, so it may also make a node half as busy as the busiest one. */
+  /** Returns a number that is lowest for the nodes with the least load and the fewest copies. */
+  double computeMergeRank(TrackedNode node) {
+    return node.getFill() / meanCopyCount + (meanLoad == 0 ? 0 : getLimitingLoad(node) / meanLoad);
+  }
+
+  /**
+   * A merge lowers the total load, so it may also make a node almost as busy as the busiest one.
+   */
   boolean hasCapacityForMerge(TrackedNode target, double load) {
-    return hasCapacityForLoad(target, load) || getLoad(target) + load <= maxLoad / 2;
+    return hasCapacityForLoad(target, load)
+        || getLimitingLoad(target) + load <= maxLoad * LoadModel.MAX_SHARE_OF_BUSIEST_GROUP;
   }
 
   /** Returns the shards of {@code index} that can move from {@code source} to {@code target}. */
@@ -257,7 +286,12 @@ final class MovePlan {
     shards.forEach(shard -> addMove(new Move(shard.id, source, target)));
   }
 
-  private double getOwnLoad(TrackedNode node) {
+  /** An idle host adds nothing to the load that one of its nodes can take. */
+  private double getLimitingLoad(TrackedNode node) {
+    return getLoad(node) - Math.min(0, excessByHost.getOrDefault(node.getHost(), 0.0));
+  }
+
+  double getOwnLoad(TrackedNode node) {
     return loads.getOrDefault(node.getId(), 0.0);
   }
 
@@ -286,6 +320,7 @@ final class MovePlan {
           .forEach(partner -> plannedPairs.add(Set.of(partner, move.target())));
     }
     movesByShard.computeIfAbsent(move.shardId(), _ -> new ArrayList<>()).add(move);
+    model.reserveCopy(move.target(), index);
     movingIndices.add(index);
     idleNodes.remove(move.source());
     idleNodes.remove(move.target());

@@ -10,17 +10,23 @@ import wulan.runtime.IndexUuid;
 
 /** Plans moves that even out search load and copy counts, keeping groups whole where it can. */
 final class NodeBalancer {
-  /** A node above this multiple of the mean load gives a group away. */
-  private static final double OVERLOAD_FACTOR = 1.15;
+  /** A node above this multiple of its share of the load gives a group away. */
+  private static final double OVERLOAD_FACTOR = 1.25;
 
-  /** Moving a group with less than this share of the mean load is not worth its cost. */
+  /** A node within this multiple of its busiest group's load gains too little by any move. */
+  private static final double BUSIEST_GROUP_FACTOR = 1.15;
+
+  /** Each moved copy must shift this share of the mean load to be worth its cost. */
+  private static final double MIN_LOAD_PER_COPY = 0.003;
+
+  /** The same for a whole move. */
   private static final double MIN_MOVED_LOAD = 0.02;
-
-  /** Copy counts that differ by at most this share of the mean, or by 1, count as even. */
-  private static final double COPY_COUNT_TOLERANCE = 0.1;
 
   /** Bounds a round to linear time when zones or disks rule most targets out. */
   private static final int MAX_TARGETS_PER_SOURCE = 16;
+
+  /** A node above this multiple of its share and of its busiest group tries every target. */
+  private static final double SEVERE_OVERLOAD_FACTOR = 1.5;
 
   private final MovePlan plan;
 
@@ -31,12 +37,12 @@ final class NodeBalancer {
   void planLoadMoves() {
     pairNodes(
         Comparator.comparingDouble(plan::getLoad),
-        (source, _) -> plan.getLoad(source) > OVERLOAD_FACTOR * plan.getMeanLoad(),
-        this::moveLoad);
+        (source, _) -> isOverloaded(source),
+        (source, target) -> moveLoad(source, target) || swapGroups(source, target));
   }
 
   void planCountMoves() {
-    double tolerance = Math.max(1, COPY_COUNT_TOLERANCE * plan.getMeanCopyCount());
+    double tolerance = plan.getCopyCountTolerance();
     pairNodes(
         Comparator.comparingDouble(plan::getCopySurplus),
         (source, target) -> computeCountGap(source, target) > tolerance,
@@ -56,6 +62,10 @@ final class NodeBalancer {
       BiPredicate<TrackedNode, TrackedNode> tryMove) {
     List<TrackedNode> nodes = plan.listIdleNodes(order);
     for (TrackedNode source : nodes.reversed()) {
+      int maxAttemptCount =
+          exceedsLoad(source, SEVERE_OVERLOAD_FACTOR, SEVERE_OVERLOAD_FACTOR)
+              ? nodes.size()
+              : MAX_TARGETS_PER_SOURCE;
       int attemptCount = 0;
       for (TrackedNode target : nodes) {
         if (!plan.isIdle(source) || source == target || !isUneven.test(source, target)) {
@@ -63,26 +73,82 @@ final class NodeBalancer {
         }
         if (plan.isIdle(target)
             && !target.disk.isAboveLowWatermark()
-            && (tryMove.test(source, target) || ++attemptCount == MAX_TARGETS_PER_SOURCE)) {
+            && (tryMove.test(source, target) || ++attemptCount == maxAttemptCount)) {
           break;
         }
       }
     }
   }
 
+  private boolean isOverloaded(TrackedNode node) {
+    return plan.isHostOverloaded(node, OVERLOAD_FACTOR)
+        || exceedsLoad(node, OVERLOAD_FACTOR, BUSIEST_GROUP_FACTOR);
+  }
+
+  private boolean exceedsLoad(TrackedNode node, double shareFactor, double groupFactor) {
+    double load = plan.getOwnLoad(node);
+    return load > shareFactor * plan.getMeanLoad() * node.loadWeight
+        && node.groups.keySet().stream()
+            .allMatch(index -> load > groupFactor * plan.getGroupLoad(node, index));
+  }
+
+  /**
+   * Returns whether moving {@code copyCount} copies to shift {@code load} narrows the gap enough. A
+   * target on an idle host does not become busier than the source was.
+   */
+  private boolean isWorthMoving(
+      double load, int copyCount, TrackedNode source, TrackedNode target) {
+    double minLoad = Math.max(MIN_MOVED_LOAD, MIN_LOAD_PER_COPY * copyCount) * plan.getMeanLoad();
+    return load > minLoad
+        && load < plan.computeLoadGap(source, target) - minLoad
+        && (plan.getOwnLoad(target) + load) / target.loadWeight
+            < Math.max(
+                plan.getOwnLoad(source) / source.loadWeight, OVERLOAD_FACTOR * plan.getMeanLoad());
+  }
+
   private boolean moveLoad(TrackedNode source, TrackedNode target) {
-    double minLoad = MIN_MOVED_LOAD * plan.getMeanLoad();
     double loadGap = plan.computeLoadGap(source, target);
     return moveBestGroup(
         source,
         target,
-        index -> {
-          double load = plan.getGroupLoad(source, index);
-          return load > minLoad
-              && load < loadGap - minLoad
-              && plan.hasCapacityForCopies(target, source.getGroupSize(index));
-        },
+        index ->
+            isWorthMoving(
+                    plan.getGroupLoad(source, index), source.getGroupSize(index), source, target)
+                && plan.hasCapacityForCopies(target, source.getGroupSize(index)),
         index -> Math.abs(plan.getGroupLoad(source, index) - loadGap / 2));
+  }
+
+  /** A target that has enough copies exchanges its least busy group for a busier one. */
+  private boolean swapGroups(TrackedNode source, TrackedNode target) {
+    IndexUuid returnedIndex =
+        target.groups.keySet().stream()
+            .filter(index -> !source.groups.containsKey(index))
+            .min(Comparator.comparingDouble(index -> plan.getGroupLoad(target, index)))
+            .orElse(null);
+    if (returnedIndex == null || source.disk.isAboveLowWatermark()) {
+      return false;
+    }
+    int size = target.getGroupSize(returnedIndex);
+    double returnedLoad = plan.getGroupLoad(target, returnedIndex);
+    double loadGap = plan.computeLoadGap(source, target);
+    Predicate<IndexUuid> isSuitable =
+        index ->
+            plan.hasCapacityForCopies(target, source.getGroupSize(index) - size)
+                && plan.hasCapacityForCopies(source, size - source.getGroupSize(index))
+                && isWorthMoving(
+                    plan.getGroupLoad(source, index) - returnedLoad,
+                    source.getGroupSize(index) + size,
+                    source,
+                    target);
+    return source.groups.keySet().stream().anyMatch(isSuitable)
+        && plan.listMovableShards(returnedIndex, target, source).size() == size
+        && !plan.repeatsPair(plan.listGroup(returnedIndex, target), target, source)
+        && moveBestGroup(
+            source,
+            target,
+            isSuitable,
+            index -> Math.abs(plan.getGroupLoad(source, index) - returnedLoad - loadGap / 2))
+        && plan.moveGroup(returnedIndex, target, source);
   }
 
   private boolean moveWholeGroup(TrackedNode source, TrackedNode target) {

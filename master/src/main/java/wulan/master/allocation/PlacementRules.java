@@ -188,7 +188,7 @@ final class PlacementRules {
     return zoneOverfull && !copy.primary() ? ZONE_FULL : null;
   }
 
-  private static int countZoneCopies(
+  static int countZoneCopies(
       TrackedShard shard, TrackedNode node, TrackedShard.@Nullable Copy ignoredCopy) {
     int copyCount = 0;
     for (TrackedShard.Copy copy : shard.copies) {

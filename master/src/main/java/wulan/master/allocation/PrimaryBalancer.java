@@ -24,10 +24,12 @@ final class PrimaryBalancer {
       TrackedNode source, TrackedNode target, long primaryTerm, long deadlineNanos) {}
 
   private final PlacementTracker tracker;
+  private final MovePacer pacer;
   private final Scheduler scheduler;
   private final Map<ShardId, HandOver> pendingHandOvers = new LinkedHashMap<>();
 
-  PrimaryBalancer(PlacementTracker tracker, Scheduler scheduler) {
+  PrimaryBalancer(PlacementTracker tracker, MovePacer pacer, Scheduler scheduler) {
+    this.pacer = pacer;
     this.tracker = tracker;
     this.scheduler = scheduler;
   }
@@ -35,9 +37,12 @@ final class PrimaryBalancer {
   /** Returns the primaries that {@code source} should hand over, and their successors. */
   Map<ShardId, Long> planHandOvers(TrackedNode source) {
     long nowNanos = scheduler.getNanos();
+    if (!pacer.hasPermit(nowNanos)) {
+      return Map.of();
+    }
     Map<TrackedNode, Integer> pendingGains = countPendingGains(nowNanos);
     Map<ShardId, Long> successors = new TreeMap<>();
-    while (successors.size() < MAX_HAND_OVERS_PER_REPORT) {
+    while (successors.size() < MAX_HAND_OVERS_PER_REPORT && pacer.hasPermit(nowNanos)) {
       double sourceSurplus = source.getPrimarySurplus() + pendingGains.getOrDefault(source, 0);
       double maxSurplus = sourceSurplus - MIN_SURPLUS_GAP;
       TrackedShard bestShard = null;
@@ -60,6 +65,7 @@ final class PrimaryBalancer {
       if (bestShard == null || bestCopy == null) {
         break;
       }
+      pacer.recordStart();
       successors.put(bestShard.id, bestCopy.routing().allocationId());
       pendingHandOvers.put(
           bestShard.id,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.runtime.ShardId;
@@ -16,7 +17,9 @@ final class Rebalancer {
 
   private final PlacementTracker tracker;
   private final PlacementRules rules;
-  private final SearchLoads searchLoads;
+  private final LoadModel model;
+  private final GroupTargetSelector groupSelector;
+  private final MovePacer pacer;
   private final TargetSelector selector;
   private final ClusterCondition condition;
   private final Vacancies vacancies;
@@ -28,7 +31,9 @@ final class Rebalancer {
   Rebalancer(
       PlacementTracker tracker,
       PlacementRules rules,
-      SearchLoads searchLoads,
+      LoadModel model,
+      GroupTargetSelector groupSelector,
+      MovePacer pacer,
       TargetSelector selector,
       ClusterCondition condition,
       Vacancies vacancies) {
@@ -36,7 +41,9 @@ final class Rebalancer {
     this.vacancies = vacancies;
     this.tracker = tracker;
     this.rules = rules;
-    this.searchLoads = searchLoads;
+    this.model = model;
+    this.groupSelector = groupSelector;
+    this.pacer = pacer;
     this.selector = selector;
   }
 
@@ -61,19 +68,23 @@ final class Rebalancer {
     if (!isEnabled() || condition.isRed() || rules.getAvailableNodes().size() < 2) {
       return;
     }
-    MovePlan plan =
-        new MovePlan(tracker, rules, searchLoads, pendingMoves, vacancies.getCount(), nowNanos);
+    Set<ShardId> refilledShards = vacancies.listRefilledShards();
+    pendingMoves.removeIf(
+        move ->
+            tracker.findShard(move.shardId()) == null || refilledShards.contains(move.shardId()));
+    MovePlan plan = new MovePlan(tracker, rules, model, pendingMoves, nowNanos);
     GroupResizer resizer = new GroupResizer(tracker, plan);
     NodeBalancer balancer = new NodeBalancer(plan);
     vacancies.planRefills(plan, nowNanos);
-    // Evening out what a rebuild has scattered would be undone when the node is replaced.
+    vacancies.planGathering(new GroupGatherer(tracker, groupSelector, plan));
+    // Evening out the nodes that have taken over copies would be undone after a replacement.
     boolean complete = vacancies.getCount() == 0;
     regrouping &= !pendingMoves.isEmpty();
     if (condition.allowsRegrouping()) {
       int earlierMoveCount = plan.getMoves().size();
       resizer.planSplits();
+      resizer.planMerges(vacancies.listUnsettledIndices());
       if (complete) {
-        resizer.planMerges();
         balancer.planLoadMoves();
       }
       regrouping |= plan.getMoves().size() > earlierMoveCount;
@@ -89,8 +100,11 @@ final class Rebalancer {
     pendingMoves.addAll(plan.getMoves());
   }
 
-  /** Starts the pending moves that fit in half of the recovery limit, and drops obsolete ones. */
-  void startMoves() {
+  /**
+   * Starts the pending moves that fit in the pace and half of the recovery limit, and drops
+   * obsolete ones.
+   */
+  void startMoves(long nowNanos) {
     if (pendingMoves.isEmpty()) {
       return;
     }
@@ -102,7 +116,7 @@ final class Rebalancer {
     }
     int limit =
         Math.ceilDiv(ClusterSettings.NODE_CONCURRENT_RECOVERIES.getValue(tracker.getState()), 2);
-    pendingMoves.removeIf(move -> !keepOrStartMove(move, limit));
+    pendingMoves.removeIf(move -> pacer.hasPermit(nowNanos) && !keepOrStartMove(move, limit));
   }
 
   /** Returns whether {@code move} still has to wait. */
@@ -122,6 +136,7 @@ final class Rebalancer {
     TrackedShard.Copy copy = rules.findMovableCopy(shard, move.source(), move.target());
     if (copy != null) {
       tracker.addCopies(shard, List.of(move.target()), copy);
+      pacer.recordStart();
     }
     return false;
   }

@@ -78,16 +78,20 @@ final class SearchLoads {
    */
   boolean isMeasurementPending(int nodeCount, long nowNanos) {
     double windowShare = 1 - (double) (windowEndNanos - nowNanos) / WINDOW_NANOS;
-    return measuredWindowCount < MIN_WINDOW_COUNT
+    return !isMeasured()
         && (nowNanos < firstReportsNanos
             || lastWindowMeasured
             || sumWindowWork().searchCount()
                 > windowShare * nodeCount * MIN_SEARCHES_PER_NODE_AND_WINDOW);
   }
 
+  boolean isMeasured() {
+    return measuredWindowCount >= MIN_WINDOW_COUNT;
+  }
+
   /** Returns null if {@code index} has not been measured. */
   @Nullable IndexLoad findLoad(IndexUuid index) {
-    return measuredWindowCount < MIN_WINDOW_COUNT ? null : loads.get(index);
+    return isMeasured() ? loads.get(index) : null;
   }
 
   /** Returns the cost of a node request in shard searches like those of {@code work}. */

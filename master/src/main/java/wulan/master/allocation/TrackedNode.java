@@ -37,8 +37,11 @@ final class TrackedNode {
   double copyWeight = 1;
   double loadWeight = 1;
 
-  /** Whether its search load was above the mean in the last round of rebalancing. */
+  // As of the last update of the LoadModel, plus the reservations since then.
+  double load;
   boolean busy;
+  final Map<IndexUuid, Integer> reservedCounts = new HashMap<>();
+  int reservedCopyCount;
 
   /** Whether a round of rebalancing has seen it with at least half of its share of the copies. */
   boolean filled;

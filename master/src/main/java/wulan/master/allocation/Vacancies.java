@@ -7,8 +7,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.IndexUuid;
@@ -17,8 +19,8 @@ import wulan.runtime.ShardId;
 
 /**
  * Remembers which copies each lost or drained node had. A rebuild scatters them, because many
- * targets are fast. Moving exactly those copies to the node's replacement restores the former
- * groups, partners and loads, so no other copy has to move.
+ * targets are fast, so each group is gathered afterwards. Moving exactly those copies to the node's
+ * replacement restores the former groups, partners and loads, so no other copy has to move.
  */
 final class Vacancies {
   /** After this time without a replacement, the remaining nodes are rebalanced among themselves. */
@@ -30,7 +32,10 @@ final class Vacancies {
     final long openedVersion;
 
     /** For each shard that has yet to return, the nodes that had its other copies. */
-    final Map<ShardId, Set<TrackedNode>> partnersByShard = new TreeMap<>();
+    final NavigableMap<ShardId, Set<TrackedNode>> partnersByShard = new TreeMap<>();
+
+    /** The indices whose group has yet to be gathered. */
+    final Set<IndexUuid> scatteredIndices = new TreeSet<>();
 
     @Nullable TrackedNode replacement;
 
@@ -73,6 +78,7 @@ final class Vacancies {
         if (earlier != null) {
           earlier.partnersByShard.forEach(vacancy.partnersByShard::putIfAbsent);
         }
+        vacancy.partnersByShard.keySet().forEach(id -> vacancy.scatteredIndices.add(id.index()));
       }
     }
   }
@@ -95,6 +101,55 @@ final class Vacancies {
             vacancy ->
                 vacancy.partnersByShard.isEmpty()
                     && (vacancy.replacement == null || plan.isIdle(vacancy.replacement)));
+  }
+
+  /** Plans to gather the groups of the vacancies that have no replacement. */
+  void planGathering(GroupGatherer gatherer) {
+    for (Vacancy vacancy : vacancies.values()) {
+      if (vacancy.replacement == null) {
+        vacancy.scatteredIndices.removeIf(
+            index ->
+                vacancy.formerNode.getGroupSize(index) == 0
+                    && gatherer.gatherGroup(
+                        index,
+                        vacancy.partnersByShard.subMap(
+                            new ShardId(index, 0),
+                            true,
+                            new ShardId(index, Integer.MAX_VALUE),
+                            true)));
+      }
+    }
+  }
+
+  /** Returns the indices with copies that have yet to be gathered, or moved to a replacement. */
+  Set<IndexUuid> listUnsettledIndices() {
+    Set<IndexUuid> indices = new HashSet<>();
+    for (Vacancy vacancy : vacancies.values()) {
+      if (vacancy.replacement == null) {
+        indices.addAll(vacancy.scatteredIndices);
+      } else {
+        vacancy.partnersByShard.keySet().forEach(shardId -> indices.add(shardId.index()));
+      }
+    }
+    return indices;
+  }
+
+  /** Returns the shards that have yet to move to a replacement. */
+  Set<ShardId> listRefilledShards() {
+    return vacancies.values().stream()
+        .filter(vacancy -> vacancy.replacement != null)
+        .flatMap(vacancy -> vacancy.partnersByShard.keySet().stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the nodes that had a copy of {@code shardId}, and are available again. */
+  List<TrackedNode> listReturnedNodes(ShardId shardId) {
+    return vacancies.values().stream()
+        .filter(
+            vacancy ->
+                vacancy.formerNode.isAvailable() && vacancy.partnersByShard.containsKey(shardId))
+        .map(vacancy -> vacancy.formerNode)
+        .toList();
   }
 
   /**
@@ -133,7 +188,7 @@ final class Vacancies {
             .sorted(Comparator.comparingDouble(id -> plan.getSizing(id.index()).copyLoad()))
             .toList()) {
       TrackedShard shard = requireNonNull(tracker.findShard(shardId));
-      if (!shard.isSettled() && !target.shards.contains(shardId)) {
+      if ((!shard.isSettled() || plan.hasMoves(shardId)) && !target.shards.contains(shardId)) {
         continue;
       }
       Set<TrackedNode> partners = requireNonNull(vacancy.partnersByShard.get(shardId));

@@ -1,12 +1,12 @@
 package wulan.master.protocol;
 
-import wulan.runtime.network.Request;
-import wulan.runtime.codec.Since;
-import wulan.state.ClusterState;
 import java.util.List;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Message;
 import wulan.runtime.network.NodeAddress;
+import wulan.runtime.network.Request;
+import wulan.state.ClusterState;
 
 /** Committed state on its way to a node, on the state lane. */
 public sealed interface Publication extends Message {

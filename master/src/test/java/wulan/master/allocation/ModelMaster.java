@@ -3,6 +3,8 @@ package wulan.master.allocation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +57,8 @@ public final class ModelMaster implements MasterContext, Scheduler {
   private static final NodeIdentity CLIENT =
       new NodeIdentity(new NodeId(1), 1, new NodeAddress("client", 1));
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private final RandomGenerator random;
   private final Map<NodeId, NodeReport> reports = new HashMap<>();
   private final Map<Class<?>, Rpc.Handler<?, ?>> queryHandlers = new HashMap<>();
@@ -74,6 +78,11 @@ public final class ModelMaster implements MasterContext, Scheduler {
 
   /** How many copies were added to shards that already had a primary. */
   int recoveryCount;
+
+  int handOverCount;
+
+  /** The most CPU time that the components have taken to reconcile one batch. */
+  long longestBatchCpuNanos;
 
   public ModelMaster(long seed) {
     random = new SplittableRandom(seed);
@@ -289,6 +298,7 @@ public final class ModelMaster implements MasterContext, Scheduler {
         successors.putAll(queryMaster(node.identity(), report).successorsByShard());
       }
     }
+    handOverCount += successors.size();
     commitBatch(
         builder ->
             successors.forEach(
@@ -306,7 +316,10 @@ public final class ModelMaster implements MasterContext, Scheduler {
     try {
       batch.accept(builder);
     } finally {
+      long startCpuNanos = THREADS.getCurrentThreadCpuTime();
       components.forEach(component -> component.reconcileState(builder));
+      longestBatchCpuNanos =
+          Math.max(longestBatchCpuNanos, THREADS.getCurrentThreadCpuTime() - startCpuNanos);
       ClusterState previous = state;
       if (!builder.getChanges().isEmpty()) {
         StateDelta delta =

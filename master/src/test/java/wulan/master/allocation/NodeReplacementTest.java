@@ -41,7 +41,10 @@ class NodeReplacementTest {
     int rebuildCount = master.recoveryCount;
     double degradedFanOut = traffic.measureLoad(master.getState()).meanFanOut();
     assertThat(isComplete(master.getState())).isTrue();
-    assertThat((double) rebuildCount).isLessThanOrEqualTo(1.2 * lostCount);
+    assertThat(degradedFanOut).isLessThanOrEqualTo(1.1 * before.meanFanOut());
+    assertThat((double) rebuildCount)
+        .as("each lost copy is rebuilt, and then gathered")
+        .isLessThanOrEqualTo(2.1 * lostCount);
 
     master.replaceNodes(lostNodes);
     traffic.runUntilSettled(master);

@@ -31,6 +31,8 @@ public enum Feature {
   PLACEMENT_SETTINGS(4),
   /** The master of a large cluster lets nodes fetch large deltas from each other. */
   RELAYED_PUBLICATION(4),
+  /** Nodes report the latency of their clients to the master, which advises on replica counts. */
+  PLACEMENT_FEEDBACK(4),
   /** A new job stores its client's credential, and ends when that is deleted. */
   JOB_CREDENTIALS(4),
   /** Nodes report lost documents and a missing vote in {@code NodeInfo.problems}. */

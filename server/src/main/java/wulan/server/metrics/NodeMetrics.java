@@ -22,6 +22,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.coordinator.cluster.ClusterStats;
+import wulan.coordinator.placement.ClientLatencyReporter;
 import wulan.coordinator.search.shard.ShardSearchService;
 import wulan.engine.store.file.BlockCache;
 import wulan.engine.store.shared.SharedIndexes;
@@ -74,6 +75,7 @@ public final class NodeMetrics implements RequestObserver {
   private final LongAdder searchNanos = new LongAdder();
   private final AdminContext context;
   private final IndexMetrics indexMetrics;
+  private final ClientLatencyReporter latencyReporter;
   private volatile LongSupplier writtenOperationCount = () -> 0;
 
   /** As of the current scrape. */
@@ -81,6 +83,7 @@ public final class NodeMetrics implements RequestObserver {
 
   public NodeMetrics(ProcessRuntime runtime, AdminContext context) {
     this.context = context;
+    latencyReporter = new ClientLatencyReporter(runtime, context.masterClient());
     indexMetrics = new IndexMetrics(registry, context.clusterView());
     registry.register(new HealthMetrics(context));
     addProcessGauge(
@@ -357,7 +360,11 @@ public final class NodeMetrics implements RequestObserver {
     RestResponse response = request.response();
     long durationNanos = request.durationNanos();
     indexMetrics.recordRequest(request);
-    if ("search".equals(IndexMetrics.findKind(method, route))) {
+    String kind = IndexMetrics.findKind(method, route);
+    if (kind != null) {
+      latencyReporter.recordRequest(durationNanos, response.status());
+    }
+    if ("search".equals(kind)) {
       searchCount.increment();
       searchNanos.add(durationNanos);
     }

@@ -1,14 +1,11 @@
 package wulan.simulator.check;
 
-import wulan.simulation.SimulatedMachine;
-import wulan.runtime.network.NodeAddress;
-import java.util.LinkedHashMap;
-import java.util.Collection;
 import static wulan.simulator.check.Checks.checkCondition;
 
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -20,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 import wulan.master.service.MasterService;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
+import wulan.runtime.network.NodeAddress;
+import wulan.simulation.SimulatedMachine;
 import wulan.simulator.cluster.NodeProcess;
 import wulan.state.ClusterState;
 import wulan.state.index.IndexState;

@@ -16,6 +16,7 @@ import java.util.function.ToDoubleFunction;
  * <p>In a grid, every cover contains all rows or all columns, so mixing them only adds requests.
  * The first pick decides between the two. The next shard is then one of a node that has lost shards
  * to a pick, and a node that has lost none is preferred, which keeps to the first node's copy set.
+ * With three or more copy sets, the shard with the fewest such nodes goes first.
  */
 public final class ShardCover {
   /** Completes a copy set even if the other has groups of twice the size and twice the weight. */
@@ -38,7 +39,9 @@ public final class ShardCover {
   public static <N> Map<N, BitSet> selectNodes(
       List<List<N>> candidates, int firstIndex, ToDoubleFunction<N> weights) {
     Map<N, Group> groups = new HashMap<>();
+    int[] wholeCounts = new int[candidates.size()];
     for (int i = 0; i < candidates.size(); i++) {
+      wholeCounts[i] = candidates.get(i).size();
       for (N node : candidates.get(i)) {
         groups.computeIfAbsent(node, _ -> new Group()).shardIndices.set(i);
       }
@@ -72,18 +75,34 @@ public final class ShardCover {
           Group group = requireNonNull(groups.get(node));
           if (group.whole) {
             group.whole = false;
-            adjacent.or(group.shardIndices);
+            BitSet members = group.shardIndices;
+            adjacent.or(members);
+            for (int j = members.nextSetBit(0); j >= 0; j = members.nextSetBit(j + 1)) {
+              wholeCounts[j]--;
+            }
           }
         }
       }
       adjacent.and(unassigned);
-      index = (adjacent.isEmpty() ? unassigned : adjacent).nextSetBit(0);
+      index =
+          adjacent.isEmpty()
+              ? unassigned.nextSetBit(0)
+              : findMostConstrained(adjacent, wholeCounts);
     }
     // A first pick that has a choice varies between searches, which balances the nodes better.
     if (overlapping && candidates.get(firstIndex).size() == 1) {
       spreadSharedShards(candidates, cover, weights);
     }
     return cover;
+  }
+
+  /** Returns the first of {@code shards} with at most one whole group, or else with the fewest. */
+  private static int findMostConstrained(BitSet shards, int[] wholeCounts) {
+    int bestIndex = shards.nextSetBit(0);
+    for (int i = bestIndex; i >= 0 && wholeCounts[bestIndex] > 1; i = shards.nextSetBit(i + 1)) {
+      bestIndex = wholeCounts[i] < wholeCounts[bestIndex] ? i : bestIndex;
+    }
+    return bestIndex;
   }
 
   /**
