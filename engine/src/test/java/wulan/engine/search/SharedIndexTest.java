@@ -269,6 +269,18 @@ class SharedIndexTest {
   }
 
   @Test
+  void flushesATailThatReceivesNoMoreWrites() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    long fileBytes = provider.getSharedIndexes().computeStats().fileBytes();
+
+    writeDocument(0, "a", "{\"title\":\"sofa\"}");
+    writeDocument(1, "a", "{\"title\":\"sofa\"}");
+
+    waitUntil(() -> provider.getSharedIndexes().computeStats().fileBytes() != fileBytes);
+  }
+
+  @Test
   void isDroppedWhenItsFlushesFallBehind() throws IOException {
     openGroup(Long.MAX_VALUE);
     searchUntilServed(SHARD_COUNT);

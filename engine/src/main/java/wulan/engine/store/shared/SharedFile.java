@@ -1,5 +1,6 @@
 package wulan.engine.store.shared;
 
+import org.apache.lucene.index.FieldInfo;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -64,6 +65,7 @@ final class SharedFile extends SharedSegment {
       index = new StoredIndex(section);
       keys = requireNonNull(index.findColumn(MetaFields.SHARED_KEY));
       content = new Content(index, rootDocs, readKeyRanges());
+computeFieldTotals();
     } catch (IOException | RuntimeException exception) {
       IOUtils.closeWhileHandlingException(resource);
       throw exception;
@@ -131,6 +133,16 @@ final class SharedFile extends SharedSegment {
       keyRanges[2 * slot + 1] = Math.max(keyRanges[2 * slot + 1], key);
     }
     return slotSet;
+  }
+
+  /** Computes the totals of the text fields now, so that no search waits for them. */
+  private void computeFieldTotals() throws IOException {
+    long[] totals = new long[2 * SharedFields.SLOT_COUNT];
+    for (FieldInfo info : index.getFieldInfos()) {
+      if (info.hasNorms()) {
+        statistics.addFieldTotals(createView(), info.name, totals);
+      }
+    }
   }
 
   StoredIndex getIndex() {

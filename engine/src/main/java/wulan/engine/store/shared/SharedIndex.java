@@ -21,6 +21,11 @@ import wulan.runtime.codec.FormatVersions;
 public final class SharedIndex {
   private static final long MAX_TAIL_BYTES = 16 << 20;
 
+  /** After so many ticks without a write, a tail is flushed at a fraction of its usual size. */
+  private static final int WRITE_IDLE_TICK_COUNT = 4;
+
+  private static final int IDLE_TAIL_DIVISOR = 16;
+
   /** An open store of the index. */
   private final class LocalShard {
     final int number;
@@ -57,7 +62,9 @@ public final class SharedIndex {
   /** Replaced under {@code this}. */
   private volatile @Nullable SharedState state;
 
-  SharedIndex(SharedIndexes node) {
+  private volatile long lastWriteTick;
+
+SharedIndex(SharedIndexes node) {
     this.node = node;
     limits = node.getLimits();
     planner = new SharedMergePlanner(limits);
@@ -160,6 +167,8 @@ public final class SharedIndex {
       shardsByFeed
           .values()
           .forEach(shard -> shard.feed.setCovered(shard.feed.isMember() || shard.isImportDue()));
+      boolean isIdle = node.getTick() - lastWriteTick >= WRITE_IDLE_TICK_COUNT;
+      scheduleDueFlush(current, Math.ceilDiv(limits.tailDocCount(), isIdle ? IDLE_TAIL_DIVISOR : 1));
       scheduleLargeTask(current);
     }
   }
@@ -180,12 +189,19 @@ public final class SharedIndex {
     }
   }
 
-  private void recordTail(SharedState target, int docCount, long byteCount) {
+  private void recordTail(SharedState target) {
+    lastWriteTick = node.getTick();
     if (node.isOverTailLimit()) {
       target.reportFailure(new IOException("the flushes of shared indexes are behind the writes"));
-    } else if (docCount >= limits.tailDocCount()
-        || byteCount > MAX_TAIL_BYTES
-        || node.isOverTailShare(byteCount)) {
+    } else {
+      scheduleDueFlush(target, limits.tailDocCount());
+    }
+  }
+
+  private void scheduleDueFlush(SharedState target, int maxDocCount) {
+    if (target.getTailDocCount() >= maxDocCount
+        || target.getTailBytes() > MAX_TAIL_BYTES
+        || node.isOverTailShare(target.getTailBytes())) {
       scheduleTask(node.flushPool, flushScheduled, target, this::flushTail);
     }
   }

@@ -1,5 +1,6 @@
 package wulan.engine.store.shared;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -26,13 +27,13 @@ import wulan.runtime.Invariants;
 final class SharedState {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedState.class);
 
-  /** Receives the size of the open tail after it has grown. It must not block. */
-  interface TailListener {
-    void recordTail(SharedState state, int docCount, long byteCount);
-  }
+  
 
   private final LongConsumer heapListener;
-  private final TailListener tailListener;
+  
+/** Called after the open tail has grown. It must not block. */
+private final Consumer<SharedState> tailListener;
+
   private final List<Member> members = new ArrayList<>();
 
   /** Oldest first, and last the open tail. The list has one reference to each. */
@@ -53,8 +54,10 @@ final class SharedState {
   private volatile int servedCount;
   private volatile int segmentCount;
   private volatile long fileBytes;
+private volatile int tailDocCount;
+private volatile long tailBytes;
 
-  SharedState(LongConsumer heapListener, TailListener tailListener) {
+  SharedState(LongConsumer heapListener, Consumer<SharedState> tailListener) {
     this.heapListener = heapListener;
     this.tailListener = tailListener;
     tail = new SharedTail(heapListener);
@@ -97,7 +100,15 @@ final class SharedState {
     return servedCount;
   }
 
-  long getFileBytes() {
+  int getTailDocCount() {
+return tailDocCount;
+}
+
+long getTailBytes() {
+return tailBytes;
+}
+
+long getFileBytes() {
     return fileBytes;
   }
 
@@ -161,7 +172,9 @@ final class SharedState {
           setVisibleState(member, shard);
         });
     if (isOpen() && !changes.isEmpty()) {
-      tailListener.recordTail(this, tail.getDocCount(), tail.countBytes());
+      tailDocCount = tail.getDocCount();
+tailBytes = tail.countBytes();
+tailListener.accept(this);
     }
   }
 
@@ -251,6 +264,8 @@ final class SharedState {
       runChange(
           () -> {
             tail.sealTail();
+tailDocCount = 0;
+tailBytes = 0;
             tail = new SharedTail(heapListener);
             segments.add(tail);
             references = null;

@@ -152,7 +152,7 @@ record SharedWriter(SharedIndexes node, SharedState state, Supplier<OrderGoal> o
               workClass,
               () -> {});
       try {
-        computeFieldTotals(result.file(), views);
+        
         state.installMerge(views, result);
       } finally {
         result.file().releaseReference();
@@ -160,17 +160,6 @@ record SharedWriter(SharedIndexes node, SharedState state, Supplier<OrderGoal> o
       return true;
     } finally {
       views.forEach(view -> view.getSegment().releaseReference());
-    }
-  }
-
-  /** Computes in {@code merged} the totals that searches have needed from its {@code inputs}. */
-  private static void computeFieldTotals(SharedFile merged, List<SharedView> inputs)
-      throws IOException {
-    long[] totals = new long[2 * SharedFields.SLOT_COUNT];
-    for (SharedView input : inputs) {
-      for (String field : input.getSegment().statistics.listScoredFields()) {
-        merged.statistics.addFieldTotals(merged.createView(), field, totals);
-      }
     }
   }
 

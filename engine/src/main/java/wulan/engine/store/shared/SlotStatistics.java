@@ -203,15 +203,10 @@ final class SlotStatistics {
     }
   }
 
-  /** Returns the fields whose totals have been requested. */
-  Set<String> listScoredFields() {
-    return totalsByField.keySet();
-  }
-
   private FieldTotals correctTotals(SharedView view, Column lengths, FieldTotals known) {
     int position = view.getDeletions().position();
     long[] values = Arrays.copyOf(known.values, 2 * view.getContent().slotSet().length());
-    for (int doc = known.maxDoc; doc < view.getMaxDoc(); doc++) {
+    for (int doc = lengths.findNextDoc(known.maxDoc); doc < view.getMaxDoc(); doc = lengths.findNextDoc(doc + 1)) {
       addLength(view, lengths, doc, 1, values);
     }
     int[] log = deletedDocs.getLog();
