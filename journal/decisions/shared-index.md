@@ -57,6 +57,24 @@ A term needs its live document frequency in each of 50 shards, and nothing in a 
 A bound for all shards is looser than each shard's own. Where many documents tie, as for a scored keyword, the shard with the highest weight has the whole page, and its own index let a search skip all others.
 A shared segment therefore computes a bound for each shard once the threshold is near the common one, and filters by the column of shards.
 
+## Long segments
+
+A pass over a set of 3.4 million documents leaves the processor's cache. Four variants alternated in one thread on 20 shards, in three runs on a loaded machine.
+
+| variant | keywords, µs | seller, µs | mix, µs |
+|---|---|---|---|
+| before | 1,308; 1,134; 1,095 | 404; 367; 291 | 929; 820; 790 |
+| The count keeps up to one match for 24 blocks, so that the ranking need not find them again. | 1,291; 1,089; 1,060 | 297; 266; 240 | 914; 793; 771 |
+| Counting and ranking work in windows of at most 4,096 blocks. | 1,267; 1,051; 1,049 | 388; 382; 317 | 911; 777; 765 |
+| both (kept) | 1,235; 1,043; 1,046 | 285; 258; 240 | 887; 757; 754 |
+
+Both together give 1.05x to 1.08x, which is little above the 4% by which two copies of one build can differ.
+
+## Do the tests notice?
+
+Each of these defects failed `GroupEquivalenceTest`: a merge that forgets the deletions made meanwhile, no mask for a subset of the members, frequencies that are not corrected for deletions,
+a position that is applied to another shard, and a rewrite that reads the shared terms, in all four seeds; and a shard's bound that loses ties, in one seed.
+
 ## What went wrong
 
 - The equivalence test passed on its first run, because its writes outweighed its searches and no shared index was ever built. It now asserts how many searches were served.

@@ -18,6 +18,9 @@ public final class DocSet {
   public static final int BLOCK_SHIFT = 6;
   public static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
 
+  /** The sets of a window of this many blocks stay in the processor's cache between passes. */
+  public static final int MAX_WINDOW_LENGTH = 4096;
+
   private static final int UNLISTED = -1;
 
   /** A loop over listed blocks takes this many times longer for each than one over the span. */

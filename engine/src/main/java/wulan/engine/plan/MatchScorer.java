@@ -15,6 +15,9 @@ final class MatchScorer {
   /** Up to this many matches are all scored, which costs less than pruning. */
   private static final int MAX_UNPRUNED_COUNT = 24;
 
+  /** In a long span, pruning costs as much as scoring one match for so many blocks. */
+  private static final int BLOCKS_PER_UNPRUNED_DOC = 64;
+
   /** The matches of a leaf are scored in windows that start at about this many and then double. */
   private static final int FIRST_WINDOW_DOC_COUNT = 128;
 
@@ -77,8 +80,10 @@ final class MatchScorer {
   void scoreMatches(DocSet docs, int count, ScoreCollector collector) throws IOException {
     resetMaxScores(docs);
     int remainingCount = count;
+    int maxUnprunedCount =
+        Math.max(MAX_UNPRUNED_COUNT, (docs.getEnd() - docs.getStart()) / BLOCKS_PER_UNPRUNED_DOC);
     while (remainingCount > 0 && root.getMaxScore() >= collector.getMinCompetitiveScore()) {
-      ScoringMatcher.Leaf leaf = remainingCount <= MAX_UNPRUNED_COUNT ? null : findBestLeaf();
+      ScoringMatcher.Leaf leaf = remainingCount <= maxUnprunedCount ? null : findBestLeaf();
       if (leaf == null) {
         root.setMinScore(collector.getMinCompetitiveScore());
         scoreAll(docs, collector);

@@ -132,10 +132,11 @@ public final class TierRanker {
                   / tier.getDocFreq()
                   / DocSet.BLOCK_SIZE;
     }
+    length = Math.min(length, DocSet.MAX_WINDOW_LENGTH);
     int end = docs.getEnd();
     for (long start = docs.getStart();
         start < end && root.getMaxScore() >= collector.getMinCompetitiveScore();
-        start += length, length *= 2) {
+        start += length, length = Math.min(2 * length, DocSet.MAX_WINDOW_LENGTH)) {
       float minScore = collector.getMinCompetitiveScore();
       root.setMinScore(minScore);
       docs.resetSpan((int) start, (int) Math.min(end, start + length));

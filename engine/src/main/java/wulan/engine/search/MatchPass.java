@@ -9,6 +9,7 @@ import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
 import wulan.engine.plan.QueryPlan;
@@ -21,6 +22,11 @@ import wulan.engine.store.ShardSnapshot;
 final class MatchPass {
   /** A segment with more matches is ranked faster by finding its competitive ones again. */
   private static final int MAX_KEPT_DOC_COUNT = 64;
+
+  /**
+   * A long span keeps one match for so many of its blocks, because each pass over it costs more.
+   */
+  private static final int BLOCKS_PER_KEPT_DOC = 24;
 
   /** The blocks that are counted before the density of the matches is known. */
   private static final int FIRST_WINDOW_LENGTH = 32;
@@ -76,7 +82,8 @@ final class MatchPass {
     for (int index = 0; index < hitsBySegment.length && needsAllMatches(); index++) {
       if (aggregator != null) {
         plan.findMatches(index, docs);
-        hitsBySegment[index] = appendDocs(NO_DOCS, docs, countMatches(index, docs));
+        int maxCount = computeMaxKeptCount(docs);
+        hitsBySegment[index] = appendDocs(NO_DOCS, docs, countMatches(index, docs), maxCount);
       } else {
         plan.findSpan(index, docs);
         hitsBySegment[index] = countSegment(index, docs);
@@ -89,13 +96,15 @@ final class MatchPass {
   /** Counts in the span of {@code docs}, in windows that are expected to pass the limit. */
   private int @Nullable [] countSegment(int index, DocSet docs) throws IOException {
     int[] hits = NO_DOCS;
+    int maxCount = computeMaxKeptCount(docs);
     int start = docs.getStart();
     for (int end = docs.getEnd(); start < end && needsAllMatches(); ) {
-      int length = (int) Math.min(end - start, estimateWindowLength());
+      int length =
+          (int) Math.min(Math.min(end - start, DocSet.MAX_WINDOW_LENGTH), estimateWindowLength());
       docs.resetSpan(start, start + length);
       docs.fillSpan();
       plan.retainMatches(index, docs);
-      hits = appendDocs(hits, docs, countMatches(index, docs));
+      hits = appendDocs(hits, docs, countMatches(index, docs), maxCount);
       countedBlockCount += length;
       start += length;
       if (start < end && !needsAllMatches()) {
@@ -103,6 +112,10 @@ final class MatchPass {
       }
     }
     return hits;
+  }
+
+  private static int computeMaxKeptCount(DocSet span) {
+    return Math.max(MAX_KEPT_DOC_COUNT, (span.getEnd() - span.getStart()) / BLOCKS_PER_KEPT_DOC);
   }
 
   private double estimateWindowLength() {
@@ -115,18 +128,21 @@ final class MatchPass {
   }
 
   /**
-   * Returns {@code hits} and the {@code count} members of {@code docs}, or null if they are many.
+   * Returns {@code hits} and the {@code count} members of {@code docs}, or null if they are over
+   * {@code maxCount}.
    */
-  private int @Nullable [] appendDocs(int @Nullable [] hits, DocSet docs, int count) {
-    if (hits == null || hits.length + count > MAX_KEPT_DOC_COUNT) {
+  private int @Nullable [] appendDocs(int @Nullable [] hits, DocSet docs, int count, int maxCount) {
+    if (hits == null || hits.length + count > maxCount) {
       return null;
     } else if (count == 0) {
       return hits;
     }
     Workspace.Batch batch = workspace.acquireBatch();
     int[] extended = Arrays.copyOf(hits, hits.length + count);
-    System.arraycopy(
-        batch.cursor.docs, 0, extended, hits.length, batch.cursor.resetCursor(docs).readBatch());
+    DocCursor cursor = batch.cursor.resetCursor(docs);
+    for (int length = hits.length, size; (size = cursor.readBatch()) > 0; length += size) {
+      System.arraycopy(cursor.docs, 0, extended, length, size);
+    }
     workspace.returnBatch(batch);
     return extended;
   }

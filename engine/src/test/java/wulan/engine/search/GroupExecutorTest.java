@@ -154,4 +154,33 @@ class GroupExecutorTest {
   private List<Long> findMatches(String quotedQuery) throws IOException {
     return shard.findSeqNos("{\"query\":" + quotedQuery.replace('\'', '"') + "}");
   }
+
+  /** The segment has several windows, and the count keeps more than one batch of its matches. */
+  @Test
+  void ranksTheMatchesOfALongSegment(@TempDir Path longDirectory) throws IOException {
+    int docCount = 450_000;
+    int stride = 1_600;
+    try (SearchedShard longShard =
+        new SearchedShard(longDirectory, "{\"title\":{\"type\":\"text\"}}")) {
+      longShard.addDocuments(
+          docCount,
+          seqNo ->
+              seqNo % stride != 0
+                  ? "{}"
+                  : seqNo < docCount - stride ? "{\"title\":\"a b\"}" : "{\"title\":\"a\"}");
+      longShard.getStore().forceMerge(1, () -> false);
+
+      for (String option :
+          List.of(
+              "\"track_total_hits\":false",
+              "\"track_total_hits\":true",
+              "\"aggs\":{\"a\":{\"max\":{\"field\":\"absent\"}}}")) {
+        assertThat(
+                longShard.findSeqNos(
+                    "{\"size\":2,\"query\":{\"match\":{\"title\":\"a\"}}," + option + "}"))
+            .as(option)
+            .containsExactly((long) docCount / stride * stride, 0L);
+      }
+    }
+  }
 }

@@ -131,7 +131,7 @@ public final class ShardFeed {
 
   public void close() {
     closed = true;
-covered = false;
+    covered = false;
     leaveIndex("its store is closed");
     SharedIndex target = index;
     if (target != null) {

@@ -1,6 +1,5 @@
 package wulan.engine.store.shared;
 
-import org.apache.lucene.index.FieldInfo;
 import static java.util.Objects.requireNonNull;
 
 import java.io.Closeable;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IORunnable;
@@ -65,7 +65,7 @@ final class SharedFile extends SharedSegment {
       index = new StoredIndex(section);
       keys = requireNonNull(index.findColumn(MetaFields.SHARED_KEY));
       content = new Content(index, rootDocs, readKeyRanges());
-computeFieldTotals();
+      computeFieldTotals();
     } catch (IOException | RuntimeException exception) {
       IOUtils.closeWhileHandlingException(resource);
       throw exception;

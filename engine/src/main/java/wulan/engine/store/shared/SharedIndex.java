@@ -64,7 +64,7 @@ public final class SharedIndex {
 
   private volatile long lastWriteTick;
 
-SharedIndex(SharedIndexes node) {
+  SharedIndex(SharedIndexes node) {
     this.node = node;
     limits = node.getLimits();
     planner = new SharedMergePlanner(limits);
@@ -168,7 +168,8 @@ SharedIndex(SharedIndexes node) {
           .values()
           .forEach(shard -> shard.feed.setCovered(shard.feed.isMember() || shard.isImportDue()));
       boolean isIdle = node.getTick() - lastWriteTick >= WRITE_IDLE_TICK_COUNT;
-      scheduleDueFlush(current, Math.ceilDiv(limits.tailDocCount(), isIdle ? IDLE_TAIL_DIVISOR : 1));
+      scheduleDueFlush(
+          current, Math.ceilDiv(limits.tailDocCount(), isIdle ? IDLE_TAIL_DIVISOR : 1));
       scheduleLargeTask(current);
     }
   }

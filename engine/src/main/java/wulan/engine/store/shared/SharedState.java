@@ -1,6 +1,5 @@
 package wulan.engine.store.shared;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IORunnable;
@@ -27,12 +27,10 @@ import wulan.runtime.Invariants;
 final class SharedState {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedState.class);
 
-  
-
   private final LongConsumer heapListener;
-  
-/** Called after the open tail has grown. It must not block. */
-private final Consumer<SharedState> tailListener;
+
+  /** Called after the open tail has grown. It must not block. */
+  private final Consumer<SharedState> tailListener;
 
   private final List<Member> members = new ArrayList<>();
 
@@ -54,8 +52,8 @@ private final Consumer<SharedState> tailListener;
   private volatile int servedCount;
   private volatile int segmentCount;
   private volatile long fileBytes;
-private volatile int tailDocCount;
-private volatile long tailBytes;
+  private volatile int tailDocCount;
+  private volatile long tailBytes;
 
   SharedState(LongConsumer heapListener, Consumer<SharedState> tailListener) {
     this.heapListener = heapListener;
@@ -101,14 +99,14 @@ private volatile long tailBytes;
   }
 
   int getTailDocCount() {
-return tailDocCount;
-}
+    return tailDocCount;
+  }
 
-long getTailBytes() {
-return tailBytes;
-}
+  long getTailBytes() {
+    return tailBytes;
+  }
 
-long getFileBytes() {
+  long getFileBytes() {
     return fileBytes;
   }
 
@@ -173,8 +171,8 @@ long getFileBytes() {
         });
     if (isOpen() && !changes.isEmpty()) {
       tailDocCount = tail.getDocCount();
-tailBytes = tail.countBytes();
-tailListener.accept(this);
+      tailBytes = tail.countBytes();
+      tailListener.accept(this);
     }
   }
 
@@ -264,8 +262,8 @@ tailListener.accept(this);
       runChange(
           () -> {
             tail.sealTail();
-tailDocCount = 0;
-tailBytes = 0;
+            tailDocCount = 0;
+            tailBytes = 0;
             tail = new SharedTail(heapListener);
             segments.add(tail);
             references = null;

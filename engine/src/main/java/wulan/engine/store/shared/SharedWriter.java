@@ -152,7 +152,7 @@ record SharedWriter(SharedIndexes node, SharedState state, Supplier<OrderGoal> o
               workClass,
               () -> {});
       try {
-        
+
         state.installMerge(views, result);
       } finally {
         result.file().releaseReference();

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -206,7 +205,9 @@ final class SlotStatistics {
   private FieldTotals correctTotals(SharedView view, Column lengths, FieldTotals known) {
     int position = view.getDeletions().position();
     long[] values = Arrays.copyOf(known.values, 2 * view.getContent().slotSet().length());
-    for (int doc = lengths.findNextDoc(known.maxDoc); doc < view.getMaxDoc(); doc = lengths.findNextDoc(doc + 1)) {
+    for (int doc = lengths.findNextDoc(known.maxDoc);
+        doc < view.getMaxDoc();
+        doc = lengths.findNextDoc(doc + 1)) {
       addLength(view, lengths, doc, 1, values);
     }
     int[] log = deletedDocs.getLog();
