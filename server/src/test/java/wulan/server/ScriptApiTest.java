@@ -48,6 +48,45 @@ class ScriptApiTest {
             .collect(Collectors.joining()));
   }
 
+  /** Nested documents make every column sparse, and only some batches have all values. */
+  @Test
+  void readsSparseAndRepeatedValuesInBatches() {
+    cluster.sendExpecting(
+        200, "PUT", "/sparse", "{'mappings':{'properties':{'offers':{'type':'nested'}}}}");
+    StringBuilder items = new StringBuilder();
+    long expectedSum = 0;
+    int expectedCount = 0;
+    for (int id = 0; id < 2000; id++) {
+      boolean hasPrice = id % 700 != 0;
+      int expected = id + (hasPrice ? 3 * id : -1) + 2 * (id % 5 + 10);
+      expectedSum += expected;
+      expectedCount += expected % 3 == 0 ? 1 : 0;
+      items.append(
+          "{'index':{}}\n{'rank':%d,%s'sizes':[%d,%d],'offers':[{'amount':1}]}\n"
+              .formatted(id, hasPrice ? "'price':" + 3 * id + "," : "", id % 5, id % 5 + 10));
+    }
+    sendPost("/sparse/_bulk?refresh=true", items.toString());
+    sendPost("/sparse/_forcemerge?max_num_segments=1", "");
+    sendPost("/sparse/_refresh", "");
+    String value =
+        "(doc.rank[0] + (doc.price.empty ? -1 : doc.price.value) + doc.sizes.size() * doc.sizes[1])";
+
+    JsonNode filtered =
+        sendPost("/sparse/_count", "{'query':{'script':{'script':'" + value + " % 3 == 0'}}}");
+    JsonNode scored =
+        sendPost(
+            "/sparse/_search",
+            "{'size':2000,'query':{'script_score':{'query':{'match_all':{}},'script':'%s'}}}"
+                .formatted(value));
+    JsonNode summed =
+        sendPost("/sparse/_search", "{'size':0,'aggs':{'a':{'sum':{'script':'" + value + "'}}}}");
+
+    assertThat(filtered.path("count").asInt()).isEqualTo(expectedCount);
+    assertThat(scored.findValues("_score").stream().mapToLong(JsonNode::asLong).sum())
+        .isEqualTo(expectedSum);
+    assertThat(summed.at("/aggregations/a/value").asLong()).isEqualTo(expectedSum);
+  }
+
   @Test
   void ignoresTheFailuresOfDeletedDocuments() {
     cluster.sendExpecting(
@@ -314,6 +353,12 @@ class ScriptApiTest {
                   .sendExpecting(400, "GET", "/cars/_search?suggest_field=a&suggest_text=b", null)
                   .toString())
           .contains("[suggest] needs cluster format version 4");
+      assertThat(
+              upgraded
+                  .sendExpecting(
+                      400, "POST", "/cars/_search", "{'query':{'rank_feature':{'field':'a'}}}")
+                  .toString())
+          .contains("a [rank_feature] query needs cluster format version 4");
 
       upgraded.sendOk("POST", "/_cluster/upgrade/_finalize", null);
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.KeyFormatter;
 import wulan.api.query.Query;
 import wulan.api.script.Script;
+import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.coordinator.admission.AdmissionController;
 import wulan.coordinator.admission.Permit;
@@ -42,6 +43,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.WulanException;
 import wulan.runtime.codec.Feature;
+import wulan.runtime.codec.RecordTrees;
 import wulan.runtime.memory.MemoryBudgets;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
@@ -399,10 +401,7 @@ public final class SearchCoordinator {
         request.timeoutNanos(),
         callback,
         (state, permit, done) -> {
-          Script.checkEnabled(state.formatVersion(), request.body());
-          if (!request.body().suggesters().isEmpty()) {
-            Feature.SUGGESTERS.checkEnabled(state.formatVersion(), "[suggest]");
-          }
+          checkFeatures(state.formatVersion(), request.body());
           SearchTargets targets = targetCache.resolveTargets(state, request.scope());
           targets.checkResultWindow(request.body().hits(), scroll);
           SearchTask task = new SearchTask(permit);
@@ -496,5 +495,17 @@ public final class SearchCoordinator {
                 done.onFailure(WulanException.convertException(exception));
               }
             }));
+  }
+
+  /** Throws a 400 if {@code body} uses a feature that {@code formatVersion} lacks. */
+  private static void checkFeatures(int formatVersion, SearchBody body) {
+    Script.checkEnabled(formatVersion, body);
+    if (!body.suggesters().isEmpty()) {
+      Feature.SUGGESTERS.checkEnabled(formatVersion, "[suggest]");
+    }
+    if (!Feature.RANK_FEATURE_QUERIES.isEnabled(formatVersion)
+        && RecordTrees.containsRecord(body, Query.RankFeature.class::isInstance)) {
+      Feature.RANK_FEATURE_QUERIES.checkEnabled(formatVersion, "a [rank_feature] query");
+    }
   }
 }

@@ -135,6 +135,14 @@ public abstract class Column {
     }
   }
 
+  /**
+   * Like {@link #readValues}, for ascending {@code docs} that need not have a value. Returns false
+   * if one has none, or if the column reads no faster in batches.
+   */
+  public boolean tryReadValues(int[] docs, int count, long[] values) {
+    return false;
+  }
+
   /** Keeps in {@code docs} those with a value from {@code min} to {@code max}, inclusive. */
   public final void retainRange(DocSet docs, long min, long max) {
     if (min > getMaxValue() || max < getMinValue() || min > max) {

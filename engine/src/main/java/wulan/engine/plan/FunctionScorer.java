@@ -98,6 +98,7 @@ final class FunctionScorer extends ScoringMatcher {
       functions = combination.bindSegment(segment.getLeaf(), filterWeights, count);
     }
     clause.computeScores(context, docs, count, scores);
+    functions.beginBatch(docs, count);
     for (int i = 0; i < count; i++) {
       if (scores[i] != NO_MATCH) {
         scores[i] = functions.computeScore(docs[i], scores[i]);

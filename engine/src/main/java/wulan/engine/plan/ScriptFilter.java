@@ -1,7 +1,9 @@
 package wulan.engine.plan;
 
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
 import wulan.engine.query.DocumentScript;
 
 /** Runs the script of a {@code script} query on each candidate. */
@@ -25,13 +27,15 @@ final class ScriptFilter extends Matcher {
     }
     evaluator.bindSegment(context.segment.getLeaf().reader());
     long[] words = docs.getShrinkableWords();
-    for (int block = docs.getStart(); block < docs.getEnd(); block++) {
-      long matches = 0;
-      for (long remaining = words[block]; remaining != 0; remaining &= remaining - 1) {
-        int doc = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(remaining);
-        matches |= (evaluator.matchesDocument(doc) ? 1L : 0L) << doc;
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    DocCursor cursor = batch.cursor.resetCursor(docs);
+    for (int count = cursor.readBatch(); count > 0; count = cursor.readBatch()) {
+      evaluator.beginBatch(cursor.docs, count);
+      for (int i = 0; i < count; i++) {
+        int doc = cursor.docs[i];
+        words[doc >> DocSet.BLOCK_SHIFT] ^= (evaluator.matchesDocument(doc) ? 0L : 1L) << doc;
       }
-      words[block] = matches;
     }
+    Workspace.getCurrent().returnBatch(batch);
   }
 }

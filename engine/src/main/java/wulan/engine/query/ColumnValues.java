@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Objects;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.EncodedPoints;
@@ -38,6 +39,12 @@ final class ColumnValues extends FieldValues {
   private int indexedDoc;
 
   private int valueIndex;
+
+  /** The {@link SegmentFields#batchNumber} that {@link #hasBatchValues} belongs to. */
+  private long batchNumber;
+
+  private boolean hasBatchValues;
+  private long[] batchValues = {};
   private int[] cachedOrdinals = {};
   private String[] cachedTerms = {};
 
@@ -79,8 +86,31 @@ final class ColumnValues extends FieldValues {
     return valueIndex;
   }
 
+  /** Returns whether {@link #batchValues} has the only value of the current document. */
+  private boolean isInBatch() {
+    if (owner.batchIndex < 0) {
+      return false;
+    } else if (batchNumber != owner.batchNumber) {
+      readBatch();
+    }
+    return hasBatchValues;
+  }
+
+  private void readBatch() {
+    batchNumber = owner.batchNumber;
+    batchValues = ArrayUtil.growNoCopy(batchValues, owner.batchSize);
+    hasBatchValues =
+        column != null
+            && isSingleValued
+            && column.tryReadValues(owner.batchDocs, owner.batchSize, batchValues);
+  }
+
   @Override
   public int size() {
+    return isInBatch() ? 1 : countValues();
+  }
+
+  private int countValues() {
     if (findValueIndex() == Column.NO_VALUE) {
       return 0;
     }
@@ -89,6 +119,10 @@ final class ColumnValues extends FieldValues {
 
   @Override
   public long readLong() {
+    return isInBatch() ? batchValues[owner.batchIndex] : readFirstValue();
+  }
+
+  private long readFirstValue() {
     int index = findValueIndex();
     if (index == Column.NO_VALUE) {
       throw createMissingValueFailure();
@@ -114,7 +148,7 @@ final class ColumnValues extends FieldValues {
 
   @Override
   public Object get(int index) {
-    int size = size();
+    int size = countValues();
     if (size == 0) {
       throw createMissingValueFailure();
     }

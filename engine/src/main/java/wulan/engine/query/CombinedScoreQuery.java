@@ -32,6 +32,9 @@ public final class CombinedScoreQuery extends Query {
     default double computeValue(int doc, float queryScore) throws IOException {
       return computeValue(doc);
     }
+
+    /** Announces the next {@code count} {@code docs}. */
+    default void beginBatch(int[] docs, int count) {}
   }
 
   interface SegmentFunction {

@@ -60,18 +60,23 @@ public final class DocumentScript {
       return this;
     }
 
+    /** Announces the next {@code count} {@code docs}. It changes the speed, and no result. */
+    public void beginBatch(int[] docs, int count) {
+      fields.beginBatch(docs, count);
+    }
+
     public ScriptRunner getRunner() {
       return runner;
     }
 
     /** Returns the values of {@code field} in {@code doc}. */
     public FieldValues readField(int doc, String field) {
-      fields.doc = doc;
+      fields.setDocument(doc);
       return fields.getField(field);
     }
 
     public double computeNumber(int doc, float score) {
-      fields.doc = doc;
+      fields.setDocument(doc);
       try {
         return runner.computeNumber(score);
       } catch (WulanException failure) {
@@ -81,7 +86,7 @@ public final class DocumentScript {
     }
 
     public boolean matchesDocument(int doc) {
-      fields.doc = doc;
+      fields.setDocument(doc);
       try {
         return runner.computeBoolean();
       } catch (WulanException failure) {
@@ -93,7 +98,7 @@ public final class DocumentScript {
     /** Returns the result on the live document {@code doc}, after {@code converter}. */
     public <T extends @Nullable Object> T computeValue(
         int doc, float score, BiFunction<Execution, @Nullable Object, T> converter) {
-      fields.doc = doc;
+      fields.setDocument(doc);
       runner.getVariables().score = score;
       return runner.computeValue(converter);
     }

@@ -183,6 +183,13 @@ public final class ScoreCombination {
       }
     }
 
+    /** Announces the next {@code count} {@code docs}. */
+    public void beginBatch(int[] docs, int count) {
+      for (var function : values) {
+        function.beginBatch(docs, count);
+      }
+    }
+
     /** A score that is negative or NaN is a 400, and one that overflows is the highest float. */
     public float computeScore(int doc, float queryScore) throws IOException {
       if (doc < lastDoc) {

@@ -119,6 +119,11 @@ final class ScoreFunctions {
         }
 
         @Override
+        public void beginBatch(int[] docs, int count) {
+          evaluator.beginBatch(docs, count);
+        }
+
+        @Override
         public double computeValue(int doc, float queryScore) {
           double value = evaluator.computeNumber(doc, queryScore);
           if (!(value >= 0)) {

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.SloppyMath;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Distances;
@@ -25,14 +26,37 @@ import wulan.state.mapping.GeoPoint;
 
 /** A script's {@code doc}, on the columns of one segment at a time. Used by one thread. */
 final class SegmentFields extends DocumentFields {
+  /** A smaller batch does not repay its setup. */
+  private static final int MIN_BATCH_SIZE = 16;
+
+  /** The size of the direct-mapped cache of field names; a power of two. */
+  private static final int CACHED_NAME_COUNT = 16;
+
   /** The current document. */
   int doc;
+
+  /** The ascending documents that the script is expected to visit next. */
+  int[] batchDocs = {};
+
+  int batchSize;
+
+  /** Changes with {@link #batchDocs}. */
+  long batchNumber;
+
+  /** The index of {@link #doc} in {@link #batchDocs}, or -1. */
+  int batchIndex = -1;
 
   /** The script that reads the fields. */
   @Nullable Execution execution;
 
   private final QueryCompiler compiler;
   private final Map<String, ColumnValues> valuesByName = new HashMap<>();
+
+  /** Compared by identity. A name whose values are null is not a field. */
+  private final @Nullable String[] cachedNames = new String[CACHED_NAME_COUNT];
+
+  private final @Nullable ColumnValues[] cachedValues = new ColumnValues[CACHED_NAME_COUNT];
+  private int batchCursor;
   private @Nullable LeafReader reader;
   private @Nullable RandomScore random;
   private @Nullable DocumentFunction randomFunction;
@@ -44,9 +68,36 @@ final class SegmentFields extends DocumentFields {
   void bindSegment(LeafReader newReader) {
     if (newReader != reader) {
       reader = newReader;
+      batchSize = 0;
       randomFunction = null;
       valuesByName.values().forEach(values -> values.bindSegment(newReader));
     }
+  }
+
+  /** Lets each column read the values of {@code count} {@code docs} at its first use. */
+  void beginBatch(int[] docs, int count) {
+    batchSize = 0;
+    if (count < MIN_BATCH_SIZE) {
+      return;
+    }
+    for (int i = 1; i < count; i++) {
+      if (docs[i] < docs[i - 1]) {
+        return;
+      }
+    }
+    batchDocs = ArrayUtil.growNoCopy(batchDocs, count);
+    System.arraycopy(docs, 0, batchDocs, 0, count);
+    batchSize = count;
+    batchCursor = 0;
+    batchNumber++;
+  }
+
+  void setDocument(int newDoc) {
+    doc = newDoc;
+    while (batchCursor < batchSize && batchDocs[batchCursor] < newDoc) {
+      batchCursor++;
+    }
+    batchIndex = batchCursor < batchSize && batchDocs[batchCursor] == newDoc ? batchCursor : -1;
   }
 
   /** Counts a term whose decoding costs far more than the steps of the code that reads it. */
@@ -59,9 +110,20 @@ final class SegmentFields extends DocumentFields {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public FieldValues getField(String name) {
-    ColumnValues values = valuesByName.get(name);
-    return values != null ? values : openField(name);
+    int slot = name.hashCode() & (CACHED_NAME_COUNT - 1);
+    ColumnValues values = cachedValues[slot];
+    if (cachedNames[slot] == name && values != null) {
+      return values;
+    }
+    values = valuesByName.get(name);
+    if (values == null) {
+      return openField(name);
+    }
+    cachedNames[slot] = name;
+    cachedValues[slot] = values;
+    return values;
   }
 
   private FieldValues openField(String name) {
@@ -86,12 +148,21 @@ final class SegmentFields extends DocumentFields {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public boolean hasField(String name) {
-    if (valuesByName.containsKey(name)) {
+    int slot = name.hashCode() & (CACHED_NAME_COUNT - 1);
+    if (cachedNames[slot] == name) {
+      return cachedValues[slot] != null;
+    } else if (valuesByName.containsKey(name)) {
       return true;
     }
     SchemaField field = compiler.getSchema().findField(name);
-    return field == null ? name.equals("_index") : !field.getType().isContainer();
+    boolean isField = field == null ? name.equals("_index") : !field.getType().isContainer();
+    if (!isField) {
+      cachedNames[slot] = name;
+      cachedValues[slot] = null;
+    }
+    return isField;
   }
 
   @Override

@@ -53,6 +53,8 @@ public enum Feature {
   SCRIPTS(4),
   /** A search can have suggesters. */
   SUGGESTERS(4),
+  /** A search can have a {@code rank_feature} query. */
+  RANK_FEATURE_QUERIES(4),
   ;
 
   private final int firstVersion;

@@ -97,6 +97,7 @@ final class ScriptValues {
   /** Fills the arrays of the output, and returns their length. */
   int readValues(Segment segment, DocumentBatch batch) {
     evaluator.bindSegment(segment.leaf().reader());
+    evaluator.beginBatch(batch.docs, batch.size);
     output.ensureCapacity(batch.size);
     length = 0;
     isSingleValued = true;

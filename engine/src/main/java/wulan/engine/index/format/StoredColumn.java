@@ -182,6 +182,29 @@ final class StoredColumn extends Column {
     }
     int[] indexes = new int[count];
     docs.findRanks(docs.loadDocs(section), batch, count, indexes);
+    readRankedValues(indexes, count, result);
+  }
+
+  @Override
+  public boolean tryReadValues(int[] batch, int count, long[] result) {
+    int[] indexes = new int[count];
+    docs.findRanks(docs.loadDocs(section), batch, count, indexes);
+    int rankBits = 0;
+    for (int index : indexes) {
+      rankBits |= index;
+    }
+    if (count == 0 || rankBits < 0) {
+      return false;
+    } else if (direct) {
+      values.readElements(section, batch, count, minValue, result);
+    } else {
+      readRankedValues(indexes, count, result);
+    }
+    return true;
+  }
+
+  /** Overwrites {@code indexes}, the ranks of the documents. */
+  private void readRankedValues(int[] indexes, int count, long[] result) {
     if (starts != null) {
       starts.readElements(section, indexes, count, 0, result);
       Arrays.setAll(indexes, i -> (int) result[i]);
