@@ -2,6 +2,7 @@ package wulan.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -42,5 +43,29 @@ class JobKnownIssuesTest {
     cluster.sendExpecting(200, "POST", "/_reindex", SWAP.formatted("cars"));
 
     assertThat(cluster.sendOk("GET", "/cars-2/_count", null).path("count").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The destination does not record that the job has counted a skipped document.",
+      withExceptions = AssertionError.class)
+  void reindexCountsAMovedDocumentThatItsScriptSkipsOnce() throws Exception {
+    cluster.sendOk("PUT", "/boats/_doc/1?routing=a", "{}");
+    cluster.sendOk("PUT", "/boats/_doc/2?routing=a", "{}");
+    String body =
+        "{'source':{'index':'boats','size':1},'dest':{'index':'boats-2'},"
+            + "'script':{'source':'ctx.op = params.op','params':{'op':'noop'}}}";
+    String path = "/_reindex?wait_for_completion=false&requests_per_second=0.001";
+    String task = cluster.sendExpecting(200, "POST", path, body).path("task").asText();
+    TestCluster.waitUntil(
+        () -> cluster.sendOk("GET", "/_tasks/" + task, null).at("/task/status/noops").asInt() == 1);
+    cluster.sendOk("DELETE", "/boats/_doc/1?routing=a", null);
+    cluster.sendOk("PUT", "/boats/_doc/1?routing=b", "{}");
+    cluster.sendOk("POST", "/_reindex/" + task + "/_rethrottle?requests_per_second=-1", null);
+
+    JsonNode outcome =
+        cluster.sendOk("GET", "/_tasks/" + task + "?wait_for_completion&timeout=90s", null);
+
+    assertThat(outcome.at("/response/noops").asInt()).isEqualTo(2);
   }
 }
