@@ -7,7 +7,7 @@ import wulan.engine.index.Postings;
 /**
  * A term, a phrase or synonyms of one field, and its postings in each segment of the plan's shards.
  */
-sealed interface GroupPostings permits GroupTerm, GroupPhrase, GroupSynonyms {
+sealed interface GroupPostings permits GroupTerm, GroupPhrase, GroupSynonyms, SharedBlendedTerm {
   /** Returns null if the context's segment certainly has no match. */
   @Nullable Postings getPostings(PlanContext context);
 

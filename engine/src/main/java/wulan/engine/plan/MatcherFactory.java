@@ -106,6 +106,7 @@ final class MatcherFactory {
     return switch (query) {
       case TermQuery term -> new TermFilter(addTerm(term.getTerm()));
       case PhraseQuery phrase when isExactPhrase(phrase) -> new TermFilter(addPhrase(phrase));
+      case SharedBlendedTerm term -> new TermFilter(term);
       case SynonymQuery synonyms -> new TermFilter(addSynonyms(synonyms));
       case ConstantScoreQuery constant -> createFilter(constant.getQuery());
       case BoostQuery boosted -> createFilter(boosted.getQuery());
@@ -214,6 +215,7 @@ final class MatcherFactory {
       }
       case PhraseQuery phrase when isExactPhrase(phrase) ->
           new TermScorer(addPhrase(phrase), null, null, boost);
+      case SharedBlendedTerm term -> new TermScorer(term, null, null, boost);
       case SynonymQuery synonyms -> new TermScorer(addSynonyms(synonyms), null, null, boost);
       case BoostQuery boosted -> createScorer(boosted.getQuery(), boosted.getBoost() * boost);
       case ConstantScoreQuery _,

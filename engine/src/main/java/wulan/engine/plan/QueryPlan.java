@@ -1,5 +1,6 @@
 package wulan.engine.plan;
 
+import wulan.engine.store.shared.SharedSnapshot;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -136,7 +137,11 @@ public final class QueryPlan {
       // Only scorers hold sets, and those of the previous shard are replaced.
       context.releaseSets();
       MatcherFactory shardFactory = new MatcherFactory();
-      buildRoot(shardFactory.createScorer(context.getSearcher().rewrite(shardDependentQuery), 1));
+      Query query =
+          context.shard.getSnapshot() instanceof SharedSnapshot shared
+              ? new SharedFuzzyExpander(context, shared).expandQuery(shardDependentQuery)
+              : shardDependentQuery;
+      buildRoot(shardFactory.createScorer(context.getSearcher().rewrite(query), 1));
       shardFactory.bindGroup(group, context.cancellation);
       root.bindShard(context);
     }

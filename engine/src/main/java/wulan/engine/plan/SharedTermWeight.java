@@ -35,7 +35,7 @@ final class SharedTermWeight implements TermWeight {
     averageLengths = totals.averageLengths();
     values = new float[snapshot.getSlotCount()];
     int[][] docFreqs = new int[parts.size()][];
-    Arrays.setAll(docFreqs, part -> countLiveDocs(context, parts.get(part), values.length));
+    Arrays.setAll(docFreqs, part -> term instanceof SharedBlendedTerm blended ? blended.getDocFreqs() : countLiveDocs(context, parts.get(part), values.length));
     BitSet slots = snapshot.getSelectedSlots();
     for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
       int minDocFreq = Integer.MAX_VALUE;
@@ -57,7 +57,8 @@ final class SharedTermWeight implements TermWeight {
     }
   }
 
-  private static int[] countLiveDocs(PlanContext context, GroupTerm term, int slotCount) {
+  /** Returns the term's document frequency in each slot. */
+  static int[] countLiveDocs(PlanContext context, GroupTerm term, int slotCount) {
     int[] counts = new int[slotCount];
     SearchSegment[] segments = context.group.getSegments();
     for (int index = 0; index < segments.length; index++) {

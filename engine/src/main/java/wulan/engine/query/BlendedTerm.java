@@ -45,6 +45,10 @@ public final class BlendedTerm extends TermQuery {
       delegate = new MultiTermQuery.TopTermsBlendedFreqScoringRewrite(termCount);
     }
 
+    int getTermCount() {
+      return termCount;
+    }
+
     @Override
     public Query rewrite(IndexSearcher searcher, MultiTermQuery query) throws IOException {
       return replaceTerms(

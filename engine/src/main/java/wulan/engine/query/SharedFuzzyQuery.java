@@ -27,7 +27,7 @@ import wulan.engine.index.FuzzyMatcher;
  * which this query passes on to the next one. Thread-safe, because an attribute is published only
  * after its automata are built, and never changes afterwards.
  */
-final class SharedFuzzyQuery extends FuzzyQuery {
+public final class SharedFuzzyQuery extends FuzzyQuery {
   /** Iterates over those of {@code matches} that {@code terms} has. */
   private static final class MatchEnum extends FilterLeafReader.FilterTermsEnum {
     private final Iterator<FuzzyMatcher.Match> matches;
@@ -70,11 +70,28 @@ final class SharedFuzzyQuery extends FuzzyQuery {
             : new FuzzyMatcher(term.bytes(), maxEdits, getPrefixLength(), getTranspositions());
   }
 
+  /** Returns how many terms a shard selects and blends, or 0 with any other rewrite method. */
+  public int getBlendedTermCount() {
+    return rewriteMethod instanceof BlendedTerm.TopTermsRewrite top ? top.getTermCount() : 0;
+  }
+
+  /**
+   * Returns at least the similar ones of {@code terms} in ascending order, or null if only the
+   * automata can find them.
+   */
+  public @Nullable List<FuzzyMatcher.Match> findSimilarTerms(Terms terms) {
+    if (getMaxEdits() == 0) {
+      return List.of(new FuzzyMatcher.Match(getTerm().bytes(), 1));
+    }
+    FieldTerms allTerms = FieldTerms.unwrapTerms(terms);
+    return matcher == null || allTerms == null ? null : allTerms.findSimilarTerms(matcher);
+  }
+
   @Override
   protected TermsEnum getTermsEnum(Terms terms, AttributeSource attributes) throws IOException {
-    FieldTerms allTerms = FieldTerms.unwrapTerms(terms);
-    if (matcher != null && allTerms != null) {
-      return new MatchEnum(terms.iterator(), allTerms.findSimilarTerms(matcher));
+    List<FuzzyMatcher.Match> matches = findSimilarTerms(terms);
+    if (matches != null) {
+      return new MatchEnum(terms.iterator(), matches);
     }
     AttributeImpl builtAutomata = automata;
     if (builtAutomata != null) {

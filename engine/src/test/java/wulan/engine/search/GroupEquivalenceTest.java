@@ -34,6 +34,7 @@ import wulan.runtime.Unit;
 class GroupEquivalenceTest {
   private static final List<Integer> ID_COUNTS = List.of(2_500, 60, 900, 3_000, 1_200);
   private static final int SEARCH_COUNT = 400;
+  private static final int SITE_SEARCH_COUNT = 60;
 
   /** An import takes about three shards, and tails are flushed and merged many times. */
   private static final SharedLimits LIMITS =
@@ -101,6 +102,10 @@ class GroupEquivalenceTest {
         Future<?> edit = editor.submit(() -> editShard(group, documents, editRandom));
         comparePages(group, numbers, generateBody(searches, random), random);
         edit.get();
+      }
+      for (int i = 0; i < SITE_SEARCH_COUNT; i++) {
+        editShard(group, documents, editRandom);
+        comparePages(group, numbers, searches.generateSiteBody(), random);
       }
       SharedIndexes.Stats stats = provider.getSharedIndexes().computeStats();
       assertThat(stats.lastFailure()).isNull();
