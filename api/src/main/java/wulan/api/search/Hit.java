@@ -8,7 +8,7 @@ import wulan.runtime.codec.Codec;
  * One ranked document.
  *
  * @param shardOrdinal the shard number plus the shard counts of the search's preceding indices
- * @param doc the Lucene doc ID in the snapshot that was searched
+ * @param doc the Lucene doc ID in the snapshot that was searched, or {@link #UNRESOLVED_DOC}
  * @param score NaN if scores were not computed
  * @param sortValues one number, string or null (a missing keyword) for each sort key
  * @param collapseKey the number or string of the collapse field, if there is one
@@ -23,6 +23,13 @@ public record Hit(
     @Nullable Object collapseKey,
     @Nullable HitContent content) {
   public static final Codec<Hit> CODEC = new HitCodec();
+
+  /** The {@code doc} of a top-level document that its fetch finds by {@code seqNo}. */
+  public static final int UNRESOLVED_DOC = Integer.MAX_VALUE;
+
+  public Hit withDoc(int newDoc) {
+    return new Hit(shardOrdinal, seqNo, newDoc, score, sortValues, collapseKey, content);
+  }
 
   public Hit withContent(HitContent newContent) {
     return new Hit(shardOrdinal, seqNo, doc, score, sortValues, collapseKey, newContent);

@@ -88,7 +88,15 @@ final class IndexFetch {
     }
   }
 
-  Hit fetchHit(Shard shard, Hit hit) throws IOException {
+  /** Returns {@code hit} with its doc ID in {@code shard}. */
+  static Hit resolveDoc(Shard shard, Hit hit) throws IOException {
+    return hit.doc() == Hit.UNRESOLVED_DOC
+        ? hit.withDoc(LuceneNodeSearcher.getSnapshot(shard).findRootDoc(hit.seqNo()))
+        : hit;
+  }
+
+  Hit fetchHit(Shard shard, Hit rankedHit) throws IOException {
+    Hit hit = resolveDoc(shard, rankedHit);
     ShardSnapshot snapshot = LuceneNodeSearcher.getSnapshot(shard);
     if (clauses.isEmpty() && explainer == null) {
       return fetcher.fetchHit(snapshot, hit);

@@ -140,7 +140,8 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
             .searchShards(List.of(union), executorFactory, this);
     List<Hit> hits = new ArrayList<>(result.hits().hits().size());
     for (Hit hit : result.hits().hits()) {
-      hits.add(convertHit(hit));
+      // Most hits of a deep page, and of a node that is one of many, are never fetched.
+      hits.add(convertHit(hit, Hit.UNRESOLVED_DOC));
     }
     return result.withHits(hits);
   }
@@ -162,11 +163,15 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
 
   /** Returns a hit of the shared index as one of its shard. */
   Hit convertHit(Hit hit) throws IOException {
+    return convertHit(hit, snapshot.findShardDoc(hit.seqNo(), hit.doc()));
+  }
+
+  private Hit convertHit(Hit hit, int shardDoc) {
     long key = hit.seqNo();
     return new Hit(
         getFirstOrdinal(members.getFirst()) + SharedSnapshot.getShardNumber(key),
         SharedSnapshot.getSeqNo(key),
-        snapshot.findShardDoc(key, hit.doc()),
+        shardDoc,
         hit.score(),
         hit.sortValues(),
         hit.collapseKey(),

@@ -160,12 +160,21 @@ final class SearchedGroup {
       parts.add(searcher.searchShards(job, List.of(shard), () -> {}));
     }
     PartialResult expected = PartialResult.mergeResults(body, parts);
-    PartialResult actual = searcher.searchShards(job, shards, () -> {});
+    PartialResult actual = resolveDocs(searcher.searchShards(job, shards, () -> {}), shards);
     assertEqualResults(body, expected, actual, description);
     if (Math.floorMod(description.hashCode(), 4) == 0 && body.rescore() == null) {
       compareParts(job, shards, expected, description + " in parts");
     }
     return actual.hits().hits();
+  }
+
+  private static PartialResult resolveDocs(PartialResult result, List<Shard> shards)
+      throws IOException {
+    List<Hit> hits = new ArrayList<>();
+    for (Hit hit : result.hits().hits()) {
+      hits.add(IndexFetch.resolveDoc(LuceneNodeSearcher.findShard(shards, hit), hit));
+    }
+    return result.withHits(hits);
   }
 
   private void compareParts(
@@ -177,8 +186,8 @@ final class SearchedGroup {
       parts.add(search.trySearchPart(shards, part, PART_COUNT, () -> {}));
     }
     if (!parts.contains(null)) {
-      assertEqualResults(
-          job.body(), expected, PartialResult.mergeResults(job.body(), parts), description);
+      PartialResult actual = resolveDocs(PartialResult.mergeResults(job.body(), parts), shards);
+      assertEqualResults(job.body(), expected, actual, description);
       splitSearchCount++;
     }
   }
