@@ -91,7 +91,7 @@ final class FunctionScorer extends ScoringMatcher {
   void computeScores(PlanContext context, int[] docs, int count, float[] scores)
       throws IOException {
     if (filterWeights == null) {
-      filterWeights = combination.createFilterWeights(context.getSearcher());
+      filterWeights = combination.createFilterWeights(context::getSearcher);
     }
     if (functions == null || segment != context.segment) {
       segment = context.segment;

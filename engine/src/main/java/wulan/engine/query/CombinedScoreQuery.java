@@ -149,7 +149,7 @@ public final class CombinedScoreQuery extends Query {
     }
     return new CombinedWeight(
         query.createWeight(searcher, ScoreMode.COMPLETE, boost),
-        combination.createFilterWeights(searcher));
+        combination.createFilterWeights(() -> searcher));
   }
 
   @Override

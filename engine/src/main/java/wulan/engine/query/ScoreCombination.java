@@ -1,5 +1,6 @@
 package wulan.engine.query;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,11 +134,12 @@ public final class ScoreCombination {
   }
 
   /** Returns the weight of each function's filter, or null for a function without one. */
-  public Weight[] createFilterWeights(IndexSearcher searcher) throws IOException {
+  public Weight[] createFilterWeights(Supplier<IndexSearcher> searcherSupplier) throws IOException {
     Weight[] filters = new Weight[functions.size()];
     for (int i = 0; i < filters.length; i++) {
       Query filter = functions.get(i).filter();
       if (filter != null) {
+        IndexSearcher searcher = searcherSupplier.get();
         filters[i] =
             searcher.createWeight(searcher.rewrite(filter), ScoreMode.COMPLETE_NO_SCORES, 1);
       }

@@ -51,10 +51,14 @@ final class ScoreRanker extends TopHits implements ScoreCollector {
     int matchCount = 0;
     for (int i = 0; i < count; i++) {
       batch.integers[matchCount] = docs[i];
+      batch.indexes[matchCount] = i;
       batch.words[matchCount] = toRankKey(scores[i]);
       matchCount += ~Float.floatToRawIntBits(scores[i] + 0f) >>> 31;
     }
     offerBatch(batch.integers, batch.words, matchCount);
+    for (int i = 0; i < matchCount; i++) {
+      scores[batch.indexes[i]] = batch.words[i] == LOST_TIE ? -1 : scores[batch.indexes[i]];
+    }
     Workspace.getCurrent().returnBatch(batch);
   }
 

@@ -28,6 +28,8 @@ import wulan.engine.store.ShardSnapshot;
  * subclass offers documents with the rank keys of their first sort values.
  */
 abstract class TopHits implements BoundedRanker {
+  static final long LOST_TIE = Long.MAX_VALUE;
+
   /** A longer page gets a new threshold only when its buffer is full, and not after each batch. */
   private static final int MAX_EAGER_LIMIT = 128;
 
@@ -231,7 +233,10 @@ abstract class TopHits implements BoundedRanker {
     Workspace.getCurrent().returnBatch(batch);
   }
 
-  /** Offers the ascending {@code docs} with their {@code rankKeys}. */
+  /**
+   * Offers the ascending {@code docs} with their {@code rankKeys}. It may set the key of a document
+   * that loses a tie with the worst hit to {@link #LOST_TIE}.
+   */
   final void offerBatch(int[] docs, long[] rankKeys, int docCount) throws IOException {
     cancellation.countSteps(docCount);
     if (firstKey > lastKey) {
@@ -239,12 +244,12 @@ abstract class TopHits implements BoundedRanker {
     }
     Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
     int[] offeredDocs = batch.integers;
-    long[] offeredKeys = batch.minimums;
+    int[] indexes = batch.indexes;
     long[] offeredSeqNos = batch.maximums;
     int count = 0;
     for (int i = 0; i < docCount; i++) {
       offeredDocs[count] = docs[i];
-      offeredKeys[count] = rankKeys[i];
+      indexes[count] = i;
       count += 1 - (int) Column.countIfOutside(rankKeys[i], firstKey, lastKey);
     }
     if (count >= MIN_EAGER_COUNT && hasOneKey()) {
@@ -253,8 +258,15 @@ abstract class TopHits implements BoundedRanker {
     } else {
       Arrays.fill(offeredSeqNos, 0, count, HitBuffer.UNREAD);
     }
+    long tiedKey = lastKey;
+    long lastSeqNo = count == 0 ? Long.MAX_VALUE : getLastSeqNo(tiedKey);
     for (int i = 0; i < count; i++) {
-      offerHit(offeredDocs[i], offeredKeys[i], offeredSeqNos[i]);
+      long rankKey = rankKeys[indexes[i]];
+      if (rankKey == tiedKey && offeredSeqNos[i] > lastSeqNo) {
+        rankKeys[indexes[i]] = LOST_TIE;
+      } else {
+        offerHit(offeredDocs[i], rankKey, offeredSeqNos[i]);
+      }
     }
     if (limit <= MAX_EAGER_LIMIT && candidates.truncateCandidates()) {
       updateLastKey();
