@@ -143,6 +143,56 @@ class SharedIndexTest {
     return !Files.exists(sharedPath) || new StoreDirectory(sharedPath).listFiles().isEmpty();
   }
 
+  /** Each shard has its own 3 or 50 most similar terms, and its own blended frequency. */
+  @Test
+  void expandsFuzzyTermsAsEachShardDoes() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    writeDocument(0, "a", "{\"title\":\"sofa w1\",\"body\":\"sofas\"}");
+    writeDocument(1, "b", "{\"title\":\"soft sofa sofa w2\"}");
+    searchUntilServed(SHARD_COUNT);
+    List<String> queries =
+        List.of(
+            "{'match':{'title':{'query':'$WORD',$OPTIONS}}}",
+            "{'match':{'title':{'query':'$WORD sofa','boost':1.7,$OPTIONS}}}",
+            "{'match':{'body':{'query':'$WORD sofa','operator':'and',$OPTIONS}}}",
+            "{'multi_match':{'query':'$WORD sofx','fields':['title^3','body'],'tie_breaker':0.3,$OPTIONS}}",
+            "{'bool':{'must':{'multi_match':{'query':'sofx $WORD','type':'most_fields','fields':['title','body'],$OPTIONS}},"
+                + "'should':{'term':{'kind':'k1'}},'filter':{'range':{'price':{'gt':9}}}}}");
+    int hitCount = 0;
+    for (int i = 0; i < 200; i++) {
+      editShard(random.nextInt(SHARD_COUNT), 2);
+      String options =
+          "'fuzziness':%d,'max_expansions':%d"
+              .formatted(random.nextInt(3), random.nextBoolean() ? 3 : 50);
+      String query =
+          queries
+              .get(i % queries.size())
+              .replace("$WORD", "w" + random.nextInt(400))
+              .replace("$OPTIONS", options);
+      String json = "{'size':%d,'query':%s}".formatted(random.nextBoolean() ? 5 : 500, query);
+      hitCount += searchShared(json.replace('\'', '"')).size();
+    }
+    assertThat(hitCount).isGreaterThan(2_000);
+  }
+
+  @Test
+  void fetchesAHitByItsSequenceNumber() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    writeDocument(1, "a", "{\"title\":\"sofa\"}");
+    searchUntilServed(SHARD_COUNT);
+    ShardSearchRequest job = SearchedGroup.parseJob("{\"query\":{\"match\":{\"title\":\"sofa\"}}}");
+    List<Shard> shards = group.acquireShards(group.listShardNumbers());
+    try {
+      List<Hit> hits = group.getSearcher().searchShards(job, shards, () -> {}).hits().hits();
+      assertThat(hits).extracting(Hit::doc).containsExactly(Hit.UNRESOLVED_DOC);
+      assertThat(group.getSearcher().fetchHits(job, shards, hits, () -> {}))
+          .extracting(hit -> hit.content().id())
+          .containsExactly("a");
+    } finally {
+      SearchedGroup.releaseShards(shards);
+    }
+  }
+
   @Test
   void showsEachWriteAtItsRefresh() throws IOException {
     openGroup(Long.MAX_VALUE);
