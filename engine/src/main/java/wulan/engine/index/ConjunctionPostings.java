@@ -1,19 +1,18 @@
 package wulan.engine.index;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * The documents that have all of some terms, with the frequencies and bounds of the first term. The
+ * The documents that have all of some terms, with the lowest of their frequencies and the bounds of the rarest term. The
  * document frequency and the first and last document are only bounds, and there can be no match.
  */
 sealed class ConjunctionPostings implements Postings permits PhrasePostings {
-  private final Postings first;
   private final Postings[] rarestFirst;
 
   ConjunctionPostings(List<Postings> terms) {
-    first = terms.getFirst();
     rarestFirst = terms.toArray(new Postings[0]);
     Arrays.sort(rarestFirst, Comparator.comparingInt(Postings::getDocFreq));
   }
@@ -53,14 +52,35 @@ sealed class ConjunctionPostings implements Postings permits PhrasePostings {
     Workspace.getCurrent().returnSet(matches);
   }
 
-  /** A document that lacks another term still gets the first term's frequency. */
+  /** Takes at most {@link DocCursor#BATCH_SIZE} documents. One that lacks a term can get 1. */
   @Override
   public void readFrequencies(int[] docs, int count, int[] frequencies) {
-    first.readFrequencies(docs, count, frequencies);
+    rarestFirst[0].readFrequencies(docs, count, frequencies);
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    for (int term = 1; term < rarestFirst.length; term++) {
+      // Each further term is read only where it can lower a frequency above 1.
+      int repeatedCount = 0;
+      for (int i = 0; i < count; i++) {
+        batch.indexes[repeatedCount] = i;
+        batch.cursor.docs[repeatedCount] = docs[i];
+        repeatedCount += (1 - frequencies[i]) >>> 31;
+      }
+      rarestFirst[term].readFrequencies(batch.cursor.docs, repeatedCount, batch.integers);
+      for (int i = 0; i < repeatedCount; i++) {
+        frequencies[batch.indexes[i]] = Math.min(frequencies[batch.indexes[i]], batch.integers[i]);
+      }
+    }
+    Workspace.getCurrent().returnBatch(batch);
   }
 
   @Override
   public final int[] getBestImpacts() {
-    return first.getBestImpacts();
+    return rarestFirst[0].getBestImpacts();
+  }
+
+  /** The tier can have documents that lack the other terms. */
+  @Override
+  public final @Nullable TopTier findTopTier() {
+    return rarestFirst[0].findTopTier();
   }
 }
