@@ -1,5 +1,6 @@
 package wulan.engine.aggregation;
 
+import wulan.engine.column.SearchShard;
 import java.io.IOException;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ public interface HitLoader {
     int getMaxWindowSize();
 
     /** Returns the best {@code limit} of the rescored {@code candidates}. */
-    Hits rescoreHits(IndexSearcher searcher, Hits candidates, int limit) throws IOException;
+    Hits rescoreHits(SearchShard shard, Hits candidates, int limit) throws IOException;
   }
 
   /** Returns {@code hit} with its content. */

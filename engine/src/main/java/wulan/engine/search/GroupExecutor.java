@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.engine.store.shared.SharedSnapshot;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.search.Query;
@@ -104,8 +105,11 @@ final class GroupExecutor implements SearchExecutor {
     try (Execution execution =
         new Execution(query, MatchRanker.createRanker(search, 1), aggregator)) {
       for (Shard shard : shards) {
-        consumer.acceptHits(
-            shard, execution.findHits(List.of(shard), MatchRanker.createRanker(search, limit)));
+        MatchRanker ranker =
+            LuceneNodeSearcher.getSnapshot(shard) instanceof SharedSnapshot shared
+                ? new SlotScoreRanker(search.ranker(), limit, shared)
+                : MatchRanker.createRanker(search, limit);
+        consumer.acceptHits(shard, execution.findHits(List.of(shard), ranker));
       }
     }
   }

@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.api.search.Hit;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -32,7 +33,7 @@ final class HitBuffer {
   /** The sequence number of a document until it is read. */
   static final long UNREAD = -1;
 
-  private static final int MAX_INITIAL_CAPACITY = 1024;
+  private static final int MAX_INITIAL_CAPACITY = 192;
 
   private final List<SortKey> sort;
   private final List<SortColumn> columns;
@@ -134,6 +135,12 @@ final class HitBuffer {
       seqNos[slot] = sources[slot].seqNos.readValue(docs[slot]);
     }
     return seqNos[slot];
+  }
+
+  Hit createHit(int index, float score, List<@Nullable Object> sortValues) {
+    Source source = getSource(index);
+    int doc = source.leaf.docBase + getDoc(index);
+    return new Hit(source.shardOrdinal, getSeqNo(index), doc, score, sortValues, null, null);
   }
 
   /** Returns the sort values after the first. */

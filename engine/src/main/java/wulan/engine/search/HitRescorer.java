@@ -1,5 +1,8 @@
 package wulan.engine.search;
 
+import wulan.engine.column.SearchShard;
+import wulan.engine.plan.QueryPlan;
+import org.apache.lucene.util.IOFunction;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -23,12 +26,16 @@ import wulan.api.search.Rescore;
 import wulan.engine.aggregation.HitLoader;
 import wulan.engine.query.QueryCompiler;
 
-/** Applies a {@link Rescore} to the hits of one shard at a time. */
+/** Applies a {@link Rescore} to the hits of one shard or shared index at a time. Used by one thread. */
 final class HitRescorer implements HitLoader.Rescorer {
   private final Rescore rescore;
   private final List<Query> queries;
+  private final IOFunction<Query, QueryPlan> planFactory;
+  private final List<QueryPlan> plans = new ArrayList<>();
 
-  HitRescorer(Rescore rescore, QueryCompiler compiler) {
+  /** {@code planFactory} returns a plan that scores. */
+  HitRescorer(Rescore rescore, QueryCompiler compiler, IOFunction<Query, QueryPlan> planFactory) {
+    this.planFactory = planFactory;
     this.rescore = rescore;
     queries = rescore.stages().stream().map(stage -> compiler.compileQuery(stage.query())).toList();
     rescore
@@ -55,16 +62,19 @@ final class HitRescorer implements HitLoader.Rescorer {
   }
 
   @Override
-  public Hits rescoreHits(IndexSearcher searcher, Hits candidates, int limit) throws IOException {
-    Ranking ranking = new Ranking(candidates.hits());
+  public Hits rescoreHits(SearchShard shard, Hits candidates, int limit) throws IOException {
+    RescoredHits rescored = new RescoredHits(shard, candidates.hits());
     for (int i = 0; i < queries.size() && !candidates.hits().isEmpty(); i++) {
-      ranking.applyStage(
-          rescore.stages().get(i),
-          searcher.createWeight(searcher.rewrite(queries.get(i)), ScoreMode.COMPLETE, 1),
-          searcher.getIndexReader().leaves());
-      ranking.sortHits(i == queries.size() - 1 ? limit : Integer.MAX_VALUE);
+      if (i > 0) {
+        rescored.sortEachShard();
+      }
+      if (plans.size() == i) {
+        plans.add(planFactory.apply(queries.get(i)));
+      }
+      plans.get(i).bindShard(shard);
+      rescored.applyStage(rescore.stages().get(i), plans.get(i));
     }
-    List<Hit> hits = ranking.listHits(limit);
+    List<Hit> hits = rescored.listBestHits(limit);
     return new Hits(
         candidates.totalCount(), hits.isEmpty() ? Float.NaN : hits.getFirst().score(), hits);
   }
@@ -88,84 +98,5 @@ final class HitRescorer implements HitLoader.Rescorer {
               match));
     }
     return Explanation.match(score, "rescored, from:", details);
-  }
-
-  /** The candidates of one shard, with their scores after the stages so far. */
-  private static final class Ranking {
-    private final List<Hit> hits;
-    private final float[] scores;
-
-    /** Indexes of {@link #hits}, and a sort key for each. */
-    private final int[] order;
-
-    private final long[] keys;
-    private final KeySorter sorter = new KeySorter();
-
-    Ranking(List<Hit> hits) {
-      this.hits = hits;
-      scores = new float[hits.size()];
-      order = new int[hits.size()];
-      keys = new long[hits.size()];
-      for (int i = 0; i < order.length; i++) {
-        scores[i] = hits.get(i).score();
-        order[i] = i;
-      }
-    }
-
-    void applyStage(Rescore.Stage stage, Weight weight, List<LeafReaderContext> leaves)
-        throws IOException {
-      int windowSize = Math.min(stage.windowSize(), hits.size());
-      for (int i = 0; i < order.length; i++) {
-        scores[i] *= stage.queryWeight();
-        keys[i] = hits.get(order[i]).doc();
-      }
-      sorter.sortRange(keys, order, 0, windowSize);
-      for (int i = 0; i < windowSize; ) {
-        LeafReaderContext leaf = leaves.get(ReaderUtil.subIndex((int) keys[i], leaves));
-        Scorer scorer = weight.scorer(leaf);
-        DocIdSetIterator matches = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();
-        for (int end = leaf.docBase + leaf.reader().maxDoc();
-            i < windowSize && keys[i] < end;
-            i++) {
-          int doc = (int) keys[i] - leaf.docBase;
-          if ((matches.docID() < doc ? matches.advance(doc) : matches.docID()) == doc) {
-            float stageScore = requireNonNull(scorer).score() * stage.rescoreWeight();
-            scores[order[i]] = stage.mode().combineScores(scores[order[i]], stageScore);
-          }
-        }
-      }
-    }
-
-    /** Sorts by score, and breaks the ties among the best {@code limit} hits. */
-    void sortHits(int limit) {
-      for (int i = 0; i < order.length; i++) {
-        keys[i] = TopHits.toRankKey(scores[order[i]]);
-      }
-      sorter.sortRange(keys, order, 0, order.length);
-      for (int start = 0, end; start < Math.min(limit, order.length); start = end) {
-        end = KeySorter.findRunEnd(keys, start, order.length);
-        for (int i = start; i < end; i++) {
-          keys[i] = hits.get(order[i]).seqNo();
-        }
-        sorter.sortRange(keys, order, start, end);
-      }
-    }
-
-    List<Hit> listHits(int limit) {
-      List<Hit> best = new ArrayList<>();
-      for (int i = 0; i < Math.min(limit, order.length); i++) {
-        Hit hit = hits.get(order[i]);
-        best.add(
-            new Hit(
-                hit.shardOrdinal(),
-                hit.seqNo(),
-                hit.doc(),
-                scores[order[i]],
-                List.of(),
-                null,
-                null));
-      }
-      return best;
-    }
   }
 }

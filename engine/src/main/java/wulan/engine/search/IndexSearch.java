@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.engine.column.SearchShard;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -55,8 +56,8 @@ final class IndexSearch {
   /** The matches that aggregations see. */
   private final Query query;
 
-  private final @Nullable Query postFilter;
   private final @Nullable Query aliasFilter;
+  private final CompiledSearch search;
   private final @Nullable HitRescorer rescorer;
   private final Map<List<Integer>, IndexFetch> topHitFetchesByPath = new HashMap<>();
   private long topHitBytes;
@@ -74,8 +75,11 @@ final class IndexSearch {
     this.ranker = new HitRanker(body.hits(), compiler);
     this.aliasFilter = queries.aliasFilter();
     this.query = restrictToSearchable(queries.query());
-    this.postFilter = queries.postFilter();
-    this.rescorer = body.rescore() == null ? null : new HitRescorer(body.rescore(), compiler);
+    this.search = new CompiledSearch(job, schema.getSimilarities(), ranker, query, queries.postFilter());
+    this.rescorer =
+        body.rescore() == null
+            ? null
+            : new HitRescorer(body.rescore(), compiler, stage -> search.createPlan(stage, true));
     if (body.collapse() != null) {
       body.collapse()
           .innerHits()
@@ -118,8 +122,6 @@ final class IndexSearch {
       Function<CompiledSearch, SearchExecutor> executorFactory,
       @Nullable SharedSearch shared)
       throws IOException {
-    CompiledSearch search =
-        new CompiledSearch(job, schema.getSimilarities(), ranker, query, postFilter);
     AggregationPasses passes = new AggregationPasses(body.aggregations());
     AtomicReference<PartialResult> lastResult = new AtomicReference<>();
     List<AggregationResult> aggregations =
@@ -182,7 +184,7 @@ final class IndexSearch {
         matchQuery,
         rescorer.getCandidateCount(),
         aggregator,
-        (shard, hits) -> shardHits.add(rescorer.rescoreHits(createSearcher(shard), hits, limit)));
+        (shard, hits) -> shardHits.add(rescorer.rescoreHits(SearchShard.getShard(LuceneNodeSearcher.getSnapshot(shard)), hits, limit)));
     return Hits.mergeHits(shardHits, body.hits().sort(), limit);
   }
 

@@ -111,7 +111,7 @@ final class ScoreRanker extends TopHits implements ScoreCollector {
     return FINISHED;
   }
 
-  private static long toBound(float maxScore) {
+  static long toBound(float maxScore) {
     return maxScore < 0 ? FINISHED : toRankKey(maxScore);
   }
 }

@@ -38,8 +38,8 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
     SearchBody body = job.body();
     return job.statistics() == null
         && body.terminateAfter() == 0
-        && body.rescore() == null
         && body.suggesters().isEmpty()
+        && (body.rescore() == null || (body.hits().sort().isEmpty() && body.searchAfter() == null))
         && !sortsById(body.hits().sort())
         && !listsAbsentTerms(body.aggregations());
   }

@@ -355,13 +355,6 @@ abstract class TopHits implements BoundedRanker {
               : numeric.decodeKey(numeric.toRankKey(rankKey), source.shardOrdinal()));
       values.addAll(candidates.getFurtherValues(index));
     }
-    return new Hit(
-        source.shardOrdinal(),
-        candidates.getSeqNo(index),
-        source.leaf().docBase + candidates.getDoc(index),
-        score,
-        values,
-        null,
-        null);
+    return candidates.createHit(index, score, values);
   }
 }

@@ -176,6 +176,31 @@ class SharedIndexTest {
   }
 
   @Test
+  void rescoresTheWindowOfEachShard() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    String stage = "{'window_size':%d,'query':{'score_mode':'%s','rescore_query':%s}}";
+    int hitCount = 0;
+    for (int i = 0; i < 100; i++) {
+      editShard(random.nextInt(SHARD_COUNT), 2);
+      String json =
+          "{'size':%d,'query':{'match':{'%s':'w1 w%d'}},'rescore':[%s,%s]}"
+              .formatted(
+                  random.nextInt(1, 12),
+                  random.nextBoolean() ? "title" : "body",
+                  random.nextInt(20),
+                  stage.formatted(
+                      random.nextInt(1, 60), "total", "{'match_phrase':{'body':'w1 w2'}}"),
+                  stage.formatted(
+                      random.nextInt(1, 20),
+                      "multiply",
+                      "{'function_score':{'exp':{'price':{'origin':300,'scale':900}}}}"));
+      hitCount += searchShared(json.replace('\'', '"')).size();
+    }
+    assertThat(hitCount).isGreaterThan(300);
+  }
+
+  @Test
   void fetchesAHitByItsSequenceNumber() throws IOException {
     openGroup(Long.MAX_VALUE);
     writeDocument(1, "a", "{\"title\":\"sofa\"}");

@@ -1,5 +1,7 @@
 package wulan.engine.aggregation.metric;
 
+import wulan.engine.store.shared.SharedSnapshot;
+import wulan.engine.index.ShardRequiredException;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -87,6 +89,9 @@ public final class TopHitsCollector implements BucketCollector {
 
   @Override
   public void beginSegment(Segment segment) {
+    if (rescorer != null && segment.snapshot() instanceof SharedSnapshot) {
+      throw new ShardRequiredException("the best hits of a bucket in each shard");
+    }
     segments.add(segment);
     segmentsByShard.putIfAbsent(segment.shardOrdinal(), segment);
   }
@@ -168,7 +173,7 @@ public final class TopHitsCollector implements BucketCollector {
       Segment segment = requireNonNull(segmentsByShard.get(shard.getKey()));
       parts.add(
           rescorer.rescoreHits(
-              segment.searcherFactory().get(), shard.getValue(), request.getLimit()));
+              segment.shard(), shard.getValue(), request.getLimit()));
     }
     bucket.ranked = Hits.mergeHits(parts, List.of(), request.getLimit());
     bucket.candidatesByShard = null;
