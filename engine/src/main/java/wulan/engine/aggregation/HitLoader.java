@@ -1,12 +1,11 @@
 package wulan.engine.aggregation;
 
-import wulan.engine.column.SearchShard;
 import java.io.IOException;
-import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
+import wulan.engine.column.SearchShard;
 import wulan.engine.search.HitRanker;
 
 /** Reads the content of the hits of one {@code top_hits} aggregation. Not thread-safe. */

@@ -24,10 +24,12 @@ public sealed interface BlockKernels permits ScalarKernels, VectorKernels {
   void intersectWords(long[] words, int start, int end, MemorySegment memory, long offset);
 
   /**
-   * Removes from the words {@code [start, end)} those of {@code page}, which starts at {@code
-   * base}.
+   * Intersects the words {@code [start, end)} with those of {@code other}, which start at {@code
+   * firstBlock}, after an exclusive or with {@code inversion}. The JIT does not vectorize a plain
+   * loop over two arrays at different indexes, because they could overlap.
    */
-  void subtractWords(long[] words, int start, int end, long[] page, int base);
+  void intersectArray(
+      long[] words, int start, int end, long[] other, int firstBlock, long inversion);
 
   /** Adds a bitmap to the words {@code [start, end)}. */
   void unionWords(long[] words, int start, int end, MemorySegment memory, long offset);

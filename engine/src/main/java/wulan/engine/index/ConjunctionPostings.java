@@ -1,13 +1,14 @@
 package wulan.engine.index;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The documents that have all of some terms, with the lowest of their frequencies and the bounds of the rarest term. The
- * document frequency and the first and last document are only bounds, and there can be no match.
+ * The documents that have all of some terms, with the lowest of their frequencies and the bounds of
+ * the rarest term. The document frequency and the first and last document are only bounds, and
+ * there can be no match.
  */
 sealed class ConjunctionPostings implements Postings permits PhrasePostings {
   private final Postings[] rarestFirst;

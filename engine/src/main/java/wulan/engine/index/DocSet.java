@@ -253,9 +253,7 @@ public final class DocSet {
       }
       return;
     }
-    for (int block = start; block < end; block++) {
-      target[block] &= other[block - firstBlock];
-    }
+    BlockKernels.INSTANCE.intersectArray(target, start, end, other, firstBlock, 0);
   }
 
   /** Intersects with a bitmap that covers the span, and would have block 0 at {@code offset}. */

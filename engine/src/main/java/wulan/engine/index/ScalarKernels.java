@@ -36,9 +36,10 @@ final class ScalarKernels implements BlockKernels {
   }
 
   @Override
-  public void subtractWords(long[] words, int start, int end, long[] page, int base) {
+  public void intersectArray(
+      long[] words, int start, int end, long[] other, int firstBlock, long inversion) {
     for (int block = start; block < end; block++) {
-      words[block] &= ~page[block - base];
+      words[block] &= other[block - firstBlock] ^ inversion;
     }
   }
 

@@ -63,15 +63,17 @@ final class VectorKernels implements BlockKernels {
   }
 
   @Override
-  public void subtractWords(long[] words, int start, int end, long[] page, int base) {
+  public void intersectArray(
+      long[] words, int start, int end, long[] other, int firstBlock, long inversion) {
+    LongVector inversions = LongVector.broadcast(LONGS, inversion);
     int block = start;
     for (; block + LONGS.length() <= end; block += LONGS.length()) {
-      LongVector.fromArray(LONGS, page, block - base)
-          .not()
+      LongVector.fromArray(LONGS, other, block - firstBlock)
+          .lanewise(VectorOperators.XOR, inversions)
           .and(LongVector.fromArray(LONGS, words, block))
           .intoArray(words, block);
     }
-    SCALAR.subtractWords(words, block, end, page, base);
+    SCALAR.intersectArray(words, block, end, other, firstBlock, inversion);
   }
 
   @Override

@@ -13,6 +13,7 @@ final class FunctionScorer extends ScoringMatcher {
   private final ScoringMatcher clause;
   private final ScoreCombination combination;
   private Weight @Nullable [] filterWeights;
+  private float minClauseScore = NO_MATCH;
 
   /** The segment that {@link #functions} are bound to. */
   private @Nullable SearchSegment segment;
@@ -73,8 +74,8 @@ final class FunctionScorer extends ScoringMatcher {
 
   @Override
   void setMinScore(float minScore) {
-    clause.setMinScore(
-        minScore == NO_MATCH ? NO_MATCH : combination.computeMinQueryScore(minScore));
+    minClauseScore = minScore == NO_MATCH ? NO_MATCH : combination.computeMinQueryScore(minScore);
+    clause.setMinScore(minClauseScore);
   }
 
   @Override
@@ -99,10 +100,10 @@ final class FunctionScorer extends ScoringMatcher {
     }
     clause.computeScores(context, docs, count, scores);
     functions.beginBatch(docs, count);
+    combination.prefetchValues(context.segment.getIndex(), docs, count);
     for (int i = 0; i < count; i++) {
-      if (scores[i] != NO_MATCH) {
-        scores[i] = functions.computeScore(docs[i], scores[i]);
-      }
+      boolean isCompetitive = scores[i] != NO_MATCH && scores[i] >= minClauseScore;
+      scores[i] = isCompetitive ? functions.computeScore(docs[i], scores[i]) : NO_MATCH;
     }
   }
 }

@@ -1,6 +1,5 @@
 package wulan.engine.plan;
 
-import wulan.engine.store.shared.SharedSnapshot;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -27,6 +26,7 @@ import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
 import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.store.ShardSnapshot;
+import wulan.engine.store.shared.SharedSnapshot;
 import wulan.engineapi.search.ScoreStatistics;
 
 /**

@@ -10,7 +10,9 @@ public interface ScoreCollector {
     return 0;
   }
 
-  /** Receives ascending {@code docs} with their {@code scores}; batches come in no order. It may set
- * the score of a document that can never be a hit to a negative value. */
+  /**
+   * Receives ascending {@code docs} with their {@code scores}; batches come in no order. It may set
+   * the score of a document that can never be a hit to a negative value.
+   */
   void collectScores(int[] docs, float[] scores, int count) throws IOException;
 }

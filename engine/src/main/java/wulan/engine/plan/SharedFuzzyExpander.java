@@ -36,10 +36,10 @@ import wulan.engine.store.shared.SharedSnapshot;
  * Expands fuzzy terms once for all shards of a shared index. Each shard keeps its own most similar
  * terms and its own blended document frequency, as if it were searched alone.
  *
- * <p>Lucene's rewrite of a shard's query depends on how many terms that shard has, and it can change
- * how scores are rounded. So this class expands only where the grouping of sums and boosts is the
- * same for any number: in one {@code match} or {@code multi_match} under at most one boost. It
- * leaves any other fuzzy term, whose rewrite then requires the shards. Used once.
+ * <p>Lucene's rewrite of a shard's query depends on how many terms that shard has, and it can
+ * change how scores are rounded. So this class expands only where the grouping of sums and boosts
+ * is the same for any number: in one {@code match} or {@code multi_match} under at most one boost.
+ * It leaves any other fuzzy term, whose rewrite then requires the shards. Used once.
  */
 final class SharedFuzzyExpander {
   /** A plan leaves twice as many clauses to Lucene. */
@@ -145,7 +145,9 @@ final class SharedFuzzyExpander {
       throws IOException {
     List<Match> matches = findMatches(fuzzy);
     List<GroupTerm> terms =
-        matches.stream().map(match -> new GroupTerm(new Term(fuzzy.getField(), match.term()))).toList();
+        matches.stream()
+            .map(match -> new GroupTerm(new Term(fuzzy.getField(), match.term())))
+            .toList();
     GroupTerm.lookUpTerms(terms, segments, context.group.getPrefetcher(), context.cancellation);
     BitSet selectedSlots = snapshot.getSelectedSlots();
     int[] termCounts = new int[maxDocFreqs.length];

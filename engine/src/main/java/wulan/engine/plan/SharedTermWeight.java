@@ -35,7 +35,12 @@ final class SharedTermWeight implements TermWeight {
     averageLengths = totals.averageLengths();
     values = new float[snapshot.getSlotCount()];
     int[][] docFreqs = new int[parts.size()][];
-    Arrays.setAll(docFreqs, part -> term instanceof SharedBlendedTerm blended ? blended.getDocFreqs() : countLiveDocs(context, parts.get(part), values.length));
+    Arrays.setAll(
+        docFreqs,
+        part ->
+            term instanceof SharedBlendedTerm blended
+                ? blended.getDocFreqs()
+                : countLiveDocs(context, parts.get(part), values.length));
     BitSet slots = snapshot.getSelectedSlots();
     for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
       int minDocFreq = Integer.MAX_VALUE;

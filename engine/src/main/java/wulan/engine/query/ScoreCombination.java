@@ -1,10 +1,10 @@
 package wulan.engine.query;
 
-import java.util.function.Supplier;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
@@ -13,8 +13,10 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
 import wulan.api.query.Query.FunctionScore;
 import wulan.api.query.ScoreFunction;
+import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.Workspace;
 import wulan.engine.query.CombinedScoreQuery.DocumentFunction;
 import wulan.engine.query.CombinedScoreQuery.WeightedFunction;
 import wulan.runtime.WulanException;
@@ -129,6 +131,19 @@ public final class ScoreCombination {
     for (WeightedFunction function : functions) {
       if (function.window() != null && function.filter() == null) {
         function.window().retainAtLeast(index, docs, minDecay);
+      }
+    }
+  }
+
+  /** Loads the values that the decays read of {@code docs}, with overlapping cache misses. */
+  public void prefetchValues(SegmentIndex index, int[] docs, int count) throws IOException {
+    for (WeightedFunction function : functions) {
+      Column column =
+          function.window() == null ? null : index.findColumn(function.window().field());
+      if (column != null && column.getDocCount() == index.getMaxDoc()) {
+        Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+        column.readValues(docs, count, batch.words);
+        Workspace.getCurrent().returnBatch(batch);
       }
     }
   }

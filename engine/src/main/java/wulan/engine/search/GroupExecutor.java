@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.engine.store.shared.SharedSnapshot;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.search.Query;
@@ -9,6 +8,7 @@ import wulan.api.search.Hits;
 import wulan.engine.aggregation.Aggregator;
 import wulan.engine.index.Cancellation;
 import wulan.engine.plan.QueryPlan;
+import wulan.engine.store.shared.SharedSnapshot;
 import wulan.engineapi.search.NodeSearcher.Shard;
 
 /**

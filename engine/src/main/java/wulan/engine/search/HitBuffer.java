@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.api.search.Hit;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
+import wulan.api.search.Hit;
 import wulan.api.search.HitComparator;
 import wulan.api.search.SortKey;
 import wulan.engine.index.Column;

@@ -1,32 +1,26 @@
 package wulan.engine.search;
 
-import wulan.engine.column.SearchShard;
-import wulan.engine.plan.QueryPlan;
-import org.apache.lucene.util.IOFunction;
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.apache.lucene.index.LeafReaderContext;
-import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
-import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.IOFunction;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.api.search.Rescore;
 import wulan.engine.aggregation.HitLoader;
+import wulan.engine.column.SearchShard;
+import wulan.engine.plan.QueryPlan;
 import wulan.engine.query.QueryCompiler;
 
-/** Applies a {@link Rescore} to the hits of one shard or shared index at a time. Used by one thread. */
+/**
+ * Applies a {@link Rescore} to the hits of one shard or shared index at a time. Used by one thread.
+ */
 final class HitRescorer implements HitLoader.Rescorer {
   private final Rescore rescore;
   private final List<Query> queries;

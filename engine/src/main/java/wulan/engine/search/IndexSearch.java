@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.engine.column.SearchShard;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -30,6 +29,7 @@ import wulan.api.search.SearchBody;
 import wulan.engine.aggregation.AggregationPasses;
 import wulan.engine.aggregation.Aggregator;
 import wulan.engine.aggregation.HitLoader;
+import wulan.engine.column.SearchShard;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.SchemaField;
@@ -75,7 +75,8 @@ final class IndexSearch {
     this.ranker = new HitRanker(body.hits(), compiler);
     this.aliasFilter = queries.aliasFilter();
     this.query = restrictToSearchable(queries.query());
-    this.search = new CompiledSearch(job, schema.getSimilarities(), ranker, query, queries.postFilter());
+    this.search =
+        new CompiledSearch(job, schema.getSimilarities(), ranker, query, queries.postFilter());
     this.rescorer =
         body.rescore() == null
             ? null
@@ -184,7 +185,10 @@ final class IndexSearch {
         matchQuery,
         rescorer.getCandidateCount(),
         aggregator,
-        (shard, hits) -> shardHits.add(rescorer.rescoreHits(SearchShard.getShard(LuceneNodeSearcher.getSnapshot(shard)), hits, limit)));
+        (shard, hits) ->
+            shardHits.add(
+                rescorer.rescoreHits(
+                    SearchShard.getShard(LuceneNodeSearcher.getSnapshot(shard)), hits, limit)));
     return Hits.mergeHits(shardHits, body.hits().sort(), limit);
   }
 

@@ -32,7 +32,8 @@ interface SearchExecutor {
 
   /**
    * As {@link #findHits} for each shard by itself, except that only the sum of the counts is exact
-   * up to {@code track_total_hits}. The hits of a shared index are those of each of its shards in turn.
+   * up to {@code track_total_hits}. The hits of a shared index are those of each of its shards in
+   * turn.
    */
   default void findHitsByShard(
       List<Shard> shards,

@@ -158,8 +158,7 @@ final class SlotScoreRanker implements BoundedRanker, ScoreCollector {
       HitBuffer buffer = buffersBySlot[slot];
       buffer.sortCandidates();
       for (int index = 0; index < buffer.getSize(); index++) {
-        hits.add(
-            buffer.createHit(index, TopHits.toScore(buffer.getRankKey(index)), List.of()));
+        hits.add(buffer.createHit(index, TopHits.toScore(buffer.getRankKey(index)), List.of()));
       }
     }
     return new Hits(totalCount, Float.NaN, hits);

@@ -38,11 +38,15 @@ class BlockKernelsTest {
           .isEqualTo(IntStream.range(start, end).filter(block -> words[block] != 0).toArray());
       long[] intersection = words.clone();
       kernels.intersectWords(intersection, start, end, memory, OFFSET);
+      long[] difference = words.clone();
+      kernels.intersectArray(
+          difference, start, end, Arrays.copyOfRange(bitmap, start, end), start, -1L);
       long[] union = words.clone();
       kernels.unionWords(union, start, end, memory, OFFSET);
       for (int block = 0; block < BLOCK_COUNT; block++) {
         boolean isInside = block >= start && block < end;
         assertThat(intersection[block]).isEqualTo(words[block] & (isInside ? bitmap[block] : -1));
+        assertThat(difference[block]).isEqualTo(words[block] & (isInside ? ~bitmap[block] : -1));
         assertThat(union[block]).isEqualTo(words[block] | (isInside ? bitmap[block] : 0));
       }
     }

@@ -1,7 +1,5 @@
 package wulan.engine.aggregation.metric;
 
-import wulan.engine.store.shared.SharedSnapshot;
-import wulan.engine.index.ShardRequiredException;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -23,9 +21,11 @@ import wulan.engine.aggregation.DocumentBatch;
 import wulan.engine.aggregation.HitLoader;
 import wulan.engine.aggregation.Segment;
 import wulan.engine.aggregation.bucket.BucketCollector;
+import wulan.engine.index.ShardRequiredException;
 import wulan.engine.search.HitRanker;
 import wulan.engine.search.SearchLimits;
 import wulan.engine.search.ShardHitsCollector;
+import wulan.engine.store.shared.SharedSnapshot;
 
 /**
  * Computes {@code top_hits}. Each bucket buffers its matches and ranks them when the buffer is full
@@ -171,9 +171,7 @@ public final class TopHitsCollector implements BucketCollector {
     for (Map.Entry<Integer, Hits> shard : bucket.candidatesByShard.entrySet()) {
       context.cancellation.checkNow();
       Segment segment = requireNonNull(segmentsByShard.get(shard.getKey()));
-      parts.add(
-          rescorer.rescoreHits(
-              segment.shard(), shard.getValue(), request.getLimit()));
+      parts.add(rescorer.rescoreHits(segment.shard(), shard.getValue(), request.getLimit()));
     }
     bucket.ranked = Hits.mergeHits(parts, List.of(), request.getLimit());
     bucket.candidatesByShard = null;

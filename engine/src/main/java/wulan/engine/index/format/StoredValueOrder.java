@@ -61,13 +61,14 @@ record StoredValueOrder(
     int low = findFirstRun(value, 0, getRunCount()) * RUN_LENGTH;
     int high = Math.min(docs.length() - 1, low + RUN_LENGTH);
     MemorySegment memory = docs.loadElements(section, low, high + 1);
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (column.getValue((int) docs.getElement(memory, middle)) < value) {
-        low = middle + 1;
-      } else {
-        high = middle;
+    // Unlike the probes of a binary search, those of one round have overlapping cache misses.
+    for (int step = RUN_LENGTH / SEARCH_WIDTH; step > 0; step /= RUN_LENGTH / SEARCH_WIDTH) {
+      int lowerCount = 0;
+      for (int index = low + step - 1; index < high; index += step) {
+        lowerCount += column.getValue((int) docs.getElement(memory, index)) < value ? 1 : 0;
       }
+      low += lowerCount * step;
+      high = Math.min(high, low + step - 1);
     }
     int doc = (int) docs.getElement(memory, low);
     return column.getValue(doc) == value ? doc : -1;

@@ -1,5 +1,6 @@
 package wulan.engine.store.shared;
 
+import wulan.engine.index.BlockKernels;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.apache.lucene.util.ArrayUtil;
@@ -38,7 +39,7 @@ final class DeletedDocs {
         int base = start & -PAGE_LENGTH;
         end = Math.min(docs.getEnd(), base + PAGE_LENGTH);
         if (page != EMPTY_PAGE) {
-          BlockKernels.INSTANCE.subtractWords(words, start, end, page, base);
+          BlockKernels.INSTANCE.intersectArray(words, start, end, page, base, -1L);
         }
       }
     }
