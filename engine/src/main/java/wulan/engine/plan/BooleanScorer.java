@@ -3,6 +3,7 @@ package wulan.engine.plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
@@ -12,10 +13,14 @@ import wulan.engine.index.Workspace;
  * sums in a float.
  */
 final class BooleanScorer extends CompositeScorer {
+  private static final Comparator<ScoringMatcher> HIGHEST_BOUND_FIRST =
+      (left, right) -> Float.compare(right.getMaxScore(), left.getMaxScore());
+
   private final ScoringMatcher[] required;
   private final ScoringMatcher[] optional;
   private final int minimumMatchCount;
   private final boolean pureDisjunction;
+  private float minScore = NO_MATCH;
 
   /** Whether all clauses are required terms, whose scores tell whether a document matches. */
   private final boolean termConjunction;
@@ -87,7 +92,8 @@ final class BooleanScorer extends CompositeScorer {
   }
 
   @Override
-  void setMinScore(float minScore) {
+  void setMinScore(float newMinScore) {
+    minScore = newMinScore;
     double boundSum = 0;
     int optionalCount = 0;
     for (ScoringMatcher clause : required) {
@@ -123,7 +129,9 @@ final class BooleanScorer extends CompositeScorer {
       throws IOException {
     Workspace.Batch buffers = context.workspace.acquireBatch();
     double[] sums = buffers.sums;
-    if (pureDisjunction) {
+    if (pureDisjunction && minScore > 0) {
+      computeCompetitiveScores(context, docs, count, scores, buffers);
+    } else if (pureDisjunction) {
       // The sign bit of the sum tells whether any clause has matched, since -0 + 0 is 0.
       sumScores(optional, context, docs, count, buffers);
       for (int i = 0; i < count; i++) {
@@ -161,6 +169,50 @@ final class BooleanScorer extends CompositeScorer {
       }
     }
     context.workspace.returnBatch(buffers);
+  }
+
+  /**
+   * Sums the optional clauses from the highest bound down, and drops a document as soon as the
+   * remaining bounds cannot lift it to the positive {@link #minScore}.
+   */
+  private void computeCompetitiveScores(
+      PlanContext context, int[] docs, int count, float[] scores, Workspace.Batch buffers)
+      throws IOException {
+    Arrays.sort(optional, HIGHEST_BOUND_FIRST);
+    // At index i, the sum of the bounds after clause i.
+    double[] remainders = new double[optional.length];
+    for (int i = optional.length - 1; i > 0; i--) {
+      remainders[i - 1] = remainders[i] + Math.max(0, optional[i].getMaxScore());
+    }
+    int[] remainingDocs = buffers.integers;
+    int[] indexes = buffers.indexes;
+    double[] sums = buffers.sums;
+    System.arraycopy(docs, 0, remainingDocs, 0, count);
+    for (int i = 0; i < count; i++) {
+      indexes[i] = i;
+    }
+    Arrays.fill(sums, 0, count, 0);
+    Arrays.fill(scores, 0, count, NO_MATCH);
+    int remainingCount = count;
+    for (int clause = 0; clause < optional.length && remainingCount > 0; clause++) {
+      if (optional[clause].getMaxScore() == NO_MATCH) {
+        break;
+      }
+      optional[clause].computeScores(context, remainingDocs, remainingCount, buffers.scores);
+      double minSum = subtractScore(minScore, remainders[clause]);
+      int keptCount = 0;
+      for (int i = 0; i < remainingCount; i++) {
+        double sum = sums[i] + Math.max(buffers.scores[i], 0);
+        sums[keptCount] = sum;
+        remainingDocs[keptCount] = remainingDocs[i];
+        indexes[keptCount] = indexes[i];
+        keptCount += sum < minSum ? 0 : 1;
+      }
+      remainingCount = keptCount;
+    }
+    for (int i = 0; i < remainingCount; i++) {
+      scores[indexes[i]] = sums[i] > 0 ? (float) sums[i] : NO_MATCH;
+    }
   }
 
   /** Leaves in {@code buffers.sums} the sums over the matching clauses, or -0 if there is none. */

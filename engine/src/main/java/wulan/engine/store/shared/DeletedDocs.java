@@ -1,6 +1,5 @@
 package wulan.engine.store.shared;
 
-import wulan.engine.index.BlockKernels;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.apache.lucene.util.ArrayUtil;
