@@ -63,11 +63,6 @@ public final class Aggregator implements AutoCloseable {
     collectors.collectSet(segment, docs, docs.countDocs());
   }
 
-  /** Returns whether {@link #collectSegment} may get the matches in ascending parts. */
-  public boolean acceptsParts(SearchSegment segment) throws IOException {
-    return collectors.acceptsParts(segment);
-  }
-
   /** Adds the next {@code count} matches of the current segment, with their scores. */
   public void collectScores(int[] docs, float[] scores, int count) throws IOException {
     for (int i = 0; i < count; i++) {

@@ -106,15 +106,6 @@ public final class CollectorGroup {
     }
   }
 
-  boolean acceptsParts(SearchSegment segment) throws IOException {
-    for (BucketCollector collector : collectors) {
-      if (!collector.acceptsParts(segment)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Collects all documents that the current segment has in one of several buckets. */
   public void collectBucket(DocSet docs, int bucket) throws IOException {
     if (!isEmpty && docs.trimSpan()) {

@@ -34,9 +34,6 @@ final class MatchPass {
   /** A window has at most this many times the blocks that have been counted. */
   private static final int MAX_WINDOW_GROWTH = 4;
 
-  /** The values that the filters read of so many blocks are still cached when a facet reads them. */
-  private static final int AGGREGATED_WINDOW_LENGTH = 2048;
-
   private static final int[] NO_DOCS = {};
 
   private final CompiledSearch search;
@@ -83,14 +80,12 @@ final class MatchPass {
     int[][] hitsBySegment = new int[targets.group().getSegments().length][];
     DocSet docs = workspace.acquireSet();
     for (int index = 0; index < hitsBySegment.length && needsAllMatches(); index++) {
-      if (aggregator != null && !aggregator.acceptsParts(targets.group().getSegments()[index])) {
+      if (aggregator != null) {
         plan.findMatches(index, docs);
-        beginAggregation(index);
         int maxCount = computeMaxKeptCount(docs);
         hitsBySegment[index] = appendDocs(NO_DOCS, docs, countMatches(index, docs), maxCount);
       } else {
         plan.findSpan(index, docs);
-        beginAggregation(index);
         hitsBySegment[index] = countSegment(index, docs);
       }
     }
@@ -105,7 +100,7 @@ final class MatchPass {
     int start = docs.getStart();
     for (int end = docs.getEnd(); start < end && needsAllMatches(); ) {
       int length =
-          (int) Math.min(Math.min(end - start, DocSet.MAX_WINDOW_LENGTH), aggregator != null ? AGGREGATED_WINDOW_LENGTH : estimateWindowLength());
+          (int) Math.min(Math.min(end - start, DocSet.MAX_WINDOW_LENGTH), estimateWindowLength());
       docs.resetSpan(start, start + length);
       docs.fillSpan();
       plan.retainMatches(index, docs);
@@ -174,7 +169,6 @@ final class MatchPass {
           MatchLimits.findCandidates(plan, index, group.getSegments()[index], docs, lastSeqNo);
         }
         limits.retainAccepted(plan, group.getSegments()[index], docs, lastSeqNo);
-        beginAggregation(index);
         int count = countMatches(index, docs);
         if (count > 0 && ranker != null) {
           ranker.rankMatches(plan, docs, count);
@@ -201,28 +195,22 @@ final class MatchPass {
     return count;
   }
 
-  private void beginAggregation(int index) throws IOException {
-    if (aggregator == null) {
-      return;
-    }
+  private void aggregateMatches(Aggregator target, int index, DocSet docs) throws IOException {
     int shardIndex = targets.group().getShardIndex(index);
     SearchShard shard = targets.group().getShard(shardIndex);
     SearchSegment segment = targets.group().getSegments()[index];
     ShardSnapshot snapshot = shard.getSnapshot();
-    aggregator.beginSegment(
+    target.beginSegment(
         new Segment(
             targets.shards().get(shardIndex).ordinal(),
             snapshot,
             () -> search.createSearcher(snapshot),
             segment.getLeaf(),
             shard));
-  }
-
-  private void aggregateMatches(Aggregator target, int index, DocSet docs) throws IOException {
     if (target.needsScores()) {
       plan.scoreInOrder(docs, target::collectScores);
     } else {
-      target.collectSegment(targets.group().getSegments()[index], docs);
+      target.collectSegment(segment, docs);
     }
   }
 }

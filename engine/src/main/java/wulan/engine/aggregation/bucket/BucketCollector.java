@@ -31,12 +31,4 @@ public interface BucketCollector {
 
   /** Returns the result for one parent bucket, which may never have been collected. */
   AggregationResult buildResult(int parent) throws IOException;
-
-  /**
-   * Returns whether {@link #collectSet} may get the matches of {@code segment} in ascending parts,
-   * and costs about the same then.
-   */
-  default boolean acceptsParts(SearchSegment segment) throws IOException {
-    return false;
-  }
 }

@@ -99,11 +99,6 @@ public final class RangeCollector extends FixedBucketsCollector {
     return counter.countRanges(segment, docs, counts);
   }
 
-  @Override
-  public boolean acceptsParts(SearchSegment segment) {
-    return children.isEmpty();
-  }
-
   /** Finds each bucket's documents with a range filter, unless they are too few for that to pay. */
   private boolean filterRanges(SearchSegment segment, SchemaField field, DocSet docs)
       throws IOException {

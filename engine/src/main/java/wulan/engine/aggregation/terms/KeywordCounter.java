@@ -19,8 +19,6 @@ final class KeywordCounter {
   /** The counts of a segment with more terms go to {@link #countsById} instead of the table. */
   private static final int MAX_TABLE_TERM_COUNT = 2048;
 
-  private static final int MAX_FEW_TERM_COUNT = 256;
-
   /** Clearing and reading this many elements of {@link #countsById} costs as much as a bucket. */
   private static final int MAX_IDS_PER_MATCH = 32;
 
@@ -79,14 +77,6 @@ final class KeywordCounter {
         });
     table.clearBuckets();
     return countsById;
-  }
-
-  /** Returns whether {@link #countTerms} has a small fixed cost in a segment. */
-  boolean hasFewTerms(SegmentIndex index) throws IOException {
-    Column column = index.findColumn(field.getPath());
-    return column == null
-        || (column.isSingleValued()
-            && requireNonNull(column.getTerms()).getTermCount() <= MAX_FEW_TERM_COUNT);
   }
 
   /** Counts {@code docs}, or returns false without counting if batches cost less. */

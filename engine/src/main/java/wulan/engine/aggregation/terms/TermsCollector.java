@@ -183,11 +183,6 @@ public final class TermsCollector implements BucketCollector {
   }
 
   @Override
-  public boolean acceptsParts(SearchSegment segment) throws IOException {
-    return counter != null && counter.hasFewTerms(segment.getIndex());
-  }
-
-  @Override
   public AggregationResult buildResult(int parent) throws IOException {
     if (deferredChildren.hasRecordedDocuments()) {
       for (int each = 0; each < table.getParentCount(); each++) {

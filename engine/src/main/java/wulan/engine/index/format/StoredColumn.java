@@ -361,12 +361,7 @@ final class StoredColumn extends Column {
     MemorySegment valueMemory = parts.values().loadElements(section, 0, runCount);
     int doc = candidates.getStart() << DocSet.BLOCK_SHIFT;
     long endDoc = (long) candidates.getEnd() << DocSet.BLOCK_SHIFT;
-    int firstRun = 0;
-    for (int step = Integer.highestOneBit(runCount); step > 0; step /= 2) {
-      int last = firstRun + step - 1;
-      firstRun += last < runCount && parts.ends().getElement(endMemory, last) <= doc ? step : 0;
-    }
-    for (int run = firstRun; run < runCount && doc < endDoc; run++) {
+    for (int run = 0; run < runCount && doc < endDoc; run++) {
       int runEnd = (int) Math.min(endDoc, parts.ends().getElement(endMemory, run));
       if (runEnd > doc) {
         counts[(int) (minValue + parts.values().getElement(valueMemory, run))] +=
