@@ -96,7 +96,7 @@ record OperationApplier(
           tail.addWrite(
               record,
               new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues));
-      feed.recordWrite(operation.seqNo(), block, schema.getIndexAnalyzer());
+      feed.recordWrite(operation, block, schema);
     }
     if (previous != null && previous.segment().deleteRecord(previous.record())) {
       feed.recordDeletion(previous.segment(), previous.record());

@@ -14,10 +14,14 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IOBooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.dsl.query.QueryParser;
@@ -327,20 +331,37 @@ class SharedIndexTest {
     searchUntilServed(SHARD_COUNT);
   }
 
-  @Test
-  void leavesOutAShardWhoseUnrefreshedWritesTakeTooMuchHeap() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"body", "tags"})
+  void leavesOutAShardWhoseUnrefreshedWritesTakeTooMuchHeap(String field) throws IOException {
     openGroup(Long.MAX_VALUE);
     searchUntilServed(SHARD_COUNT);
 
-    for (int i = 0; i < 20; i++) {
-      group.applyEdit(0, "large" + i, "{\"body\":\"" + "word ".repeat(20_000) + "\"}");
+    for (int i = 0; i < 150; i++) {
+      group.applyEdit(
+          0,
+          "large" + i,
+          "{\"title\":\"long\",\"%s\":\"%s\"}".formatted(field, "word ".repeat(2_000)));
     }
 
     assertThat(provider.getSharedIndexes().computeStats().shardCount()).isEqualTo(SHARD_COUNT - 1);
     searchGroup(TEXT_SEARCH);
     group.getStore(0).refreshReader();
     searchUntilServed(SHARD_COUNT);
-    assertThat(searchShared("{\"size\":50,\"query\":{\"match\":{\"body\":\"word\"}}}")).hasSize(20);
+    assertThat(searchShared("{\"size\":500,\"query\":{\"match\":{\"title\":\"long\"}}}"))
+        .hasSize(150);
+  }
+
+  @Test
+  void leavesOutAShardWithAWriteThatIsExpensiveToIndex() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    String text =
+        IntStream.range(0, 50_000).mapToObj(i -> "t" + i).collect(Collectors.joining(" "));
+
+    group.applyEdit(0, "large", "{\"body\":\"" + text + "\"}");
+
+    assertThat(provider.getSharedIndexes().computeStats().shardCount()).isEqualTo(SHARD_COUNT - 1);
   }
 
   @Test

@@ -8,11 +8,13 @@ import java.util.List;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.engine.document.AnalyzedField;
+import wulan.engine.document.IndexSchema;
 import wulan.engine.store.segment.Segment;
+import wulan.engineapi.store.Operation;
 
 /**
  * Passes the changes of one store to the shared index while its shard is a member. They are
@@ -23,7 +25,7 @@ import wulan.engine.store.segment.Segment;
 public final class ShardFeed {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardFeed.class);
 
-  /** A parsed field without its text. */
+  /** A parsed field without its value. */
   private static final int FIELD_BYTES = 64;
 
   /** A deletion if {@code block} is null. */
@@ -75,7 +77,7 @@ public final class ShardFeed {
   }
 
   /** Records a write. {@code block} is null if the document is not fully indexed. */
-  public void recordWrite(long seqNo, @Nullable List<Document> block, Analyzer analyzer) {
+  public void recordWrite(Operation write, @Nullable List<Document> block, IndexSchema schema) {
     SharedIndex target = index;
     if (target == null) {
       return;
@@ -86,12 +88,14 @@ public final class ShardFeed {
       return;
     }
     addBufferedBytes(byteCount);
-    if (block == null || seqNo > SharedFields.MAX_SEQ_NO) {
+    if (block == null || write.seqNo() > SharedFields.MAX_SEQ_NO) {
       leaveIndex("a document is not fully indexed");
     } else if (!target.canBuffer(bufferedBytes)) {
       leaveIndex("its unrefreshed writes take too much heap");
+    } else if (!target.canIndex(schema.estimateIndexingBytes(write))) {
+      leaveIndex("indexing one of its documents again can take too much heap");
     } else {
-      changes.add(new Change(seqNo, block, analyzer));
+      changes.add(new Change(write.seqNo(), block, schema.getIndexAnalyzer()));
     }
   }
 
@@ -155,10 +159,16 @@ public final class ShardFeed {
     long byteCount = 0;
     for (Document document : block) {
       for (IndexableField field : document) {
-        byteCount +=
-            FIELD_BYTES + (field instanceof AnalyzedField text ? text.stringValue().length() : 0);
+        byteCount += FIELD_BYTES + estimateValueBytes(field);
       }
     }
     return byteCount;
+  }
+
+  /** A keyword is kept both as a string and as bytes, and a character takes up to two bytes. */
+  private static long estimateValueBytes(IndexableField field) {
+    BytesRef bytes = field.binaryValue();
+    String text = bytes == null && field.numericValue() == null ? field.stringValue() : null;
+    return 2L * (bytes != null ? bytes.length : text != null ? text.length() : 0);
   }
 }

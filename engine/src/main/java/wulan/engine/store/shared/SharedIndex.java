@@ -141,6 +141,11 @@ public final class SharedIndex {
     return byteCount <= limits.tailBudgetBytes() / 4 && !node.isOverTailLimit();
   }
 
+  /** Returns whether a document whose indexing takes up to {@code byteCount} fits in a tail. */
+  boolean canIndex(long byteCount) {
+    return byteCount <= limits.tailBudgetBytes();
+  }
+
   @Nullable SharedState findState() {
     return state;
   }

@@ -169,11 +169,6 @@ final class SharedState {
               "the live documents of a member must be those of its shard");
           setVisibleState(member, shard);
         });
-    if (isOpen() && !changes.isEmpty()) {
-      tailDocCount = tail.getDocCount();
-      tailBytes = tail.countBytes();
-      tailListener.accept(this);
-    }
   }
 
   private void applyChange(Member member, ShardFeed.Change change) throws IOException {
@@ -181,6 +176,12 @@ final class SharedState {
     if (change.block() != null) {
       tail.addBlock(member.slot, key, change.block(), requireNonNull(change.analyzer()));
       member.liveWriteCount++;
+      // Tokens can take far more heap than their text, so the listener can fail the state after
+      // each block.
+      tailDocCount = tail.getDocCount();
+      tailBytes = tail.countBytes();
+      tailListener.accept(this);
+      ensureOpen();
       return;
     }
     member.liveWriteCount--;
