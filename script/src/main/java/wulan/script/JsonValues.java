@@ -100,7 +100,7 @@ public final class JsonValues {
       parser.nextToken();
       entries.put(name, readValue(parser));
     }
-    return isReadOnly ? Collections.unmodifiableMap(entries) : entries;
+    return isReadOnly ? new ReadOnlyMap(entries) : entries;
   }
 
   private @Nullable Object readValue(JsonParser parser) throws IOException {
