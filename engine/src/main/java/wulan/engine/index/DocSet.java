@@ -80,6 +80,11 @@ public final class DocSet {
     return blockCount;
   }
 
+  /** As {@link #trimSpan}, and lists the blocks unless they are listed. */
+  public boolean trimToList() {
+    return blockCount == UNLISTED ? listBlocks() > 0 : trimSpan();
+  }
+
   /** Returns the ascending result of {@link #listBlocks}. The caller does not modify it. */
   public int[] getBlocks() {
     return blocks;
@@ -151,7 +156,14 @@ public final class DocSet {
   /** Removes the empty blocks at both ends of the span, and returns whether a member remains. */
   public boolean trimSpan() {
     if (blockCount != UNLISTED) {
-      return listBlocks() > 0;
+      boolean isTrimmed =
+          blockCount > 0 && words[blocks[0]] != 0 && words[blocks[blockCount - 1]] != 0;
+      if (!isTrimmed) {
+        return listBlocks() > 0;
+      }
+      start = blocks[0];
+      end = blocks[blockCount - 1] + 1;
+      return true;
     }
     while (start < end && words[start] == 0) {
       start++;
@@ -248,9 +260,11 @@ public final class DocSet {
     narrowSpan(firstBlock, firstBlock + other.length);
     long[] target = words;
     if (isSparse()) {
+      int count = 0;
       for (int i = 0; i < blockCount; i++) {
-        target[blocks[i]] &= other[blocks[i] - firstBlock];
+        count = retainWord(count, blocks[i], other[blocks[i] - firstBlock]);
       }
+      blockCount = count;
       return;
     }
     BlockKernels.INSTANCE.intersectArray(target, start, end, other, firstBlock, 0);
@@ -262,9 +276,21 @@ public final class DocSet {
       BlockKernels.INSTANCE.intersectWords(words, start, end, memory, offset);
       return;
     }
+    int count = 0;
     for (int i = 0; i < blockCount; i++) {
-      words[blocks[i]] &= memory.get(ScalarKernels.WORD, offset + (long) Long.BYTES * blocks[i]);
+      int block = blocks[i];
+      count =
+          retainWord(count, block, memory.get(ScalarKernels.WORD, offset + (long) Long.BYTES * block));
     }
+    blockCount = count;
+  }
+
+  /** Masks a block, and lists it at {@code index}. Returns the index of the next listed block. */
+  private int retainWord(int index, int block, long mask) {
+    long word = words[block] & mask;
+    words[block] = word;
+    blocks[index] = block;
+    return index + countIfNonZero(word);
   }
 
   /** Adds the members of {@code other} that are in this set's span. */

@@ -47,13 +47,14 @@ final class RangeMatcher {
   /** Keeps only the documents of the runs that overlap the range, if those runs are few. */
   private void retainListed(DocSet docs) {
     ValueOrder order = column.getValueOrder();
-    int blockCount = docs.isSparse() ? docs.listBlocks() : docs.getEnd() - docs.getStart();
-    if (order == null
-        || order.countAffordableRuns(blockCount) < MIN_RUN_COUNT_FOR_SEARCH
-        || !column.isNarrowRange(min, max)) {
+    if (order == null || !column.isNarrowRange(min, max)) {
       return;
     }
+    int blockCount = docs.isSparse() ? docs.listBlocks() : docs.getEnd() - docs.getStart();
     int maxRunCount = order.countAffordableRuns(blockCount);
+    if (maxRunCount < MIN_RUN_COUNT_FOR_SEARCH) {
+      return;
+    }
     int from = order.findFirstRun(min, 0, order.getRunCount());
     int to = order.findEndRun(max, from, Math.min(order.getRunCount(), from + maxRunCount + 1));
     if (to - from <= maxRunCount) {

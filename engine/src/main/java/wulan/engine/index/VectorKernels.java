@@ -18,8 +18,7 @@ final class VectorKernels implements BlockKernels {
   private static final VectorSpecies<Short> SHORTS = ShortVector.SPECIES_PREFERRED;
   private static final VectorSpecies<Byte> BYTES = ByteVector.SPECIES_PREFERRED;
   private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
-  private static final int HALF_BLOCK_SIZE = DocSet.BLOCK_SIZE / 2;
-  private static final int HALF_BLOCK_BYTES = HALF_BLOCK_SIZE * Short.BYTES;
+  private static final int CODE_BLOCK_BYTES = DocSet.BLOCK_SIZE * Short.BYTES;
   private static final ScalarKernels SCALAR = new ScalarKernels();
 
   /** Returns false for vectors outside 256 to 512 bits, and without the optimizing compiler. */
@@ -97,37 +96,29 @@ final class VectorKernels implements BlockKernels {
       int maxCode,
       long[] words,
       long[] edges) {
-    ShortVector minimums = ShortVector.broadcast(SHORTS, (short) minCode);
-    ShortVector widths = ShortVector.broadcast(SHORTS, (short) (maxCode - minCode));
-    ShortVector innerMinimums = ShortVector.broadcast(SHORTS, (short) (minCode + 1));
-    ShortVector innerCounts =
-        ShortVector.broadcast(SHORTS, (short) Math.max(0, maxCode - minCode - 1));
+    // A bias of 2^15 makes a signed comparison, which AVX2 has, order the unsigned distances.
+    ShortVector starts = broadcastBiased(minCode);
+    ShortVector lengths = broadcastBiased(maxCode - minCode + 1);
+    ShortVector innerStarts = broadcastBiased(minCode + 1);
+    ShortVector innerLengths = broadcastBiased(Math.max(0, maxCode - minCode - 1));
     for (int i = 0; i < count; i++) {
-      long word = words[i];
-      long start = offset + (long) blocks[i] * 2 * HALF_BLOCK_BYTES;
-      long lowStart = selectLowHalf(start, word);
-      long highStart = selectHighHalf(start, word);
+      long start = offset + (long) blocks[i] * CODE_BLOCK_BYTES;
       long inclusive = 0;
       long exclusive = 0;
-      for (int lane = 0; lane < HALF_BLOCK_SIZE; lane += SHORTS.length()) {
-        ShortVector low =
-            ShortVector.fromMemorySegment(SHORTS, memory, lowStart + 2L * lane, ORDER);
-        ShortVector high =
-            ShortVector.fromMemorySegment(SHORTS, memory, highStart + 2L * lane, ORDER);
-        inclusive |=
-            (low.sub(minimums).compare(VectorOperators.ULE, widths).toLong()
-                    | high.sub(minimums).compare(VectorOperators.ULE, widths).toLong()
-                        << HALF_BLOCK_SIZE)
-                << lane;
+      for (int lane = 0; lane < DocSet.BLOCK_SIZE; lane += SHORTS.length()) {
+        ShortVector codes = ShortVector.fromMemorySegment(SHORTS, memory, start + 2L * lane, ORDER);
+        inclusive |= lengths.compare(VectorOperators.GT, codes.sub(starts)).toLong() << lane;
         exclusive |=
-            (low.sub(innerMinimums).compare(VectorOperators.ULT, innerCounts).toLong()
-                    | high.sub(innerMinimums).compare(VectorOperators.ULT, innerCounts).toLong()
-                        << HALF_BLOCK_SIZE)
-                << lane;
+            innerLengths.compare(VectorOperators.GT, codes.sub(innerStarts)).toLong() << lane;
       }
-      words[i] = word & inclusive;
-      edges[i] = word & inclusive & ~exclusive;
+      long matches = words[i] & inclusive;
+      words[i] = matches;
+      edges[i] = matches & ~exclusive;
     }
+  }
+
+  private static ShortVector broadcastBiased(int value) {
+    return ShortVector.broadcast(SHORTS, (short) (value + Short.MIN_VALUE));
   }
 
   @Override
@@ -139,36 +130,21 @@ final class VectorKernels implements BlockKernels {
       int code,
       long[] words,
       long[] edges) {
-    ShortVector codes = ShortVector.broadcast(SHORTS, (short) code);
+    ShortVector limits = ShortVector.broadcast(SHORTS, (short) code);
     int lowerCount = 0;
     for (int i = 0; i < count; i++) {
-      long word = words[i];
-      long start = offset + (long) blocks[i] * 2 * HALF_BLOCK_BYTES;
+      long start = offset + (long) blocks[i] * CODE_BLOCK_BYTES;
       long lower = 0;
       long equal = 0;
-      for (int lane = 0; lane < HALF_BLOCK_SIZE; lane += SHORTS.length()) {
-        ShortVector low =
-            ShortVector.fromMemorySegment(
-                SHORTS, memory, selectLowHalf(start, word) + 2L * lane, ORDER);
-        ShortVector high =
-            ShortVector.fromMemorySegment(
-                SHORTS, memory, selectHighHalf(start, word) + 2L * lane, ORDER);
-        lower |= (low.lt(codes).toLong() | high.lt(codes).toLong() << HALF_BLOCK_SIZE) << lane;
-        equal |= (low.eq(codes).toLong() | high.eq(codes).toLong() << HALF_BLOCK_SIZE) << lane;
+      for (int lane = 0; lane < DocSet.BLOCK_SIZE; lane += SHORTS.length()) {
+        ShortVector codes = ShortVector.fromMemorySegment(SHORTS, memory, start + 2L * lane, ORDER);
+        lower |= limits.compare(VectorOperators.GT, codes).toLong() << lane;
+        equal |= limits.eq(codes).toLong() << lane;
       }
-      lowerCount += Long.bitCount(word & lower);
-      edges[i] = word & equal;
+      lowerCount += Long.bitCount(words[i] & lower);
+      edges[i] = words[i] & equal;
     }
     return lowerCount;
-  }
-
-  /** A half of a block without candidates reads the other half's cache line again. */
-  private static long selectLowHalf(long blockStart, long word) {
-    return blockStart + HALF_BLOCK_BYTES * (1L - DocSet.countIfNonZero(word << HALF_BLOCK_SIZE));
-  }
-
-  private static long selectHighHalf(long blockStart, long word) {
-    return blockStart + (long) HALF_BLOCK_BYTES * DocSet.countIfNonZero(word >>> HALF_BLOCK_SIZE);
   }
 
   @Override

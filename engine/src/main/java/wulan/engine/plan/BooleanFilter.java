@@ -121,7 +121,7 @@ final class BooleanFilter extends Matcher {
     for (; index < required.length && required[index].getCost() != Cost.SCRIPT; index++) {
       context.countPass(docs);
       required[index].retainMatches(context, docs);
-      if (!(isSparse ? docs.listBlocks() > 0 : docs.trimSpan()) && !evaluatesAllClauses) {
+      if (!(isSparse ? docs.trimToList() : docs.trimSpan()) && !evaluatesAllClauses) {
         return;
       }
     }

@@ -1,5 +1,6 @@
 package wulan.engine.index.format;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import org.apache.lucene.store.DataOutput;
@@ -374,15 +375,26 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
     PackedArray ranks = getRanks();
     PackedArray lowBits = getLowBits();
     int bucket = (minDoc - firstDoc) >>> lowBits.width();
-    int lastBucket = (maxDoc - firstDoc) >>> lowBits.width();
-    for (int rank = getBucketStart(memory, ranks, bucket); bucket <= lastBucket; bucket++) {
-      int base = firstDoc + (bucket << lowBits.width());
-      for (int end = getBucketStart(memory, ranks, bucket + 1); rank < end; rank++) {
-        int doc = base + (int) lowBits.getElement(memory, rank);
-        if (doc >= minDoc && doc <= maxDoc) {
-          words[doc >> DocSet.BLOCK_SHIFT] |= 1L << doc;
-        }
+    int firstRank = minDoc == firstDoc ? 0 : countBefore(memory, minDoc);
+    int endRank = maxDoc == lastDoc ? count : countBefore(memory, maxDoc + 1);
+    Workspace workspace = Workspace.getCurrent();
+    Workspace.Batch batch = workspace.acquireBatch();
+    // A loop over each bucket would mispredict its end, so the first members are marked instead.
+    int[] increments = batch.integers;
+    int base = firstDoc + (bucket << lowBits.width());
+    int nextStart = getBucketStart(memory, ranks, bucket + 1);
+    for (int rank = firstRank; rank < endRank; rank += increments.length) {
+      int length = Math.min(increments.length, endRank - rank);
+      Arrays.fill(increments, 0, length, 0);
+      for (; nextStart < rank + length; nextStart = getBucketStart(memory, ranks, ++bucket + 1)) {
+        increments[nextStart - rank] += 1 << lowBits.width();
+      }
+      for (int i = 0; i < length; i++) {
+        base += increments[i];
+        int doc = base + (int) lowBits.getElement(memory, rank + i);
+        words[doc >> DocSet.BLOCK_SHIFT] |= 1L << doc;
       }
     }
+    workspace.returnBatch(batch);
   }
 }

@@ -21,8 +21,11 @@ final class StoredColumn extends Column {
   /** A range of more codes probably has too many matches to be looked up by value. */
   private static final int MAX_NARROW_CODE_COUNT = 512;
 
-  /** With more limits, reading the values of a sparse set costs less than comparing its blocks. */
-  private static final int MAX_SPARSE_LIMIT_COUNT = 2;
+  /**
+   * With fewer documents in a block, reading their values takes no more cache lines than comparing
+   * the block's codes, and more of those misses overlap.
+   */
+  private static final int MIN_DOCS_PER_CODE_BLOCK = 2;
 
   /** Comparing a block with one ordinal costs as much as counting this many documents. */
   private static final int DOCS_PER_COMPARISON = 4;
@@ -229,8 +232,8 @@ final class StoredColumn extends Column {
   public void countBelow(DocSet candidates, long[] limits, int[] counts) {
     int blockCount = candidates.listBlocks();
     if (codes == null
-        || (limits.length > MAX_SPARSE_LIMIT_COUNT
-            && candidates.countDocs() < (long) limits.length * blockCount)) {
+        || candidates.countDocs()
+            < (long) Math.max(MIN_DOCS_PER_CODE_BLOCK, limits.length) * blockCount) {
       super.countBelow(candidates, limits, counts);
       return;
     }
@@ -280,7 +283,7 @@ final class StoredColumn extends Column {
 
   @Override
   public void matchRange(int[] blocks, long[] words, int count, long min, long max) {
-    if (codes != null) {
+    if (codes != null && countBits(words, count) >= MIN_DOCS_PER_CODE_BLOCK * count) {
       matchCodes(codes, blocks, words, count, min, max);
     } else if (!direct || (values.width() != 1 && values.width() != Byte.SIZE)) {
       super.matchRange(blocks, words, count, min, max);
@@ -298,6 +301,14 @@ final class StoredColumn extends Column {
         words[i] &= (bits & -maxElement) | (~bits & (minElement - 1L));
       }
     }
+  }
+
+  private static int countBits(long[] words, int count) {
+    int bitCount = 0;
+    for (int i = 0; i < count; i++) {
+      bitCount += Long.bitCount(words[i]);
+    }
+    return bitCount;
   }
 
   /** Reads a value only if its code equals that of an end of the range. */
