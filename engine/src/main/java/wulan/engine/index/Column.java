@@ -111,7 +111,16 @@ public abstract class Column {
   /**
    * Returns the lowest document with {@code value}, or -1. Every document has exactly one value.
    */
-  public int findFirstDoc(long value) {
+  public final int findFirstDoc(long value) {
+    return startLookup(value).findDoc();
+  }
+
+  /** As {@link #findFirstDoc}, in steps. */
+  public DocLookup startLookup(long value) {
+    return DocLookup.wrapDoc(scanBlocks(value));
+  }
+
+  private int scanBlocks(long value) {
     if (value < getMinValue() || value > getMaxValue()) {
       return -1;
     }

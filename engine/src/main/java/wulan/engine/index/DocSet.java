@@ -280,7 +280,8 @@ public final class DocSet {
     for (int i = 0; i < blockCount; i++) {
       int block = blocks[i];
       count =
-          retainWord(count, block, memory.get(ScalarKernels.WORD, offset + (long) Long.BYTES * block));
+          retainWord(
+              count, block, memory.get(ScalarKernels.WORD, offset + (long) Long.BYTES * block));
     }
     blockCount = count;
   }

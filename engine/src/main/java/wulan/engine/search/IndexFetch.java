@@ -3,6 +3,8 @@ package wulan.engine.search;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
@@ -13,6 +15,8 @@ import wulan.api.search.SearchBody;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.document.Similarities;
+import wulan.engine.index.Cancellation;
+import wulan.engine.index.DocLookup;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.NodeSearcher.Shard;
@@ -25,6 +29,9 @@ final class IndexFetch {
   interface Explainer {
     Explanation explainDocument(IndexSearcher searcher, int doc, float score) throws IOException;
   }
+
+  /** Bounds the cache lines that one batch of lookups loads before it uses them. */
+  private static final int MAX_LOOKUP_COUNT = 64;
 
   private final ShardSearchRequest job;
   private final Similarities similarities;
@@ -88,15 +95,29 @@ final class IndexFetch {
     }
   }
 
-  /** Returns {@code hit} with its doc ID in {@code shard}. */
-  static Hit resolveDoc(Shard shard, Hit hit) throws IOException {
-    return hit.doc() == Hit.UNRESOLVED_DOC
-        ? hit.withDoc(LuceneNodeSearcher.getSnapshot(shard).findRootDoc(hit.seqNo()))
-        : hit;
+  /** Returns {@code hits}, which are of {@code shards}, without {@link Hit#UNRESOLVED_DOC}. */
+  static List<Hit> resolveDocs(List<Shard> shards, List<Hit> hits) throws IOException {
+    List<Hit> resolved = new ArrayList<>(hits);
+    for (int start = 0; start < hits.size(); start += MAX_LOOKUP_COUNT) {
+      DocLookup[] lookups = new DocLookup[Math.min(MAX_LOOKUP_COUNT, hits.size() - start)];
+      Cancellation.getCurrent().countSteps(lookups.length);
+      for (int i = 0; i < lookups.length; i++) {
+        Hit hit = hits.get(start + i);
+        lookups[i] =
+            hit.doc() != Hit.UNRESOLVED_DOC
+                ? DocLookup.wrapDoc(hit.doc())
+                : LuceneNodeSearcher.getSnapshot(LuceneNodeSearcher.findShard(shards, hit))
+                    .startRootLookup(hit.seqNo());
+      }
+      DocLookup.runAll(lookups);
+      for (int i = 0; i < lookups.length; i++) {
+        resolved.set(start + i, hits.get(start + i).withDoc(lookups[i].findDoc()));
+      }
+    }
+    return resolved;
   }
 
-  Hit fetchHit(Shard shard, Hit rankedHit) throws IOException {
-    Hit hit = resolveDoc(shard, rankedHit);
+  Hit fetchHit(Shard shard, Hit hit) throws IOException {
     ShardSnapshot snapshot = LuceneNodeSearcher.getSnapshot(shard);
     if (clauses.isEmpty() && explainer == null) {
       return fetcher.fetchHit(snapshot, hit);

@@ -382,7 +382,7 @@ public final class LuceneNodeSearcher implements NodeSearcher {
                   shard -> hits.stream().anyMatch(hit -> hit.shardOrdinal() == shard.ordinal()));
           List<Hit> fetchedHits = new ArrayList<>(hits.size());
           try (ResponseBudget budget = MemoryBudgets.getCurrent().createResponseBudget()) {
-            for (Hit hit : hits) {
+            for (Hit hit : IndexFetch.resolveDocs(shards, hits)) {
               checkDeadline.run();
               Shard shard = findShard(confinedShards, hit);
               fetchedHits.add(

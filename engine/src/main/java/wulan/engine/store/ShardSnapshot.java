@@ -7,6 +7,7 @@ import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.DocLookup;
 import wulan.engine.store.shared.ShardFeed;
 import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
@@ -57,7 +58,12 @@ public interface ShardSnapshot extends AutoCloseable {
   long getSeqNo(LeafReaderContext leaf, int doc) throws IOException;
 
   /** Returns the ID in {@link #getReader} of the live top-level document with {@code seqNo}. */
-  int findRootDoc(long seqNo) throws IOException;
+  default int findRootDoc(long seqNo) throws IOException {
+    return startRootLookup(seqNo).findDoc();
+  }
+
+  /** As {@link #findRootDoc}, in steps. */
+  DocLookup startRootLookup(long seqNo) throws IOException;
 
   /** Returns the column that every document has, and whose order breaks ties. */
   default String getTieField() {

@@ -15,6 +15,9 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.Column;
+import wulan.engine.index.DocLookup;
+import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentReader;
 import wulan.engine.store.segment.Segment;
 import wulan.engine.store.segment.SegmentList;
@@ -157,16 +160,15 @@ final class StoreSnapshot implements ShardSnapshot {
   }
 
   @Override
-  public int findRootDoc(long seqNo) throws IOException {
-    // The segments' ranges of sequence numbers are disjoint.
-    for (int leaf = 0; leaf < docBases.length; leaf++) {
-      SegmentView view = leafViews.get(leaf);
-      int doc = requireNonNull(view.getIndex().findColumn(MetaFields.SEQ_NO)).findFirstDoc(seqNo);
-      if (doc >= 0) {
-        FixedBitSet rootDocs = view.content().rootDocs();
-        int rootDoc = rootDocs == null ? doc : rootDocs.nextSetBit(doc);
-        Invariants.checkInvariant(view.isLive(rootDoc), "a requested document must be live");
-        return docBases[leaf] + rootDoc;
+  public DocLookup startRootLookup(long seqNo) throws IOException {
+    return startRootLookup(seqNo, 0);
+  }
+
+  private DocLookup startRootLookup(long seqNo, int firstLeaf) throws IOException {
+    for (int leaf = firstLeaf; leaf < docBases.length; leaf++) {
+      Column seqNos = requireNonNull(leafViews.get(leaf).getIndex().findColumn(MetaFields.SEQ_NO));
+      if (seqNo >= seqNos.getMinValue() && seqNo <= seqNos.getMaxValue()) {
+        return new RootLookup(seqNo, leaf, seqNos.startLookup(seqNo));
       }
     }
     throw new IllegalStateException("no document has the seqNo " + seqNo);
@@ -224,5 +226,41 @@ final class StoreSnapshot implements ShardSnapshot {
   @Override
   public void close() {
     segments.close();
+  }
+
+  /** Converts the first document of a block in one leaf to its top-level one in the reader. */
+  private final class RootLookup implements DocLookup {
+    private final long seqNo;
+    private final int leaf;
+    private final DocLookup firstDoc;
+
+    RootLookup(long seqNo, int leaf, DocLookup firstDoc) {
+      this.seqNo = seqNo;
+      this.leaf = leaf;
+      this.firstDoc = firstDoc;
+    }
+
+    @Override
+    public boolean takeStep(@Nullable Prefetcher prefetcher) {
+      return firstDoc.takeStep(prefetcher);
+    }
+
+    @Override
+    public int findDoc() {
+      int doc = firstDoc.findDoc();
+      if (doc < 0) {
+        // The bounds of a column can be wider than its values.
+        try {
+          return startRootLookup(seqNo, leaf + 1).findDoc();
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
+        }
+      }
+      SegmentView view = leafViews.get(leaf);
+      FixedBitSet rootDocs = view.content().rootDocs();
+      int rootDoc = rootDocs == null ? doc : rootDocs.nextSetBit(doc);
+      Invariants.checkInvariant(view.isLive(rootDoc), "a requested document must be live");
+      return docBases[leaf] + rootDoc;
+    }
   }
 }

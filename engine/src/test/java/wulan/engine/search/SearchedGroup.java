@@ -170,11 +170,7 @@ final class SearchedGroup {
 
   private static PartialResult resolveDocs(PartialResult result, List<Shard> shards)
       throws IOException {
-    List<Hit> hits = new ArrayList<>();
-    for (Hit hit : result.hits().hits()) {
-      hits.add(IndexFetch.resolveDoc(LuceneNodeSearcher.findShard(shards, hit), hit));
-    }
-    return result.withHits(hits);
+    return result.withHits(IndexFetch.resolveDocs(shards, result.hits().hits()));
   }
 
   private void compareParts(

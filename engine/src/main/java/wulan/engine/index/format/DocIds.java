@@ -1,8 +1,8 @@
 package wulan.engine.index.format;
 
-import java.util.Arrays;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import org.apache.lucene.store.DataOutput;
 import wulan.engine.index.BlockKernels;
 import wulan.engine.index.Cancellation;

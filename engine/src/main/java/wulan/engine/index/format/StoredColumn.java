@@ -8,6 +8,7 @@ import wulan.engine.index.BlockKernels;
 import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocCursor;
+import wulan.engine.index.DocLookup;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermTable;
@@ -143,8 +144,10 @@ final class StoredColumn extends Column {
   }
 
   @Override
-  public int findFirstDoc(long value) {
-    return order == null ? super.findFirstDoc(value) : order.findFirstDoc(value, this);
+  public DocLookup startLookup(long value) {
+    return order == null || value < minValue || value > maxValue
+        ? super.startLookup(value)
+        : new OrderedDocLookup(order, values, value);
   }
 
   @Override

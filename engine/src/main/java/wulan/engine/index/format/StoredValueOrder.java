@@ -1,7 +1,6 @@
 package wulan.engine.index.format;
 
 import java.lang.foreign.MemorySegment;
-import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.ValueOrder;
 import wulan.engine.store.file.Section;
@@ -50,28 +49,6 @@ record StoredValueOrder(
   @Override
   public int findEndRun(long max, int from, int to) {
     return max >= maxValue ? to : findRunAbove(max, from, to);
-  }
-
-  /** Returns the lowest document that has {@code value} in this order's {@code column}, or -1. */
-  int findFirstDoc(long value, Column column) {
-    if (value < minValue || value > maxValue) {
-      return -1;
-    }
-    // The first occurrence is in this run, or starts the next one.
-    int low = findFirstRun(value, 0, getRunCount()) * RUN_LENGTH;
-    int high = Math.min(docs.length() - 1, low + RUN_LENGTH);
-    MemorySegment memory = docs.loadElements(section, low, high + 1);
-    // Unlike the probes of a binary search, those of one round have overlapping cache misses.
-    for (int step = RUN_LENGTH / SEARCH_WIDTH; step > 0; step /= RUN_LENGTH / SEARCH_WIDTH) {
-      int lowerCount = 0;
-      for (int index = low + step - 1; index < high; index += step) {
-        lowerCount += column.getValue((int) docs.getElement(memory, index)) < value ? 1 : 0;
-      }
-      low += lowerCount * step;
-      high = Math.min(high, low + step - 1);
-    }
-    int doc = (int) docs.getElement(memory, low);
-    return column.getValue(doc) == value ? doc : -1;
   }
 
   /** Returns the first run in {@code [from, to)} that starts above {@code value}, or {@code to}. */

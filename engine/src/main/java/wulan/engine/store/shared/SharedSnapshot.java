@@ -15,6 +15,7 @@ import org.apache.lucene.index.ReaderUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.FieldStatistics;
+import wulan.engine.index.DocLookup;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
@@ -287,7 +288,7 @@ public final class SharedSnapshot implements ShardSnapshot {
   }
 
   @Override
-  public int findRootDoc(long seqNo) {
+  public DocLookup startRootLookup(long seqNo) {
     throw new ShardRequiredException(MetaFields.SEQ_NO);
   }
 
