@@ -67,7 +67,7 @@ Two or three builds alternated in one process, on one shard of 1.7 million listi
 
 The last change, a vector loop for intersections at an offset and batched loads of a decay's values together gave keywords 1.03x to 1.05x and facets 1.04x to 1.08x. That is about what two copies of one build differ by.
 
-## The buyers' mix: what did not help
+## The buyers' mix: what helped little or not at all
 
 On one shard of 1.7 million listings, a keyword search spends 37% on ranking, 13 to 16% on counting, 17% on the fetch, 12% on compiling and 8% on statistics. No method has over 7%.
 
@@ -77,15 +77,29 @@ from memory, and the kernel's loop 37 to 41 ns. So the filter is at the memory's
 | change | result | commit |
 |---|---|---|
 | Signed comparisons of codes (22 to 10 ns a cached block on AVX-512, 9 to 7 on AVX2), and values instead of codes for sparse sets | mix 0.99x, 0.98x and 1.01x | "Shorten the loops on codes, listed blocks and posting lists" |
-| With that, lists of blocks that are compacted while they are filtered, and a decoder of postings without a loop for each bucket | mix 1.00x, 1.02x and 1.05x | the same |
-| Facets in windows of 2,048 blocks, so that the range facet finds the filter's codes cached | facets 0.92x, 0.91x and 0.91x, with keywords at 0.96x in the same build | "Aggregate facets in windows" |
+| With that, lists of blocks that are compacted while they are filtered, and a decoder of postings without a loop for each bucket | mix 1.00x, 1.02x and 1.05x; on the shared index with AVX2 1.04x, 1.05x and 1.04x, and facets 1.11x, 1.09x and 1.04x. Kept after those runs | the same |
+| The fetch finds its hits' doc IDs in lock step, on the shared index | mix 1.02x, 1.03x and 1.01x; a seller's page 1.20x, 1.45x and 0.96x. Kept, although the mix does not resolve it | "Find the doc IDs of a page's hits in lock step" |
+| Facets in windows of 2,048 blocks, so that the range facet finds the filter's codes cached | facets 0.92x, 0.91x and 0.91x, with keywords at 0.96x in the same build. Reverted | "Aggregate facets in windows" |
 | Codes of 8 bits | Not built. Within a category an estimated 2.4% of the documents have the code of a bound, so a dense block would read 2.5 lines instead of 2. | |
 
 A wrong guess: I took the kernel for memory-bound everywhere, and a search that ran twice in a row took almost as long the second time. Its working set is larger than the L2 cache, and the L3 cache was shared with other work.
 
+## Result
+
+The builds alternated in one process on 10 shards, with the fetch and a count limit of 1,200, at a load of 100 to 250. The first build precedes this work and the shared index; the second has both. Medians of three runs, in µs:
+
+| | keywords | facets | fresh | autocomplete | fuzzy | collapse | rescore | deep page | mix | **site** | site, kB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| before | 831 | 1,363 | 1,288 | 1,929 | 18,714 | 855 | 5,192 | 3,354 | 677 | **1,855** | 384 |
+| after | 877 | 1,228 | 1,235 | 1,027 | 1,572 | 1,069 | 3,309 | 2,680 | 672 | **927** | 143 |
+
+`site` gains 1.89x, 2.00x and 2.00x, and 1.98x, 1.92x and 1.97x with `-XX:UseAVX=2` before the last change. The target was 3x. The buyers' mix did not gain in these runs, and a collapsed search lost 20%:
+with 10 shards, what the shared index saves in segments it spends on each shard's document frequencies and on finding the hits in their shards.
+
 ## What is left
 
 - Each shard's document frequencies take 17 to 19% of a keyword search on the shared index.
-- Finding the doc IDs of the fetched hits takes 7%, and reading their records 10%. Both are chains of cache misses, which the 20 hits of a page could overlap.
+- Reading the records of the fetched hits takes 10%. Each is a chain of cache misses, which the 20 hits of a page could overlap.
+- Compiling takes 12%, in parts of at most 3%. It was not changed, apart from prefixes.
 - A query that ties on its best score still scores every tied document of every shard, although only the shard with the highest weight can win.
 - The count of a keyword search without a category finds about three times its limit, because its last window lands in the category of the word.
