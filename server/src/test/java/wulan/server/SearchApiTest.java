@@ -345,7 +345,7 @@ class SearchApiTest {
       ?preference=_nearest     | {}                                                 | _nearest
       ?scroll=2d               | {}                                                 | search.max_keep_alive
       ?size=2147483647&from=5  | {}                                                 | max_result_window
-      ?size=1                  | {"suggest": {}}                                    | suggest
+      ?size=1                  | {"ext": {}}                                        | ext
       ?size=1                  | {"sort": "title"}                                  | title
       ?size=1                  | {"sort": "absent"}                                 | absent
       ?size=1                  | {"sort": "price", "search_after": ["cheap"]}       | cheap

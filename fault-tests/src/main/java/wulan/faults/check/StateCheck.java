@@ -1,5 +1,6 @@
 package wulan.faults.check;
 
+import java.net.ConnectException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import wulan.faults.check.Violation.Rule;
 import wulan.faults.history.Call;
+import wulan.faults.history.Event;
 import wulan.faults.history.Event.MetadataChange;
 import wulan.faults.history.Event.MetadataRead;
 import wulan.faults.history.Event.StatePoll;
@@ -27,7 +29,9 @@ final class StateCheck {
         lastByNode.remove(poll.call().node());
       } else if (poll.succeeded()) {
         StatePoll last = lastByNode.put(poll.call().node(), poll);
-        if (last != null && poll.version() < last.version()) {
+        if (last != null
+            && poll.version() < last.version()
+            && !wasDownBetween(history, last.call(), poll.call())) {
           violations.add(
               Violation.createViolation(
                   Rule.STATE_ORDER, "a node's state version decreased", last, poll));
@@ -81,5 +85,21 @@ final class StateCheck {
                           change,
                           read)));
     }
+  }
+
+  /**
+   * Returns whether the node has refused another connection between two answered calls. The client
+   * repeats a GET whose idle connection was closed, so one slow poll can span a restart.
+   */
+  private static boolean wasDownBetween(History history, Call first, Call second) {
+    return history.selectEvents(Event.class).stream()
+        .map(Event::call)
+        .anyMatch(
+            call ->
+                call.status() == Call.NOT_SENT
+                    && call.error().contains(ConnectException.class.getName())
+                    && call.node().equals(first.node())
+                    && call.endMicros() >= first.startMicros()
+                    && call.startMicros() <= second.endMicros());
   }
 }

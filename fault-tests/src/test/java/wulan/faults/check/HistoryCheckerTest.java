@@ -392,6 +392,28 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void acceptsALowerStateVersionOnlyFromAPollThatSpansARefusedConnection() {
+    StatePoll first = createPoll(1, "uuid", 5, "five");
+    StatePoll slow = new StatePoll(new Call("node", 20, 20, 90, 200, ""), "", 0, "", "");
+    String refusal = "java.net.ConnectException";
+
+    assertValid(
+        first,
+        slow,
+        new Event.MetadataRead(new Call("node", 30, 30, 35, Call.NOT_SENT, refusal), Set.of()));
+    assertViolates(
+        Rule.STATE_ORDER,
+        first,
+        slow,
+        new Event.MetadataRead(new Call("other", 30, 30, 35, Call.NOT_SENT, refusal), Set.of()));
+    assertViolates(
+        Rule.STATE_ORDER,
+        first,
+        slow,
+        new Event.MetadataRead(new Call("node", 95, 95, 99, Call.NOT_SENT, refusal), Set.of()));
+  }
+
+  @Test
   void detectsTwoHashChains() {
     assertViolates(
         Rule.STATE_HASH, createPoll(1, "uuid", 5, "five"), createPoll(2, "uuid", 5, "other"));

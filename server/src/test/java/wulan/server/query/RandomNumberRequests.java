@@ -123,7 +123,7 @@ final class RandomNumberRequests extends RandomJson {
                               pickOrNull(pickChoice("_first", pickValue(type))))),
                       "id"),
                   "search_after",
-                  pickOrNull(List.of(pickValue(type), "d0030")));
+                  pickOrNull(List.of(pickPosition(type), "d0030")));
           // OpenSearch's composite omits a document's other values if the query is on its field.
           default ->
               createObject(
@@ -203,6 +203,19 @@ final class RandomNumberRequests extends RandomJson {
     return type.equals("half_float")
         ? FieldType.HALF_FLOAT.roundValue(Double.parseDouble(operand.toString()))
         : operand;
+  }
+
+  /**
+   * OpenSearch does not round a {@code search_after} value as these types do, so it is already
+   * rounded.
+   */
+  private Number pickPosition(String type) {
+    Number value = pickValue(type);
+    return switch (type) {
+      case "half_float" -> FieldType.HALF_FLOAT.roundValue(value.doubleValue());
+      case "scaled_float" -> Math.round(value.doubleValue() * 100) / 100.0;
+      default -> value;
+    };
   }
 
   /** OpenSearch parses the missing value of an aggregation as a double. */
