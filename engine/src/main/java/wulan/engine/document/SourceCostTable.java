@@ -32,16 +32,21 @@ final class SourceCostTable {
   private final Map<SchemaField, Long> factors = new HashMap<>();
 
   private final long maxFactor;
+  private final boolean hasFlatObject;
 
   SourceCostTable(SchemaField root, Map<String, SchemaField> fieldsByPath) {
     this.root = root;
     this.fieldsByPath = fieldsByPath;
     maxFactor = addField(root);
+    hasFlatObject =
+        fieldsByPath.values().stream().anyMatch(field -> field.findKeyedField() != null);
   }
 
   /** Returns an estimate for any source of {@code length} bytes. */
   long estimateBytes(int length) {
-    return (long) ((double) length * maxFactor); // The conversion saturates.
+    // Each leaf of a flat_object repeats its key. The worst source is half key and half leaves.
+    long keyFactor = hasFlatObject ? length : 0;
+    return (long) ((double) length * (maxFactor + keyFactor)); // The conversion saturates.
   }
 
   /** Returns an estimate from the lengths of the members, including the omitted values. */

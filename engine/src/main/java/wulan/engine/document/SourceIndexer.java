@@ -29,6 +29,7 @@ final class SourceIndexer {
       IndexSchema schema, String id, byte[] source, boolean format1, long maxBytes) {
     FieldBudgets budgets = fitsMemory(schema, source, maxBytes) ? null : new FieldBudgets(schema);
     ValueParser values = new ValueParser(null, format1);
+    values.setBudgets(budgets);
     List<Document> documents = SourceParser.parseDocuments(schema, id, source, values, budgets);
     for (String path : values.getUnindexedPaths()) {
       MetaFields.addUnindexedPath(documents, schema.getMapping(), path);

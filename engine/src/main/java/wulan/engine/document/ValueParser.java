@@ -42,6 +42,9 @@ public final class ValueParser {
   /** The number of Lucene documents that get the current value. */
   private int copyCount = 1;
 
+  /** Null unless the document is too large to be indexed whole. */
+  private @Nullable FieldBudgets budgets;
+
   /** Whether the current source field has a {@code copy_to} that can be newer than its value. */
   private boolean copiedByLaterMapping;
 
@@ -92,6 +95,15 @@ public final class ValueParser {
     for (int i = 0; cost != null && i < copyCount; i++) {
       cost.addValue(field, characterCount);
     }
+  }
+
+  void setBudgets(@Nullable FieldBudgets newBudgets) {
+    budgets = newBudgets;
+  }
+
+  /** Returns whether one part of a structured value is indexed; see {@link FieldBudgets}. */
+  public boolean tryReserveValue(SchemaField field, int characterCount) {
+    return budgets == null || budgets.tryReserve(field, characterCount);
   }
 
   void setCopyCount(int count) {

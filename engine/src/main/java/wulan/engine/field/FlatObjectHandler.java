@@ -6,11 +6,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.LuceneFields;
 import wulan.engine.document.SchemaField;
@@ -25,7 +24,81 @@ import wulan.state.mapping.DateFormat;
 public final class FlatObjectHandler extends StringHandler {
   public static final char KEY_END = '\0';
 
-  private record Leaf(String key, String text) {}
+  /**
+   * Reads the leaves of one value. Each leaf repeats its key, so the terms can be far larger than
+   * the source. Only those that are indexed are built.
+   */
+  private static final class LeafReader {
+    private final JsonParser parser;
+    private final SchemaField field;
+    private final ValueParser values;
+
+    /** Receives the terms; null while validating. */
+    private final @Nullable Document terms;
+
+    /** The dotted key of the current value. */
+    private final StringBuilder key = new StringBuilder();
+
+    private boolean hasLeaf;
+
+    /** Why the last invalid leaf is refused. */
+    private @Nullable String problem;
+
+    LeafReader(JsonParser parser, SchemaField field, ValueParser values, @Nullable Document terms) {
+      this.parser = parser;
+      this.field = field;
+      this.values = values;
+      this.terms = terms;
+    }
+
+    /** {@code keyBytes} is the length of {@link #key} in UTF-8, or -1 outside of any object. */
+    void readValue(int keyBytes, boolean hasKeyEnd) throws IOException {
+      JsonToken token = parser.currentToken();
+      if (token == JsonToken.START_ARRAY) {
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          readValue(keyBytes, hasKeyEnd);
+        }
+      } else if (token == JsonToken.START_OBJECT) {
+        int parentLength = key.length();
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+          parser.nextToken();
+          key.append(keyBytes < 0 ? "" : ".").append(name);
+          readValue(keyBytes + 1 + countBytes(name), hasKeyEnd || name.indexOf(KEY_END) >= 0);
+          key.setLength(parentLength);
+        }
+      } else if (token != JsonToken.VALUE_NULL) {
+        readLeaf(keyBytes, hasKeyEnd);
+      }
+    }
+
+    private void readLeaf(int keyBytes, boolean hasKeyEnd) throws IOException {
+      String text = parser.getText();
+      int termBytes = keyBytes + 1 + countBytes(text);
+      if (keyBytes <= 0 || hasKeyEnd) {
+        problem = "each value of a [flat_object] needs a key that is not empty and has no U+0000";
+      } else if (termBytes > IndexWriter.MAX_TERM_LENGTH) {
+        problem =
+            "a key and its value in a [flat_object] can have at most "
+                + (IndexWriter.MAX_TERM_LENGTH - 1)
+                + " bytes, but had "
+                + (termBytes - 1);
+      } else {
+        SchemaField keyedField = requireNonNull(field.findKeyedField());
+        hasLeaf = true;
+        values.countValue(field, text.length());
+        values.countValue(keyedField, termBytes);
+        if (terms != null && values.tryReserveValue(field, text.length() + termBytes)) {
+          LuceneFields.addPostings(terms, field, new BytesRef(text));
+          LuceneFields.addPostings(
+              terms, keyedField, new BytesRef(key.toString() + KEY_END + text));
+        }
+      }
+    }
+
+    private static int countBytes(String text) {
+      return UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length());
+    }
+  }
 
   FlatObjectHandler() {}
 
@@ -39,53 +112,16 @@ public final class FlatObjectHandler extends StringHandler {
   public boolean parseValue(
       JsonParser parser, SchemaField field, ValueParser values, @Nullable Document document)
       throws IOException {
-    List<Leaf> leaves = new ArrayList<>();
-    collectLeaves(parser, null, leaves);
-    SchemaField keyedField = requireNonNull(field.findKeyedField());
-    for (Leaf leaf : leaves) {
-      int termLength = createKeyedTerm(leaf).length;
-      values.countValue(field, leaf.text().length());
-      values.countValue(keyedField, termLength);
+    Document terms = document == null ? null : new Document();
+    LeafReader reader = new LeafReader(parser, field, values, terms);
+    reader.readValue(-1, false);
+    if (reader.problem != null) {
+      throw WulanException.createIllegalArgument(reader.problem);
     }
-    for (int i = 0; document != null && i < leaves.size(); i++) {
-      LuceneFields.addPostings(document, field, new BytesRef(leaves.get(i).text()));
-      LuceneFields.addPostings(document, keyedField, createKeyedTerm(leaves.get(i)));
+    if (terms != null) {
+      terms.forEach(requireNonNull(document)::add);
     }
-    return !leaves.isEmpty();
-  }
-
-  /** {@code key} is null outside of the outermost object. A leaf there gets the empty key. */
-  private static void collectLeaves(JsonParser parser, @Nullable String key, List<Leaf> leaves)
-      throws IOException {
-    JsonToken token = parser.currentToken();
-    if (token == JsonToken.START_ARRAY) {
-      while (parser.nextToken() != JsonToken.END_ARRAY) {
-        collectLeaves(parser, key, leaves);
-      }
-    } else if (token == JsonToken.START_OBJECT) {
-      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-        parser.nextToken();
-        // A key that is too long for a term does not grow further.
-        boolean isTooLong = key != null && key.length() > IndexWriter.MAX_TERM_LENGTH;
-        collectLeaves(parser, key == null ? name : isTooLong ? key : key + "." + name, leaves);
-      }
-    } else if (token != JsonToken.VALUE_NULL) {
-      leaves.add(new Leaf(key == null ? "" : key, parser.getText()));
-    }
-  }
-
-  private static BytesRef createKeyedTerm(Leaf leaf) {
-    if (leaf.key().isEmpty() || leaf.key().indexOf(KEY_END) >= 0) {
-      throw WulanException.createIllegalArgument(
-          "each value of a [flat_object] needs a key that is not empty and has no U+0000");
-    }
-    BytesRef term = new BytesRef(leaf.key() + KEY_END + leaf.text());
-    if (term.length > IndexWriter.MAX_TERM_LENGTH) {
-      throw WulanException.createIllegalArgument(
-          "a key and its value in a [flat_object] can have at most %d bytes, but had %d"
-              .formatted(IndexWriter.MAX_TERM_LENGTH - 1, term.length - 1));
-    }
-    return term;
+    return reader.hasLeaf;
   }
 
   @Override

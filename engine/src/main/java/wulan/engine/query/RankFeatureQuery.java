@@ -73,7 +73,9 @@ final class RankFeatureQuery extends Query {
           SortedNumericDocValues values = DocValues.getSortedNumeric(reader, field.getPath());
           return doc ->
               values.advanceExact(doc) ? formula.applyAsDouble(decodeFeature(readCode(values))) : 0;
-        });
+        },
+        request.function() == RankFeature.Function.LOG
+            || request.function() == RankFeature.Function.LINEAR);
   }
 
   /** Returns the leading bits of the current document's best feature. */

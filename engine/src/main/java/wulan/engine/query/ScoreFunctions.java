@@ -215,16 +215,25 @@ final class ScoreFunctions {
         };
     Supplier<String> description =
         () -> "pivot / (pivot + distance), for field " + path + " and pivot " + pivot;
-    return scoreValues(feature, path, description, proximity);
+    return scoreValues(feature, path, description, proximity, false);
   }
 
-  /** Matches the documents with a number at {@code path}, and scores them by {@code function}. */
+  /**
+   * Matches the documents with a number at {@code path}, and scores them by {@code function}.
+   * Unless {@code canExceedOne}, a search skips documents as if no value of {@code function} were
+   * above 1.
+   */
   static Query scoreValues(
       wulan.api.query.Query request,
       String path,
       Supplier<String> description,
-      SegmentFunction function) {
-    ScoreFunction weight = new ScoreFunction(null, 1, new ScoreFunction.Constant(), null);
+      SegmentFunction function,
+      boolean canExceedOne) {
+    ScoreFunction.Formula formula =
+        canExceedOne
+            ? new ScoreFunction.FieldValueFactor(path, 1, ScoreFunction.Modifier.NONE, null)
+            : new ScoreFunction.Constant();
+    ScoreFunction weight = new ScoreFunction(null, 1, formula, null);
     return new CombinedScoreQuery(
         new ColumnQuery(
             path,

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.api.document.DocumentRead;
+import wulan.api.document.SourceFilter;
 import wulan.api.document.SourcePaths;
 import wulan.coordinator.document.DocumentCoordinator;
 import wulan.coordinator.document.ReadOutcome;
@@ -339,10 +340,11 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
           continue;
         }
 
-        valueCount +=
-            lookup
-                .filler()
-                .applyAsLong(Json.parseJson(requireNonNull(outcome.document().source())));
+        byte[] source =
+            SourceFilter.parseMappingFilter(
+                    requireNonNull(outcome.index()).mapping().findSourceFilter())
+                .filterSource(requireNonNull(outcome.document().source()));
+        valueCount += lookup.filler().applyAsLong(Json.parseJson(source));
         if (valueCount > MAX_VALUE_COUNT) {
           throw WulanException.createIllegalArgument(
               "the document lookups of a request can return at most "

@@ -1,11 +1,13 @@
 package wulan.server.query;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -99,7 +101,7 @@ class MappingOptionsTest {
         "PUT",
         "/constant/_mapping",
         "{'properties': {'region': {'type': 'constant_keyword', 'value': 'java'}}}",
-        "first mapping");
+        "with which its index is created");
   }
 
   @Test
@@ -205,6 +207,75 @@ class MappingOptionsTest {
                 .at("/hits/hits/0/_score")
                 .asDouble())
         .isEqualTo(0.5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'linear': {}", "'log': {'scaling_factor': 2}"})
+  void ranksByAFeatureWhoseScoresExceedOne(String function) {
+    String index = "unbounded-" + Integer.toHexString(function.hashCode());
+    createIndex(index, "{'properties': {'clicks': {'type': 'rank_feature'}}}");
+    StringBuilder items = new StringBuilder();
+    for (int id = 0; id < 3000; id++) {
+      items.append(
+          "{'index': {'_id': '%d'}}\n{'clicks': %d}\n".formatted(id, id == 2000 ? 900 : 9));
+    }
+    sendOk("POST", "/" + index + "/_bulk", items.toString());
+
+    assertThat(
+            sendOk(
+                    "POST",
+                    "/" + index + "/_search",
+                    "{'query': {'rank_feature': {'field': 'clicks', %s}}, 'size': 1}"
+                        .formatted(function))
+                .findValuesAsText("_id"))
+        .containsExactly("2000");
+  }
+
+  @Test
+  void looksUpNoExcludedValue() {
+    createFilteredIndex("lookup");
+    String query = "{'terms': {'%1$s': {'index': 'lookup', 'id': '1', 'path': '%1$s'}}}";
+
+    assertThat(findIds("lookup", query.formatted("phone"))).isEmpty();
+    sendOk("POST", "/lookup/_update/1", "{'doc': {'title': 'bike'}}");
+    assertThat(findIds("lookup", query.formatted("title"))).containsExactly("1");
+  }
+
+  @Test
+  void refusesAConstantKeywordInAnExistingIndexWithoutFields() {
+    createIndex("unmapped", "{}", "{}");
+    assertRefused(
+        "PUT",
+        "/unmapped/_mapping",
+        "{'properties': {'region': {'type': 'constant_keyword', 'value': 'java'}}}",
+        "with which its index is created");
+  }
+
+  /** The dotted keys of these leaves would take 30 GB. */
+  @Test
+  void refusesManyLeavesUnderALongKeyBeforeItBuildsTheirKeys() {
+    createIndex("long-key", "{'properties': {'a': {'type': 'flat_object'}}}");
+    String leaves =
+        IntStream.range(0, 1_000_000).mapToObj("'%d':1"::formatted).collect(joining(","));
+    assertRefused(
+        "PUT",
+        "/long-key/_doc/1",
+        "{'a': {'%s': {%s}}}".formatted("k".repeat(30_000), leaves),
+        "document.max_indexing_memory");
+  }
+
+  /** The dotted keys of these leaves would take 6 GB. */
+  @Test
+  void updatesADocumentWhoseStoredLeavesDoNotFitInTheHeap() {
+    createIndex(
+        "late-flat",
+        "{'dynamic': false, 'properties': {'price': {'type': 'long'}}}",
+        "{'price': 1, 'a': {'%s': [%s1]}}".formatted("k".repeat(30_000), "1,".repeat(200_000)));
+    sendOk("PUT", "/late-flat/_mapping", "{'properties': {'a': {'type': 'flat_object'}}}");
+    sendOk("POST", "/late-flat/_update/0", "{'doc': {'price': 2}}");
+
+    assertThat(findIds("late-flat", "{'term': {'price': 2}}")).containsExactly("0");
+    assertThat(findIds("late-flat", "{'term': {'_ignored': 'a'}}")).containsExactly("0");
   }
 
   private static void createFilteredIndex(String name) {

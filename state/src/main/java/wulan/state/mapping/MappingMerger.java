@@ -30,11 +30,14 @@ final class MappingMerger {
   private final long nextVersion;
   private final SortedMap<String, FieldMapping> fields;
 
-  /** Whether a point keeps the {@link #POINT_PARAMETERS} that the patch omits. */
-  private final boolean keepsPointParameters;
+  /**
+   * Whether a client changes an existing index. A point then keeps the {@link #POINT_PARAMETERS}
+   * that the patch omits.
+   */
+  private final boolean isClientUpdate;
 
-  MappingMerger(Mapping base, boolean dynamic, boolean keepsPointParameters) {
-    this.keepsPointParameters = keepsPointParameters;
+  MappingMerger(Mapping base, boolean dynamic, boolean isClientUpdate) {
+    this.isClientUpdate = isClientUpdate;
     this.base = base;
     this.dynamic = dynamic;
     nextVersion = base.version() + 1;
@@ -161,10 +164,10 @@ final class MappingMerger {
     } else if (variant == TypeVariant.CONSTANT_KEYWORD && !definition.has("value")) {
       problem = "is missing the required parameter [value]";
     } else if (variant == TypeVariant.CONSTANT_KEYWORD
-        && base.version() > 0
+        && (base.version() > 0 || isClientUpdate)
         && base.getField(path) == null) {
       problem =
-          "must be in the first mapping of its index, because stored documents would lack the value; reindex into a new index";
+          "must be in the mapping with which its index is created, because stored documents would lack the value; reindex into a new index";
     }
     if (problem != null) {
       throw createParsingError(
@@ -239,7 +242,7 @@ final class MappingMerger {
         existing != null && type.isContainer()
             ? new TreeMap<>(existing.getParameters())
             : new TreeMap<>();
-    if (keepsPointParameters && existing != null && type == FieldType.GEO_POINT) {
+    if (isClientUpdate && existing != null && type == FieldType.GEO_POINT) {
       parameters.putAll(existing.getParameters());
       parameters.keySet().retainAll(POINT_PARAMETERS);
     }
