@@ -83,3 +83,5 @@ a position that is applied to another shard, and a rewrite that reads the shared
 - The estimate of a buffered write counted the length only of analyzed text. With a `refresh_interval`, 3,000 documents with long keywords then exhausted a heap of 1 GB, which an independent test found.
   The same reading showed that a tail's limit was checked only after a whole refresh, although tokens can take many times the heap of their text. It is now checked after each document.
 - The first build started after 1,700 searches, which took a cold node two minutes, while the shards reordered segments that no search would read. It now starts after a tenth of that.
+- On a cluster that had just been loaded, an import took 24 µs for each listing instead of the kernel benchmark's 12. The shards were merging beside it, and their indexes were no longer preloaded although they still served.
+  A shard that awaits its import now merges as in a bulk load, and is preloaded. Ranking the keys of a sort by binary search was a sixth of the import, and is now a radix sort. These three were not measured alone.

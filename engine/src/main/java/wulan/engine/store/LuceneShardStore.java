@@ -156,7 +156,7 @@ public final class LuceneShardStore implements ShardStore {
   @Nullable ShardSnapshot acquireSnapshot() {
     StoreSnapshot snapshot = state.acquireSnapshot();
     if (state.getFeed().isCovered()) {
-      maintenance.recordFetch();
+      maintenance.recordFetch(state.getFeed());
     } else {
       maintenance.recordSearch();
     }
@@ -626,7 +626,7 @@ public final class LuceneShardStore implements ShardStore {
 
   private void preloadSegment(DiskSegment segment) throws IOException {
     if (maintenance.isSearched()) {
-      segment.preloadBlocks(maintenance.isIndexSearched());
+      segment.preloadBlocks(maintenance.isIndexSearched() || state.getFeed().isAwaitingImport());
     }
   }
 

@@ -28,6 +28,7 @@ import wulan.engine.store.file.SectionReaderPool;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.LossPolicy;
+import wulan.engine.store.shared.ShardFeed;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.budget.BackgroundBudget;
@@ -236,6 +237,7 @@ final class StoreMaintenance implements Closeable {
     /** As {@link #lastSearchTick}, without the searches that a shared index has served. */
     private volatile long lastIndexSearchTick;
 
+    private volatile boolean awaitsImport;
     private volatile long lastWriteTick = tick;
     private volatile boolean idleCheckPending = true;
 
@@ -272,8 +274,9 @@ final class StoreMaintenance implements Closeable {
     /**
      * Records a search that may need only the store's records, because a shared index serves it.
      */
-    void recordFetch() {
+    void recordFetch(ShardFeed feed) {
       if (lastSearchTick != tick) {
+        awaitsImport = feed.isAwaitingImport();
         boolean wasSearched = isSearched();
         lastSearchTick = tick;
         if (!wasSearched) {
@@ -320,6 +323,10 @@ final class StoreMaintenance implements Closeable {
     }
 
     Goal getGoal() {
+      if (isSearched() && !isIndexSearched()) {
+        // An import gains more from the node's background budget than the merges of its shards.
+        return awaitsImport ? Goal.FEW_MERGES : Goal.CHEAP_WRITES;
+      }
       return isIdle() ? Goal.FEW_SEGMENTS : isSearched() ? traffic.getGoal() : Goal.FEW_MERGES;
     }
 

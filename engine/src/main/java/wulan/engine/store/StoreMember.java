@@ -33,7 +33,7 @@ record StoreMember(
 
   @Override
   public void evictUnsearchedIndex() {
-    if (!maintenance.isIndexSearched()) {
+    if (!maintenance.isIndexSearched() && !state.getFeed().isAwaitingImport()) {
       state.peekSegments().listDiskSegments().forEach(DiskSegment::evictIndex);
     }
   }

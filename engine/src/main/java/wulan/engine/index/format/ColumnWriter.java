@@ -164,7 +164,7 @@ final class ColumnWriter {
   }
 
   private IndexLayout.OrderParts writeOrder() throws IOException {
-    int[] ranks = Ranks.sortIndexes(firstValues, minValue, exactWidth);
+    int[] ranks = Ranks.sortByRadix(firstValues);
     return new IndexLayout.OrderParts(
         PackedArray.writeArray(
             output,

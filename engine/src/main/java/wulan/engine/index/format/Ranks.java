@@ -1,6 +1,6 @@
 package wulan.engine.index.format;
 
-import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * For each of some keys, the number of distinct lower ones.
@@ -9,19 +9,49 @@ import java.util.Arrays;
  */
 record Ranks(int[] values, int count) {
   static Ranks rankKeys(long[] keys) {
-    long[] distinct = keys.clone();
-    Arrays.sort(distinct);
-    int count = 0;
-    for (int i = 0; i < distinct.length; i++) {
-      if (i == 0 || distinct[i] != distinct[count - 1]) {
-        distinct[count++] = distinct[i];
-      }
-    }
     int[] values = new int[keys.length];
-    for (int i = 0; i < keys.length; i++) {
-      values[i] = Arrays.binarySearch(distinct, 0, count, keys[i]);
+    int count = 0;
+    long previous = 0;
+    for (int index : sortByRadix(keys)) {
+      count += count == 0 || keys[index] != previous ? 1 : 0;
+      previous = keys[index];
+      values[index] = count - 1;
     }
     return new Ranks(values, count);
+  }
+
+  /**
+   * Returns the indexes of {@code keys} in their order, and ascending among equal ones. It takes
+   * one pass for each byte in which they differ.
+   */
+  static int[] sortByRadix(long[] keys) {
+    long differingBits = 0;
+    for (long key : keys) {
+      differingBits |= key ^ keys[0];
+    }
+    int[] indexes = IntStream.range(0, keys.length).toArray();
+    int[] sortedIndexes = new int[keys.length];
+    byte[] digits = new byte[keys.length];
+    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+      if ((byte) (differingBits >>> shift) == 0) {
+        continue;
+      }
+      int[] nextPositions = new int[(1 << Byte.SIZE) + 1];
+      for (int index = 0; index < keys.length; index++) {
+        digits[index] = (byte) ((keys[index] ^ Long.MIN_VALUE) >>> shift);
+        nextPositions[Byte.toUnsignedInt(digits[index]) + 1]++;
+      }
+      for (int digit = 1; digit < nextPositions.length; digit++) {
+        nextPositions[digit] += nextPositions[digit - 1];
+      }
+      for (int index : indexes) {
+        sortedIndexes[nextPositions[Byte.toUnsignedInt(digits[index])]++] = index;
+      }
+      int[] previousIndexes = indexes;
+      indexes = sortedIndexes;
+      sortedIndexes = previousIndexes;
+    }
+    return indexes;
   }
 
   /** Returns the indexes of the keys in the order of the keys, and ascending among equal ones. */
@@ -37,22 +67,6 @@ record Ranks(int[] values, int count) {
     for (int index = 0; index < values.length; index++) {
       indexes[nextPositions[values[index]]++] = index;
     }
-    return indexes;
-  }
-
-  /**
-   * As {@link #sortIndexes()} for keys whose distances from {@code minKey} have {@code width} bits.
-   */
-  static int[] sortIndexes(long[] keys, long minKey, int width) {
-    int indexWidth = PackedArray.computeWidth(keys.length);
-    if (width + indexWidth >= Long.SIZE) {
-      return rankKeys(keys).sortIndexes();
-    }
-    long[] entries = new long[keys.length];
-    Arrays.setAll(entries, index -> (keys[index] - minKey) << indexWidth | index);
-    Arrays.sort(entries);
-    int[] indexes = new int[keys.length];
-    Arrays.setAll(indexes, position -> (int) (entries[position] & ((1L << indexWidth) - 1)));
     return indexes;
   }
 }

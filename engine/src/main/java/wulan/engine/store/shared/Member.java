@@ -20,7 +20,7 @@ final class Member {
   long liveWriteCount;
 
   /** Until the import is installed, the keys of its documents that have been deleted; then null. */
-  @Nullable List<Long> deferredDeletions = new ArrayList<>();
+  volatile @Nullable List<Long> deferredDeletions = new ArrayList<>();
 
   /** Whether the shard has left. Its slot stays occupied until its documents are deleted. */
   volatile boolean removed;

@@ -53,6 +53,15 @@ public final class ShardFeed {
     return covered;
   }
 
+  /**
+   * Returns whether the shard is covered, but its own index serves until it is imported. For any
+   * thread.
+   */
+  public boolean isAwaitingImport() {
+    Member current = member;
+    return covered && (current == null || current.deferredDeletions != null);
+  }
+
   void setCovered(boolean newCovered) {
     covered = newCovered;
   }
