@@ -15,7 +15,7 @@ A scoring script may cost at most 1.5 times the equal `function_score`, and no s
 
 ## Execution
 
-An interpreter of the tree was not built: each node would cost a virtual call and usually a box, and `function_score` takes only about 10 ns for a document.
+An interpreter of the tree was not built: each node would cost a virtual call and usually a box.
 The JDK's class-file API generates one hidden class for each source, so the JIT compiler has a profile for each script.
 
 The language is treated as dynamically typed, and static types are only an optimization: a conversion that they do not prove is a call that checks it.
@@ -25,6 +25,18 @@ The cache keeps up to 8 variants of a source. A property test compares the instr
 The library is a closed table of static methods, and not a list of permitted JDK methods, because each method has to count its work.
 `equals`, `hashCode` and `toString` of the JDK's collections take 2^60 steps on `a = [a, a]` repeated 60 times, and `toUpperCase` is quadratic on a text of `ß`.
 Memory is counted when it is allocated and never released, which needs no reachability analysis; the cost is that `s += x` in a long loop fails where a `StringBuilder` works.
+
+## Speed
+
+Through HTTP on 1 million listings, a scoring script takes 0.91 and 1.04 times as long as the equal `field_value_factor`, on matches of two words and on all listings.
+[The timings](../../docs/feature-timings.md#scripts-suggesters-and-term-vectors) compare each use with OpenSearch.
+
+| change | CPU time for 1 million documents, on an overloaded machine |
+|---|---|
+| Columns are read in batches, in filters, scores and aggregations | A scoring script went from 1.08 to 0.8 times the unchanged `field_value_factor`. A simple filter stayed at about 36 ms. |
+| The names in small params objects are compared by identity | A filter with a function and a loop went from about 190 to 135 ms. |
+
+Sorts still read one document at a time. Scoring all listings is limited by the calls of `function_score` for each document, which is only 1.1 times as fast as in OpenSearch.
 
 ## Writes
 
@@ -36,4 +48,6 @@ A retry finds the kind of its result in the request table, which needed one more
 
 - `c ? 1 : 2.0` is not always a double: where the value is stored in a `def`, each branch keeps its type.
 - `def x = 3; x *= 1.5` gives 4 in OpenSearch, so `ctx._source.price *= 1.1` keeps an integer an integer. The subset does the same.
+- Steps do not bound time. A `HashMap` that was large is scanned whole by `clear` and by iteration, and colliding keys of different classes are searched linearly:
+  one update ran for 27 s on under 1% of its steps. A long run's CPU time now counts as steps, at 40 ns each, which covers every such method.
 - The first version passed a `StackOverflowError` of the compiler to the write pool, which stopped the node. A retry would have stopped the next primary, so a defect in a script now fails only its item.

@@ -48,6 +48,14 @@ class ScriptTest {
         Arguments.of(
             "def l = new int[1000]; l.forEach(a -> l.forEach(b -> l.forEach(c -> c)))", "limit of"),
         Arguments.of("def l = new int[500000]; for (x in l) { l.contains(1) }", STEPS),
+        Arguments.of(
+            "Map m = [:]; for (int i = 0; i < 200000; i++) { m[i] = 1 } m.clear(); m[1] = 1;"
+                + " for (int i = 0; i < 200000; i++) { m.containsValue(2) }",
+            STEPS),
+        Arguments.of(
+            "Set s = new HashSet(); for (long i = 0; i < 6000; i++) { s.add((i << 32) | i) }"
+                + " for (int i = 0; i < 1000000; i++) { s.contains(0.0) }",
+            STEPS),
         Arguments.of(SHARED_LISTS + "a == b", STEPS),
         Arguments.of(SHARED_LISTS + "[a].contains(b)", STEPS),
         Arguments.of(SHARED_LISTS + "'' + a", MEMORY),

@@ -77,6 +77,16 @@ class TermVectorsApiTest {
   }
 
   @Test
+  void omitsFlatObjects() {
+    cluster.sendExpecting(
+        200, "PUT", "/flat", "{'mappings':{'properties':{'specs':{'type':'flat_object'}}}}");
+    cluster.sendExpecting(201, "PUT", "/flat/_doc/1", "{'specs':{'color':'merah'}}");
+
+    assertThat(cluster.sendOk("GET", "/flat/_termvectors/1?fields=*", null).path("term_vectors"))
+        .isEmpty();
+  }
+
+  @Test
   void omitsTheValuesThatTheMappingExcludesFromTheSource() {
     cluster.sendExpecting(
         200, "PUT", "/private", "{'mappings':{'_source':{'excludes':['phone']}}}");

@@ -2,6 +2,8 @@ package wulan.script.library;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,15 @@ public abstract class Execution {
   /** The most nested calls, and the deepest collection that is compared, printed or returned. */
   public static final int MAX_DEPTH = 100;
 
-  private static final int STEPS_PER_CHECK = 1 << 16;
+  private static final int STEPS_PER_CHECK = 1 << 12;
+
+  /** At this rate, {@link #MAX_STEP_COUNT} is 2 s of CPU time. */
+  private static final long CPU_NANOS_PER_STEP = 40;
+
+  /** The step count of a run that is shorter than this does not depend on the machine. */
+  private static final long MIN_COUNTED_CPU_NANOS = 200_000_000;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** A run allocates this much before it reserves memory from its task, and then in such parts. */
   private static final long RESERVATION_BYTES = 1 << 20;
@@ -58,6 +68,10 @@ public abstract class Execution {
 
   private long runStartStepCount;
   private long nextCheckStepCount = STEPS_PER_CHECK;
+
+  /** The thread's CPU time at the run's first measurement, or -1. */
+  private long runStartCpuNanos;
+
   private long allocatedBytes;
   private long reservedBytes;
   private int depth;
@@ -93,6 +107,7 @@ public abstract class Execution {
   /** Resets the limits. */
   public final void beginRun() {
     runStartStepCount = stepCount;
+    runStartCpuNanos = -1;
     allocatedBytes = 0;
     depth = 0;
     regexBudget = null;
@@ -128,10 +143,28 @@ public abstract class Execution {
     }
   }
 
+  /**
+   * Raises the step count to the run's CPU time. An operation on a hash table counts as a few
+   * steps, but visits the whole table if that is nearly empty or its keys collide.
+   */
+  private void countCpuTime() {
+    long cpuNanos = THREADS.getCurrentThreadCpuTime();
+    if (runStartCpuNanos < 0) {
+      runStartCpuNanos = cpuNanos;
+    }
+    long elapsedNanos = cpuNanos - runStartCpuNanos;
+    if (elapsedNanos > MIN_COUNTED_CPU_NANOS) {
+      stepCount = Math.max(stepCount, runStartStepCount + elapsedNanos / CPU_NANOS_PER_STEP);
+    }
+  }
+
   private void checkSteps() {
+    if (stepCount - runStartStepCount >= STEPS_PER_CHECK) {
+      countCpuTime();
+    }
     if (stepCount - runStartStepCount > MAX_STEP_COUNT) {
       throw new IllegalArgumentException(
-          "the script exceeds the limit of " + MAX_STEP_COUNT + " steps");
+          "the script exceeds the limit of " + MAX_STEP_COUNT + " steps or 2 s of CPU time");
     }
     nextCheckStepCount = Math.min(stepCount + STEPS_PER_CHECK, runStartStepCount + MAX_STEP_COUNT);
     check.run();
