@@ -96,6 +96,11 @@ The builds alternated in one process on 10 shards, with the fetch and a count li
 `site` gains 1.89x, 2.00x and 2.00x, and 1.98x, 1.92x and 1.97x with `-XX:UseAVX=2` before the last change. The target was 3x. The buyers' mix did not gain in these runs, and a collapsed search lost 20%:
 with 10 shards, what the shared index saves in segments it spends on each shard's document frequencies and on finding the hits in their shards.
 
+## The tests can fail
+
+Each of these scratch changes failed its test: an automaton without one of its transpositions (`TermExpansionTest`), a term that every shard expands to once one does, and the highest instead of the lowest
+threshold of the shards' windows (both `SharedIndexTest`).
+
 ## What is left
 
 - Each shard's document frequencies take 17 to 19% of a keyword search on the shared index.
