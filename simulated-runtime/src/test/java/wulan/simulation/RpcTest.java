@@ -10,6 +10,7 @@ import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
+import wulan.runtime.codec.EncodedMessage;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
@@ -22,6 +23,13 @@ import wulan.runtime.network.Rpc;
 class RpcTest {
   @TypeId(60007)
   record Ping(long delayNanos) implements Request<Ping> {}
+
+  /** Its response has {@code responseBytes} bytes. */
+  @TypeId(60071)
+  record Download(int responseBytes) implements Request<Content> {}
+
+  @TypeId(60072)
+  record Content(byte[] bytes) implements Message {}
 
   private static final long TIMEOUT_NANOS = Nanos.ofSeconds(60);
 
@@ -87,6 +95,48 @@ class RpcTest {
             List.of(getAddress(relay)), List.of(getAddress(caller), getAddress(callee)));
     assertThat(sendPing(0)).isEqualTo("answered");
     assertThat(senders).containsExactly(caller.getIdentity(), caller.getIdentity());
+  }
+
+  /** A larger message could exhaust the heap of a relay, which can be a master. */
+  @Test
+  void relaysNoMessageAbove112Mebibytes() {
+    Lane lane = caller.getLane(Lane.Kind.DATA);
+    lane.rpc().setRelayCandidates(() -> List.of(getAddress(relay)));
+    callee
+        .getLane(Lane.Kind.DATA)
+        .rpc()
+        .registerHandler(
+            Download.class,
+            (_, download, reply) ->
+                reply.onSuccess(new Content(new byte[download.responseBytes()])));
+    simulation
+        .getNetwork()
+        .partitionNetwork(List.of(getAddress(caller)), List.of(getAddress(callee)));
+    assertThat(sendPing(0)).isEqualTo(Rpc.DISCONNECTED);
+    // The transport encodes a message when it is sent, but the simulation only when it arrives.
+    simulation
+        .getNetwork()
+        .addFilter((_, _, message) -> EncodedMessage.encodeMessage(message).getEncodedSize() > 0);
+    List<String> outcomes = new ArrayList<>();
+    Callback<Content> callback =
+        Callback.createCallback(
+            _ -> outcomes.add("answered"), failure -> outcomes.add(failure.getFailure().type()));
+
+    for (int responseBytes : List.of(1 << 20, 112 << 20)) {
+      lane.scheduler()
+          .executeTask(
+              () ->
+                  lane.rpc()
+                      .callNode(
+                          getAddress(callee),
+                          new Download(responseBytes),
+                          TIMEOUT_NANOS,
+                          callback));
+      simulation.runFor(Nanos.ofSeconds(3));
+    }
+
+    assertThat(outcomes).containsExactly("answered", Rpc.DISCONNECTED);
+    assertThat(sendPing(0)).isEqualTo("answered");
   }
 
   @Test

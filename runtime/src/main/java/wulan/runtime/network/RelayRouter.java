@@ -37,6 +37,12 @@ public final class RelayRouter {
   @TypeId(102)
   record Forwarded(NodeIdentity origin, EncodedMessage message) implements Message {}
 
+  /**
+   * A relay holds a message about three times, outside its memory budgets, and can be a master with
+   * a small heap. This admits the largest request of a client with default settings.
+   */
+  private static final int MAX_RELAYED_BYTES = 112 << 20;
+
   private final Network network;
   private final Scheduler scheduler;
   private final Runnable onSuspicion;
@@ -102,11 +108,27 @@ public final class RelayRouter {
     return route != null && route.isDirectLinkBroken();
   }
 
+  /**
+   * A message above {@link #MAX_RELAYED_BYTES} takes the direct link, where it can be lost. It is
+   * not refused, because a failure in place of a reply would deny a write that has been applied.
+   */
   void sendMessage(NodeAddress destination, @Nullable NodeAddress relay, Message message) {
-    if (relay == null) {
+    if (relay == null || !trySendToRelay(destination, relay, message)) {
       network.sendMessage(destination, message);
-    } else {
-      network.sendMessage(relay, new Forward(destination, EncodedMessage.encodeMessage(message)));
+    }
+  }
+
+  private boolean trySendToRelay(NodeAddress destination, NodeAddress relay, Message message) {
+    try {
+      network.sendMessage(
+          relay,
+          new Forward(destination, EncodedMessage.encodeMessage(message, MAX_RELAYED_BYTES)));
+      return true;
+    } catch (WulanException refusal) {
+      if (refusal.hasType(EncodedMessage.TOO_LARGE)) {
+        return false;
+      }
+      throw refusal;
     }
   }
 
