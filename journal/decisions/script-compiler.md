@@ -33,8 +33,8 @@ Through HTTP on 1 million listings, a scoring script takes 0.91 and 1.04 times a
 
 | change | CPU time for 1 million documents, on an overloaded machine |
 |---|---|
-| Columns are read in batches, in filters, scores and aggregations | A scoring script went from 1.08 to 0.8 times the unchanged `field_value_factor`. A simple filter stayed at about 36 ms. |
-| The names in small params objects are compared by identity | A filter with a function and a loop went from about 190 to 135 ms. |
+| Columns are read in batches, in filters, scores and aggregations | A scoring script went from 1.08 times the unchanged `field_value_factor` to 0.8 in one process and 1.0 in another. A simple filter stayed at about 36 ms. |
+| The names in small params objects are compared by identity | A filter with a function and a loop went from about 190 ms to 135 in one process and 150 in another. |
 
 Sorts still read one document at a time. Scoring all listings is limited by the calls of `function_score` for each document, which is only 1.1 times as fast as in OpenSearch.
 

@@ -258,6 +258,25 @@ class ScriptApiTest {
   }
 
   @Test
+  void countsTheStringsOfASortInTheMemoryLimit() {
+    loadIndex("labels", 3000);
+    String limit = "{'transient':{'http.max_response_memory':%s}}";
+    String search =
+        "{'from':2990,'_source':false,'sort':{'_script':{'type':'string','script':{'source':'params.prefix + doc.rank.value','params':{'prefix':'%s'}}}}}";
+    cluster.sendExpecting(200, "PUT", "/_cluster/settings", limit.formatted("'8mb'"));
+    try {
+      sendPost("/labels/_search", search.formatted("a"));
+      assertThat(
+              cluster
+                  .sendExpecting(429, "POST", "/labels/_search", search.formatted("a".repeat(1000)))
+                  .toString())
+          .contains("http.max_response_memory");
+    } finally {
+      cluster.sendExpecting(200, "PUT", "/_cluster/settings", limit.formatted("null"));
+    }
+  }
+
+  @Test
   void timeoutStopsASlowScript() {
     loadIndex("slow", 3000);
     String script = "double x; for (int i = 0; i < 1000000; i++) { x += Math.tan(i) } x > 0";

@@ -16,6 +16,7 @@ import wulan.api.search.SortKey;
 import wulan.engine.query.DocumentScript;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
+import wulan.runtime.memory.TaskMemory;
 import wulan.script.compiler.ScriptContext;
 import wulan.script.library.Conversions;
 import wulan.script.library.Execution;
@@ -23,8 +24,12 @@ import wulan.script.library.Values;
 
 /** A sort key that a script computes: a double or a string. */
 record ScriptSortColumn(SortKey.ScriptValue key, DocumentScript script) implements SortColumn {
-  /** The candidates of a page hold their strings without an account of memory. */
   private static final int MAX_STRING_LENGTH = 1024;
+
+  /** A candidate's string exists as a term, and later as the hit's value and in its encoding. */
+  private static final int COPIES_PER_TERM = 3;
+
+  private static final int RESERVATION_BYTES = 16 << 10;
 
   static ScriptSortColumn compileColumn(SortKey.ScriptValue key, QueryCompiler compiler) {
     ScriptContext context = key.isNumeric() ? ScriptContext.NUMBER_SORT : ScriptContext.STRING_SORT;
@@ -81,6 +86,8 @@ record ScriptSortColumn(SortKey.ScriptValue key, DocumentScript script) implemen
     private int evaluatedDoc;
     private double number;
     private BytesRef term = new BytesRef();
+    private long termBytes;
+    private long reservedBytes;
 
     ResultComparator(int hitCount) {
       results = new Object[hitCount];
@@ -129,7 +136,20 @@ record ScriptSortColumn(SortKey.ScriptValue key, DocumentScript script) implemen
     @Override
     public void copy(int slot, int doc) throws IOException {
       evaluateDocument(doc);
+      if (!key.isNumeric()) {
+        reserveTerm(results[slot]);
+      }
       results[slot] = key.isNumeric() ? (Object) number : term;
+    }
+
+    /** Counts {@link #term} in the task's memory, in place of {@code replaced}. */
+    private void reserveTerm(@Nullable Object replaced) {
+      termBytes += term.bytes.length - (replaced instanceof BytesRef old ? old.bytes.length : 0);
+      long missingBytes = COPIES_PER_TERM * termBytes - reservedBytes;
+      if (missingBytes > RESERVATION_BYTES) {
+        TaskMemory.reserveBytes(missingBytes);
+        reservedBytes += missingBytes;
+      }
     }
 
     @Override
