@@ -94,7 +94,7 @@ final class SourceMerger {
     hasDottedKey |= key.indexOf('.') >= 0;
   }
 
-  /** The coordinates of a point count as the point itself. */
+  /** The coordinates of a point and the keys of a {@code flat_object} count as the field itself. */
   private @Nullable SchemaField findChild(@Nullable SchemaField parent, String key) {
     if (parent == null || !parent.enabled) {
       return null;
@@ -109,6 +109,7 @@ final class SourceMerger {
     return partial[update.valueStart()] == '{'
         && (field == null
             || field.getType().isContainer()
+            || field.findKeyedField() != null
             || readMembers(source, sourceOffset)
                 .keySet()
                 .containsAll(readMembers(partial, update.valueStart()).keySet()));

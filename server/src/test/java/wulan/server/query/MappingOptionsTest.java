@@ -278,6 +278,24 @@ class MappingOptionsTest {
     assertThat(findIds("late-flat", "{'term': {'_ignored': 'a'}}")).containsExactly("0");
   }
 
+  @Test
+  void mergesAPartialUpdateIntoAFlatObject() {
+    createIndex(
+        "flat-update",
+        "{'properties': {'a': {'type': 'flat_object'}}}",
+        "{'a': {'color': 'red', 'size': {'w': 1}, 'x.y': 'old'}}");
+    sendOk(
+        "POST",
+        "/flat-update/_update/0",
+        "{'doc': {'a': {'gears': 7, 'size': {'h': 2}, 'x.y': 'new'}}}");
+
+    assertThat(sendOk("GET", "/flat-update/_source/0", ""))
+        .isEqualTo(
+            parseJson(
+                "{'a': {'color': 'red', 'size': {'w': 1, 'h': 2}, 'x.y': 'new', 'gears': 7}}"));
+    assertThat(findIds("flat-update", "{'term': {'a.size.w': 1}}")).containsExactly("0");
+  }
+
   private static void createFilteredIndex(String name) {
     createIndex(
         name,
