@@ -1,5 +1,7 @@
 # The recovery throttle
 
+The [background budget](background-budget.md) has replaced this throttle, its tests and its figures in `docs/replication.md`.
+
 ## Problem
 
 Rebuilding a lost node should keep search p99 within 1.1 times its value, while moving twice the bytes

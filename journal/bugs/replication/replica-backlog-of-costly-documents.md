@@ -15,5 +15,5 @@ changes: the primary repeats its empty append every 200 ms while it waits.
 
 **Test.** `IndexingBacklogTest`. The simulator's documents have no cost, so 3,000 seeds also ran on a build in which each operation costs 256 MB or 2 GB.
 None broke a safety check. In three, a write waited for a replica while the primary moved to a copy without the request IDs of that period, and got
-`unknown_write_outcome_exception`; none did so with the bound disabled. That is [fixed](../operations/unknown-outcomes-during-a-relocation.md). One more seed failed a
+`unknown_write_outcome_exception`; none did so with the bound disabled. That is [fixed](unknown-outcomes-during-a-relocation.md). One more seed failed a
 liveness check of the master, with and without the bound.
