@@ -65,7 +65,7 @@ final class GroupReservations {
         updateModel();
       }
       int maxSize =
-          group.node == null ? model.getSizing(group.index).getTargetSize() : members.size();
+          group.node == null ? selectNewGroupSize(group.index) : members.size();
       selector
           .selectTargets(group.index, members, maxSize)
           .forEach(
@@ -182,6 +182,19 @@ final class GroupReservations {
         .stream()
         .map(number -> createMember(shards.get(number), null))
         .toList();
+  }
+
+  /** New groups match the current ones, because a search prefers the larger of unequal groups. */
+  private int selectNewGroupSize(IndexUuid index) {
+    int[] sizes =
+        tracker.getShards(index).stream()
+            .flatMap(shard -> shard.listStayingCopies().stream().limit(1))
+            .mapToInt(copy -> copy.node().getGroupSize(index))
+            .sorted()
+            .toArray();
+    GroupSizing sizing = model.getSizing(index);
+    int medianSize = sizes.length == 0 ? 1 : sizes[sizes.length / 2];
+    return Math.min(sizing.getTargetSize(), Math.max(medianSize, sizing.mergeUpTo()));
   }
 
   /** Returns the copies that {@code shard} will have once its reserved recoveries have finished. */

@@ -84,6 +84,23 @@ class GroupPreservationTest {
     assertThat(outcome.maxLoad()).isLessThan(1.4 * meanHolderLoad);
   }
 
+  @Test
+  void searchKeepsToOneOfFourCopySetsOfSmallGroups() {
+    ModelMaster master = new ModelMaster(1);
+    master.addNodes(200, 1);
+    IndexUuid index = master.createIndex("listings", 100, 1);
+    master.putIndexSetting(index, IndexSettings.GROUP_SIZE.key(), 5);
+    master.runSeconds(150);
+    master.putIndexSetting(index, IndexSettings.REPLICA_COUNT.key(), 3);
+    master.runSeconds(30);
+
+    assertThat(
+            new ZipfTraffic(List.of(index), FULL_SHARD_SIZE)
+                .measureLoad(master.getState())
+                .meanFanOut())
+        .isLessThan(22);
+  }
+
   private static TrafficCluster createSettledCluster(int documentsPerShard) {
     TrafficCluster cluster = TrafficCluster.createCluster(NODE_COUNT, 1, documentsPerShard);
     cluster.runUntilSettled();

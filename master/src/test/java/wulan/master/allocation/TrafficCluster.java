@@ -20,6 +20,10 @@ import wulan.state.settings.ClusterSettings;
 record TrafficCluster(ModelMaster master, List<NodeInfo> nodes, ZipfTraffic traffic) {
   static final int FULL_SHARD_SIZE = 170_000;
   static final int SMALL_SHARD_SIZE = 850;
+
+  /** With fewer samples, their noise raises the maximum over the nodes by up to a third. */
+  private static final int SAMPLE_FACTOR = 10;
+
   private static final long DOCUMENT_BYTES = 7000;
 
   static TrafficCluster createCluster(int nodeCount, int nodesPerHost, int documentsPerShard) {
@@ -48,7 +52,7 @@ record TrafficCluster(ModelMaster master, List<NodeInfo> nodes, ZipfTraffic traf
   }
 
   ZipfTraffic.Outcome measureLoad() {
-    return traffic.measureLoad(master.getState());
+    return traffic.measureLoad(master.getState(), SAMPLE_FACTOR);
   }
 
   /** Returns the hottest node's load after the worst loss of one of the 10 hottest nodes. */
@@ -59,7 +63,7 @@ record TrafficCluster(ModelMaster master, List<NodeInfo> nodes, ZipfTraffic traf
       loss.applyChange(
           new StateChange.PutNode(
               requireNonNull(master.getState().getNode(nodeId)).withStatus(false, 0)));
-      maxLoad = Math.max(maxLoad, traffic.measureLoad(loss.getState()).maxLoad());
+      maxLoad = Math.max(maxLoad, traffic.measureLoad(loss.getState(), SAMPLE_FACTOR).maxLoad());
     }
     return maxLoad;
   }

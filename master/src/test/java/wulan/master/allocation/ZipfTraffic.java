@@ -66,11 +66,16 @@ record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {
   }
 
   Outcome measureLoad(ClusterState state) {
+    return measureLoad(state, 1);
+  }
+
+  /** The busiest index is searched about {@code 400 * sampleFactor} times, and the others less often. */
+  Outcome measureLoad(ClusterState state, int sampleFactor) {
     RandomGenerator random = new SplittableRandom(1);
     Map<NodeId, Double> loads = new TreeMap<>();
     double requestRate = 0;
     for (int position = 0; position < indices.size(); position++) {
-      int sampleCount = 20 + 400 / (position + 1);
+      int sampleCount = 20 + 400 * sampleFactor / (position + 1);
       double sampleRate = getRate(position) / sampleCount;
       for (int sample = 0; sample < sampleCount; sample++) {
         Map<NodeId, Integer> cover = Placements.coverIndex(state, indices.get(position), random);
