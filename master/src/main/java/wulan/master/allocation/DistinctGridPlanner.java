@@ -61,20 +61,23 @@ final class DistinctGridPlanner {
     Set<TrackedNode> partners = new LinkedHashSet<>();
     shardNumbers.forEach(number -> partners.addAll(targetsByShard.get(number)));
     Map<String, Boolean> allowedZones = new HashMap<>();
-    List<TrackedNode> allowedNodes =
-        candidates.stream()
-            .filter(
-                node ->
-                    allowedZones.computeIfAbsent(
-                        node.info.zone(), _ -> isZoneAllowed(shardNumbers, node)))
-            .toList();
-    if (allowedNodes.isEmpty()) {
-      return null;
+    TrackedNode bestNode = null;
+    long bestCount = Long.MAX_VALUE;
+    double maxFill = Double.MAX_VALUE;
+    for (TrackedNode node : candidates) {
+      if (bestCount == 0 || node.getFill() > maxFill) {
+        break;
+      }
+      if (allowedZones.computeIfAbsent(node.info.zone(), _ -> isZoneAllowed(shardNumbers, node))) {
+        maxFill = Math.min(maxFill, node.getFill() + shardNumbers.size());
+        long repeatedCount = partners.stream().filter(node::hasPartner).count();
+        if (repeatedCount < bestCount) {
+          bestCount = repeatedCount;
+          bestNode = node;
+        }
+      }
     }
-    double maxFill = allowedNodes.getFirst().getFill() + shardNumbers.size();
-    return Collections.min(
-        allowedNodes.stream().takeWhile(node -> node.getFill() <= maxFill).toList(),
-        Comparator.comparingLong(node -> partners.stream().filter(node::hasPartner).count()));
+    return bestNode;
   }
 
   private boolean isZoneAllowed(List<Integer> shardNumbers, TrackedNode node) {

@@ -1,5 +1,9 @@
 package wulan.master.allocation;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -177,11 +181,41 @@ final class GroupReservations {
         .anyMatch(other -> other.isNew() || countCopies(other) > index.replicaCount())) {
       return List.of();
     }
+    int[] blocks = labelBlocks(shards);
     return Layout.readLayout(tracker.getState())
         .orderShards(index.shardCount(), countCopies(shard))
         .stream()
+        .sorted(Comparator.comparingInt(number -> blocks[number]))
         .map(number -> createMember(shards.get(number), null))
         .toList();
+  }
+
+  /**
+   * Labels the blocks of {@code shards} that overlapping groups connect, such as the quarters of a
+   * split grid. A new group within one block lets a search choose a copy set for each block. With
+   * one copy set, all shards are one block, so that the new groups cross the current ones.
+   */
+  private static int[] labelBlocks(List<TrackedShard> shards) {
+    int[] blocks = new int[shards.size()];
+    if (shards.stream().anyMatch(shard -> shard.copies.size() < 2)) {
+      return blocks;
+    }
+    Set<TrackedNode> visitedNodes = new HashSet<>();
+    for (TrackedShard firstShard : shards) {
+      Deque<TrackedShard> queue = new ArrayDeque<>(List.of(firstShard));
+      while (!queue.isEmpty()) {
+        for (TrackedShard.Copy copy : queue.remove().listStayingCopies()) {
+          if (visitedNodes.add(copy.node())) {
+            for (int number :
+                requireNonNull(copy.node().groups.get(firstShard.id.index())).stream().toArray()) {
+              blocks[number] = firstShard.id.number();
+              queue.add(shards.get(number));
+            }
+          }
+        }
+      }
+    }
+    return blocks;
   }
 
   /** New groups match the current ones, because a search prefers the larger of unequal groups. */
@@ -194,7 +228,11 @@ final class GroupReservations {
             .toArray();
     GroupSizing sizing = model.getSizing(index);
     int medianSize = sizes.length == 0 ? 1 : sizes[sizes.length / 2];
-    return Math.min(sizing.getTargetSize(), Math.max(medianSize, sizing.mergeUpTo()));
+    if (sizing.needsSplit(medianSize)) {
+      return sizing.computePieceSize(medianSize);
+    }
+    int size = Math.max(medianSize, sizing.mergeUpTo());
+    return sizing.copyLoad() > 0 ? size : Math.min(size, sizing.getTargetSize());
   }
 
   /** Returns the copies that {@code shard} will have once its reserved recoveries have finished. */

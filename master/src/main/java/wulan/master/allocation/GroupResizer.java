@@ -63,8 +63,7 @@ final class GroupResizer {
 
   private void splitGroup(IndexUuid index, TrackedNode source, List<TrackedNode> targets) {
     int groupSize = source.getGroupSize(index);
-    int pieceSize =
-        Math.ceilDiv(groupSize, Math.ceilDiv(groupSize, plan.getSizing(index).splitAbove()));
+    int pieceSize = plan.getSizing(index).computePieceSize(groupSize);
     Set<ShardId> movedShards = new HashSet<>();
     for (TrackedNode target : targets) {
       int movedCount = Math.min(pieceSize, groupSize - movedShards.size() - pieceSize);

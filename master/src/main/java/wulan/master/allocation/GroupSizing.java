@@ -122,6 +122,11 @@ record GroupSizing(
     return groupSize > (explicit ? splitAbove : HYSTERESIS * splitAbove);
   }
 
+  /** Returns the size of the equal parts into which a group of {@code groupSize} is split. */
+  int computePieceSize(int groupSize) {
+    return Math.ceilDiv(groupSize, Math.ceilDiv(groupSize, splitAbove));
+  }
+
   /** Returns the size of a group that is neither split nor merged. */
   int getTargetSize() {
     return Math.min(splitAbove, keepWholeUpTo);

@@ -25,8 +25,8 @@ final class NodeBalancer {
   /** Bounds a round to linear time when zones or disks rule most targets out. */
   private static final int MAX_TARGETS_PER_SOURCE = 16;
 
-  /** A node above this multiple of its share and of its busiest group tries every target. */
-  private static final double SEVERE_OVERLOAD_FACTOR = 1.5;
+  /** A node above this multiple of its share, and well above its busiest group, tries every target. */
+  private static final double SEVERE_OVERLOAD_FACTOR = 1.35;
 
   private final MovePlan plan;
 
@@ -63,7 +63,7 @@ final class NodeBalancer {
     List<TrackedNode> nodes = plan.listIdleNodes(order);
     for (TrackedNode source : nodes.reversed()) {
       int maxAttemptCount =
-          exceedsLoad(source, SEVERE_OVERLOAD_FACTOR, SEVERE_OVERLOAD_FACTOR)
+          exceedsLoad(source, SEVERE_OVERLOAD_FACTOR, OVERLOAD_FACTOR)
               ? nodes.size()
               : MAX_TARGETS_PER_SOURCE;
       int attemptCount = 0;

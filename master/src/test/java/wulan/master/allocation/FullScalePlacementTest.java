@@ -105,9 +105,10 @@ class FullScalePlacementTest {
   void mergesGroupsOfSmallShardsAndEvensOutSharedHosts() {
     ZipfTraffic.Outcome fixed =
         measureLayout("small grid", createCluster("grid", 850, 8), false).steady();
-    ZipfTraffic.Outcome resized =
-        measureLayout("small grid", createCluster("grid", 850, 8), true).steady();
+    Cluster cluster = createCluster("grid", 850, 8);
+    ZipfTraffic.Outcome resized = measureLayout("small grid", cluster, true).steady();
 
+    assertThat(cluster.master().recoveryCount).as("moves of 24,000 copies").isLessThan(13_000);
     assertThat(resized.meanFanOut()).isLessThan(0.9 * fixed.meanFanOut());
     assertThat(resized.maxHostLoad()).isLessThan(0.7 * fixed.maxHostLoad());
   }

@@ -98,7 +98,8 @@ class GroupPreservationTest {
             new ZipfTraffic(List.of(index), FULL_SHARD_SIZE)
                 .measureLoad(master.getState())
                 .meanFanOut())
-        .isLessThan(22);
+        .as("20 without any mixing of the copy sets")
+        .isLessThan(26);
   }
 
   private static TrafficCluster createSettledCluster(int documentsPerShard) {
