@@ -97,6 +97,8 @@ final class GroupResizer {
         Comparator.<TrackedNode>comparingInt(node -> -node.getGroupSize(index))
             .thenComparing(node -> !plan.isIdle(node))
             .thenComparingDouble(plan::computeMergeRank));
+    // The larger of unequal groups get the searches of both, so a merge that has begun is finished.
+    int largestSize = nodes.isEmpty() ? 0 : nodes.getFirst().getGroupSize(index);
     while (nodes.size() > 1) {
       TrackedNode target = nodes.removeFirst();
       boolean idle = plan.isIdle(target);
@@ -107,6 +109,7 @@ final class GroupResizer {
             && (!idle
                 || (plan.hasCapacityForCopies(target, count)
                     && (sizing.explicit()
+                        || target.getGroupSize(index) + count <= largestSize
                         || plan.hasCapacityForMerge(target, sizing.copyLoad() * count))
                     && plan.moveGroup(index, source, target)))) {
           nodes.remove(source);

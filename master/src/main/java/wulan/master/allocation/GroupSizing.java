@@ -43,6 +43,7 @@ record GroupSizing(
    * Returns the sizing of {@code index}.
    *
    * @param maxGroupLoad the load above which a group is split, down to {@link #computeMinSize}
+   * @param maxMergedLoad at most {@code maxGroupLoad}; divided by the hysteresis, it limits merges
    * @param mayGrow whether the index has enough load for groups beyond their initial size
    */
   static GroupSizing computeSizing(
@@ -51,6 +52,7 @@ record GroupSizing(
       int nodeCount,
       SearchLoads.@Nullable IndexLoad load,
       double maxGroupLoad,
+      double maxMergedLoad,
       boolean mayGrow) {
     double copyLoad =
         load == null || layout == Layout.SPREAD ? 0 : load.share() / index.getCopyCount();
@@ -69,11 +71,12 @@ record GroupSizing(
     int gridSize = Math.max(initialSize, Layout.GRID_SIDE);
     double maxSize = Math.max(gridSize, MAX_REQUEST_COST_MULTIPLE * requestCost);
     double loadSize = copyLoad == 0 ? Double.POSITIVE_INFINITY : maxGroupLoad / copyLoad;
+    double mergedSize = copyLoad == 0 ? Double.POSITIVE_INFINITY : maxMergedLoad / copyLoad;
     int mergeSize =
         Math.max(
             Math.min(minSize, initialSize),
             roundGroupSize(
-                Math.min(loadSize / HYSTERESIS - requestCost, mayGrow ? maxSize : initialSize),
+                Math.min(mergedSize / HYSTERESIS - requestCost, mayGrow ? maxSize : initialSize),
                 gridSize));
     int splitSize =
         requestCost == 0

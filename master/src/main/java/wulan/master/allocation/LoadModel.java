@@ -94,7 +94,7 @@ final class LoadModel {
         index,
         _ ->
             GroupSizing.computeSizing(
-                tracker.getMetadata(index), layout, nodeCount, null, 0, false));
+                tracker.getMetadata(index), layout, nodeCount, null, 0, 0, false));
   }
 
   double getMeanLoad() {
@@ -141,6 +141,7 @@ final class LoadModel {
             .mapToDouble(index -> computeSmallestLoad(index, 1 + index.replicaCount()))
             .max()
             .orElse(0);
+    double toleratedLoad = MAX_SHARE_OF_BUSIEST_GROUP * busiestLoad;
     settledMeanLoad = 1.0 / nodeCount;
     for (int round = 0; round < SIZING_ROUND_COUNT; round++) {
       double totalLoad = 0;
@@ -152,9 +153,9 @@ final class LoadModel {
                 layout,
                 nodeCount,
                 load,
-                Math.max(
-                    computeMaxLoad(1 + index.replicaCount()),
-                    MAX_SHARE_OF_BUSIEST_GROUP * busiestLoad),
+                Math.max(computeMaxLoad(1 + index.replicaCount()), toleratedLoad),
+                // A node rarely has room for a group near the limit of three copy sets.
+                Math.max(computeMaxLoad(2), toleratedLoad),
                 load != null
                     && load.share() >= MIN_GROWING_SHARD_LOAD * meanShardLoad * index.shardCount());
         sizings.put(index.uuid(), sizing);
