@@ -36,6 +36,25 @@ class AdminApiTest {
   }
 
   @Test
+  void indexExpandsItsReplicasToBothNodes() {
+    cluster.sendRequest(
+        "PUT",
+        "/expanded",
+        """
+        {"settings": {"number_of_replicas": 0, "auto_expand_replicas": "0-2",
+                      "routing.allocation.total_shards_per_node": 1}}""");
+
+    assertThat(cluster.sendRequest("GET", "/expanded/_settings", null).body())
+        .contains("\"number_of_replicas\":\"1\"", "\"auto_expand_replicas\":\"0-2\"");
+    assertThat(
+            cluster
+                .sendRequest("GET", "/_cluster/health/expanded?wait_for_status=green", null)
+                .status())
+        .isEqualTo(200);
+    cluster.sendRequest("DELETE", "/expanded", null);
+  }
+
+  @Test
   void allocationAdviceIsEmptyWithoutAMeasuredLoad() {
     TestCluster.Response response = cluster.sendRequest("GET", "/_cluster/allocation/advice", null);
 

@@ -1,5 +1,6 @@
 package wulan.master.allocation;
 
+import wulan.state.settings.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.master.allocation.TrafficCluster.FULL_SHARD_SIZE;
 import static wulan.master.allocation.TrafficCluster.SMALL_SHARD_SIZE;
@@ -100,6 +101,27 @@ class GroupPreservationTest {
                 .meanFanOut())
         .as("20 without any mixing of the copy sets")
         .isLessThan(26);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void searchKeepsToOneCopySetOfANewIndexWithSmallGroups(int replicaCount) {
+    ModelMaster master = new ModelMaster(1);
+    master.addNodes(200, 1);
+    IndexUuid index =
+        master.createIndex(
+            "listings",
+            Settings.EMPTY
+                .withSetting(IndexSettings.SHARD_COUNT.key(), 100)
+                .withSetting(IndexSettings.REPLICA_COUNT.key(), replicaCount)
+                .withSetting(IndexSettings.GROUP_SIZE.key(), 5),
+            "{}");
+
+    assertThat(
+            new ZipfTraffic(List.of(index), FULL_SHARD_SIZE)
+                .measureLoad(master.getState())
+                .meanFanOut())
+        .isLessThan(21);
   }
 
   private static TrafficCluster createSettledCluster(int documentsPerShard) {
