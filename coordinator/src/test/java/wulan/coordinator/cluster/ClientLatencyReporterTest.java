@@ -22,7 +22,8 @@ class ClientLatencyReporterTest {
     List<Message> queries = new ArrayList<>();
     cluster.network.addFilter(
         (_, _, message) -> {
-          if (message instanceof Rpc.Call call && call.request() instanceof MasterCalls.Query query) {
+          if (message instanceof Rpc.Call call
+              && call.request() instanceof MasterCalls.Query query) {
             queries.add(query.request().decodeMessage(Message.class));
           }
           return true;

@@ -1,11 +1,12 @@
 package wulan.master.allocation;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Comparator;
-import java.util.Deque;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,8 +69,7 @@ final class GroupReservations {
       if (!modelCurrent) {
         updateModel();
       }
-      int maxSize =
-          group.node == null ? selectNewGroupSize(group.index) : members.size();
+      int maxSize = group.node == null ? selectNewGroupSize(group.index) : members.size();
       selector
           .selectTargets(group.index, members, maxSize)
           .forEach(

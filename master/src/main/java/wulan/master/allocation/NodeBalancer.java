@@ -25,7 +25,9 @@ final class NodeBalancer {
   /** Bounds a round to linear time when zones or disks rule most targets out. */
   private static final int MAX_TARGETS_PER_SOURCE = 16;
 
-  /** A node above this multiple of its share, and well above its busiest group, tries every target. */
+  /**
+   * A node above this multiple of its share, and well above its busiest group, tries every target.
+   */
   private static final double SEVERE_OVERLOAD_FACTOR = 1.35;
 
   private final MovePlan plan;

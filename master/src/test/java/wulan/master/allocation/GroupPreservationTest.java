@@ -1,6 +1,5 @@
 package wulan.master.allocation;
 
-import wulan.state.settings.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static wulan.master.allocation.TrafficCluster.FULL_SHARD_SIZE;
 import static wulan.master.allocation.TrafficCluster.SMALL_SHARD_SIZE;
@@ -15,6 +14,7 @@ import wulan.runtime.Nanos;
 import wulan.state.index.IndexSettings;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
+import wulan.state.settings.Settings;
 
 /** The fan-out of searches through drains, rebuilds and changes of the replica count. */
 class GroupPreservationTest {

@@ -69,7 +69,10 @@ record ZipfTraffic(List<IndexUuid> indices, int documentsPerShard) {
     return measureLoad(state, 1);
   }
 
-  /** The busiest index is searched about {@code 400 * sampleFactor} times, and the others less often. */
+  /**
+   * The busiest index is searched about {@code 400 * sampleFactor} times, and the others less
+   * often.
+   */
   Outcome measureLoad(ClusterState state, int sampleFactor) {
     RandomGenerator random = new SplittableRandom(1);
     Map<NodeId, Double> loads = new TreeMap<>();
