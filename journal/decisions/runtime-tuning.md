@@ -58,6 +58,23 @@ G1 stays the default, and `docs/operations.md` gives the Shenandoah options for 
 saturation, Shenandoah had the lower p99 on one machine and did not hold 10,000 operations/s on another, where G1
 had. That second run coincided with a slowdown of its host, so it decides nothing. Some JDK builds also lack it.
 
+## ZGC
+
+`production` with small shards and 3 GB heaps, on separate cores of one quiet machine at the same time. The collectors changed cores between runs.
+
+| | G1 | ZGC | generational Shenandoah | Shenandoah |
+|---|---|---|---|---|
+| 2 nodes at 1,500 operations/s, six runs: mean µs for an operation | 421 | 438 | | |
+| the same: write p99, ms | 20 to 40 | 15 to 23 | | |
+| the same: search p99.9, ms | 23 to 200 | 13 to 18 | | |
+| the same: longest pause, with the load, ms | 85 to 298 | under 0.1 | | |
+| 4 nodes at 3,200/s, saturated, three runs: µs | 1,093; 1,239; 1,363 | 1,215; 1,419; 1,449 | 1,068; 1,349; 1,368 | 1,074; 1,397; 1,328 |
+| the same: search p50, ms | 16 to 33 | 15 to 40 | 75 to 96 | 56 to 104 |
+| the same: search p99, ms | 221 to 244 | 135 to 239 | 266 to 303 | 287 to 340 |
+
+ZGC replaces Shenandoah as the documented option. G1 stays the default, because ZGC costs 6 to 15% more at saturation, and because it has no compressed references, while the
+memory limits and their tests assume G1's heap use.
+
 ## Polling under CPU pressure
 
 A fixed poll interval delays every hop of an idle cluster, so it had been a switch. I considered turning it on

@@ -132,9 +132,12 @@ public final class ReplicationContext {
     this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
     this.copyExecutor = runtime.getExecutor(NodeRuntime.Pool.COPY, scheduler);
-    this.batchingExecutor = new BatchingExecutor(scheduler, writeExecutor);
+    this.batchingExecutor =
+        new BatchingExecutor(
+            scheduler, runtime.getShortTaskExecutor(NodeRuntime.Pool.WRITE, scheduler));
     this.refreshExecutor =
-        new BatchingExecutor(scheduler, runtime.getExecutor(NodeRuntime.Pool.REFRESH, scheduler));
+        new BatchingExecutor(
+            scheduler, runtime.getShortTaskExecutor(NodeRuntime.Pool.REFRESH, scheduler));
     this.importExecutor = runtime.getExecutor(NodeRuntime.Pool.IMPORT, scheduler);
     this.importWindow = new ImportWindow(scheduler);
     this.attempts = new AttemptTable(options.requestTableSize());

@@ -59,6 +59,14 @@ public interface NodeRuntime {
   /** Returns an executor that runs tasks in {@code pool} and callbacks on {@code callbackLoop}. */
   BlockingExecutor getExecutor(Pool pool, Scheduler callbackLoop);
 
+  /**
+   * As {@link #getExecutor}, for tasks that usually take under a millisecond. The thread of {@code
+   * callbackLoop} may run them between two iterations of that loop.
+   */
+  default BlockingExecutor getShortTaskExecutor(Pool pool, Scheduler callbackLoop) {
+    return getExecutor(pool, callbackLoop);
+  }
+
   /** Returns the executor of {@link Pool#SEARCH}, with callbacks on the loop of the search lane. */
   PriorityExecutor getSearchExecutor();
 

@@ -1,12 +1,14 @@
 package wulan.transport;
 
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.UnaryOperator;
 
@@ -29,11 +31,18 @@ public final class EventLoops {
     IoHandlerFactory factory =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
 
+    ThreadFactory wrappedThreads = task -> threads.newThread(threadWrapper.apply(task));
     return new MultiThreadIoEventLoopGroup(
         threadCount,
-        (ThreadFactory) task -> threads.newThread(threadWrapper.apply(task)),
+        wrappedThreads,
         polling == Polling.IMMEDIATE
             ? factory
-            : executor -> new CoalescingIoHandler(factory.newHandler(executor)));
+            : executor -> new CoalescingIoHandler(factory.newHandler(executor))) {
+      @Override
+      protected IoEventLoop newChild(
+          Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
+        return new DetachableEventLoop(this, executor, handlerFactory, wrappedThreads);
+      }
+    };
   }
 }

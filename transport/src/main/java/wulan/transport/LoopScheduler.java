@@ -18,7 +18,7 @@ import wulan.transport.EventLoops.Polling;
 public final class LoopScheduler implements Scheduler {
   private static final long CLOCK_ORIGIN_NANOS = System.nanoTime() - Nanos.ofSeconds(1_000_000);
 
-  private final EventLoop loop;
+  private final DetachableEventLoop loop;
   private final Consumer<Throwable> defectHandler;
   private final SplittableRandom random;
   private final AtomicLong startedTaskCount = new AtomicLong();
@@ -37,7 +37,8 @@ public final class LoopScheduler implements Scheduler {
       UnaryOperator<Runnable> threadWrapper,
       long seed,
       Consumer<Throwable> defectHandler) {
-    this.loop = EventLoops.createGroup(threadName, 1, polling, threadWrapper).next();
+    this.loop =
+        (DetachableEventLoop) EventLoops.createGroup(threadName, 1, polling, threadWrapper).next();
     this.random = new SplittableRandom(seed);
     this.defectHandler = defectHandler;
   }
@@ -53,6 +54,21 @@ public final class LoopScheduler implements Scheduler {
     } catch (RejectedExecutionException _) {
       // The node has stopped, and its remaining work is dropped as in a crash.
     }
+  }
+
+  /**
+   * Runs {@code task}, which can block, on the loop's thread but not as a part of the loop, or
+   * returns false. See {@link DetachableEventLoop}.
+   */
+  public boolean tryDetachTask(Runnable task) {
+    return loop.tryDetachTask(
+        () -> {
+          try {
+            task.run();
+          } catch (Throwable defect) {
+            defectHandler.accept(defect);
+          }
+        });
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.engine.store.file.SectionReader;
 import wulan.engine.store.file.SectionReaderPool;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
@@ -48,6 +49,15 @@ import wulan.transport.Transport;
  */
 public final class ProcessRuntime implements NodeRuntime {
   private static final Logger LOG = LoggerFactory.getLogger(ProcessRuntime.class);
+
+  /**
+   * Whether loops run short pool tasks on their own threads. That saves a fifth of the wake-ups and
+   * 1 to 10% of the CPU time of searches and single writes. It is off because it gains nothing for
+   * bulks and has had few fault tests. Turn it on for a wide fan-out with single writes. See
+   * journal/decisions/detached-tasks.md.
+   */
+  private static final boolean DETACHES_TASKS = Boolean.getBoolean("wulan.detach_tasks");
+
   private static final int SYNC_THREAD_COUNT = 4;
   private static final int COPY_THREAD_COUNT = 4;
   private static final int MIN_LONG_SEARCH_LIMIT = 64;
@@ -213,6 +223,27 @@ public final class ProcessRuntime implements NodeRuntime {
         pool == Pool.SEARCH
             ? task -> searchPool.executeTask(callbackLoop.getNanos(), task)
             : getPool(pool);
+    return createBlockingExecutor(executor, callbackLoop);
+  }
+
+  @Override
+  public BlockingExecutor getShortTaskExecutor(Pool pool, Scheduler callbackLoop) {
+    ThreadPoolExecutor threads = getPool(pool);
+    return createBlockingExecutor(
+        task -> executeShortTask((LoopScheduler) callbackLoop, threads, task), callbackLoop);
+  }
+
+  /** Runs {@code task} on the thread of {@code loop} if that overtakes no task of {@code pool}. */
+  static void executeShortTask(LoopScheduler loop, ThreadPoolExecutor pool, Runnable task) {
+    if (!DETACHES_TASKS
+        || !pool.getQueue().isEmpty()
+        || !loop.tryDetachTask(() -> SectionReader.runTask(task))) {
+      pool.execute(task);
+    }
+  }
+
+  private static BlockingExecutor createBlockingExecutor(
+      Executor executor, Scheduler callbackLoop) {
     return new BlockingExecutor() {
       @Override
       public <T> void submitTask(Task<T> task, Callback<T> callback) {

@@ -14,7 +14,7 @@ import wulan.runtime.WulanException;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.runtime.task.BlockingJob;
 import wulan.runtime.task.PriorityExecutor;
-import wulan.runtime.task.Scheduler;
+import wulan.transport.LoopScheduler;
 
 /**
  * The threads of shard searches. A task that uses more CPU time than a slice becomes a <em>long
@@ -47,7 +47,7 @@ final class SearchPool implements PriorityExecutor {
 
   private final RecentThreadQueue queue;
   private final ThreadPoolExecutor threads;
-  private final Scheduler callbackLoop;
+  private final LoopScheduler callbackLoop;
   private final int threadCount;
   private final int maxLongTaskCount;
   private final Semaphore permits;
@@ -55,7 +55,8 @@ final class SearchPool implements PriorityExecutor {
 
   private volatile long lastShortTaskNanos = System.nanoTime() - SHORT_TASK_MEMORY_NANOS;
 
-  SearchPool(int threadCount, int maxLongTaskCount, ThreadFactory factory, Scheduler callbackLoop) {
+  SearchPool(
+      int threadCount, int maxLongTaskCount, ThreadFactory factory, LoopScheduler callbackLoop) {
     this.threadCount = threadCount;
     this.maxLongTaskCount = maxLongTaskCount;
     this.callbackLoop = callbackLoop;
@@ -76,7 +77,10 @@ final class SearchPool implements PriorityExecutor {
 
   @Override
   public <T> void submitTask(long rank, BlockingExecutor.Task<T> task, Callback<T> callback) {
-    executeTask(rank, () -> callbackLoop.executeTask(new BlockingJob<>(task, callback).runJob()));
+    ProcessRuntime.executeShortTask(
+        callbackLoop,
+        threads,
+        new Job(rank, () -> callbackLoop.executeTask(new BlockingJob<>(task, callback).runJob())));
   }
 
   void executeTask(long rank, Runnable task) {

@@ -1,0 +1,132 @@
+package wulan.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import wulan.runtime.Nanos;
+
+@Timeout(120)
+class DetachableEventLoopTest {
+  private final List<Throwable> defects = new CopyOnWriteArrayList<>();
+  private final LoopScheduler loop = new LoopScheduler("detachable", 1, defects::add);
+
+  /** Only the loop's tasks use it, so a lost update shows two concurrent owners. */
+  private long loopTaskCount;
+
+  @AfterEach
+  void stopLoop() throws Exception {
+    loop.shutDown().get();
+    assertThat(defects).isEmpty();
+  }
+
+  @Test
+  void runsADetachedTaskOnTheLoopsThreadButOutsideTheLoop() {
+    Thread loopThread = callOnLoop(Thread::currentThread);
+    CompletableFuture<List<Object>> observed = new CompletableFuture<>();
+
+    detachTask(
+        () -> observed.complete(List.of(Thread.currentThread(), loop.getLoop().inEventLoop())));
+
+    assertThat(observed.join()).containsExactly(loopThread, false);
+    assertThat(loop.tryDetachTask(() -> {})).as("accepted off the loop").isFalse();
+  }
+
+  @Test
+  void servesTasksAndTimersWhileADetachedTaskBlocks() {
+    Thread loopThread = callOnLoop(Thread::currentThread);
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    detachTask(
+        () -> {
+          started.complete(null);
+          released.join();
+        });
+    started.join();
+
+    try {
+      CompletableFuture<Boolean> timerInLoop = new CompletableFuture<>();
+      loop.executeTask(
+          () ->
+              loop.scheduleTask(
+                  Nanos.ofMillis(5), () -> timerInLoop.complete(loop.getLoop().inEventLoop())));
+      assertThat(timerInLoop.orTimeout(60, TimeUnit.SECONDS).join()).isTrue();
+      assertThat(callOnLoop(() -> loop.tryDetachTask(() -> {}))).isFalse();
+    } finally {
+      released.complete(null);
+    }
+
+    CompletableFuture<Thread> nextThread = new CompletableFuture<>();
+    detachTask(() -> nextThread.complete(Thread.currentThread()));
+    assertThat(nextThread.join()).isSameAs(loopThread);
+  }
+
+  @Test
+  void hasOneOwnerThroughManyTakeovers() {
+    AtomicBoolean stopped = new AtomicBoolean();
+    CompletableFuture<Long> submittedCount =
+        CompletableFuture.supplyAsync(
+            () -> {
+              long count = 0;
+              while (!stopped.get()) {
+                count++;
+                callOnLoop(this::incrementSlowly);
+              }
+              return count;
+            },
+            task -> Thread.ofPlatform().start(task));
+    SplittableRandom random = new SplittableRandom(1);
+
+    for (int i = 0; i < 60; i++) {
+      long durationNanos = random.nextLong(Nanos.ofMillis(12));
+      detachTask(() -> LockSupport.parkNanos(durationNanos));
+    }
+    stopped.set(true);
+
+    assertThat(submittedCount.join()).isEqualTo(callOnLoop(() -> loopTaskCount));
+  }
+
+  @Test
+  void reportsTheDefectOfADetachedTaskAndContinues() {
+    detachTask(
+        () -> {
+          throw new IllegalStateException("defect");
+        });
+    CompletableFuture<Void> next = new CompletableFuture<>();
+    detachTask(() -> next.complete(null));
+    next.join();
+
+    assertThat(defects).singleElement().hasToString("java.lang.IllegalStateException: defect");
+    defects.clear();
+  }
+
+  private long incrementSlowly() {
+    long count = loopTaskCount;
+    LockSupport.parkNanos(10_000);
+    assertThat(loop.getLoop().inEventLoop()).isTrue();
+    loopTaskCount = count + 1;
+    return loopTaskCount;
+  }
+
+  /** Offers {@code task} until the loop accepts it, which it does once offers are frequent. */
+  private void detachTask(Runnable task) {
+    while (!callOnLoop(() -> loop.tryDetachTask(task))) {
+      LockSupport.parkNanos(10_000);
+    }
+  }
+
+  private <T> T callOnLoop(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, loop::executeTask)
+        .orTimeout(60, TimeUnit.SECONDS)
+        .join();
+  }
+}
