@@ -22,10 +22,24 @@ import wulan.state.node.NodeInfo;
 class NodeReplacementTest {
   private final ModelMaster master = new ModelMaster(1);
 
+  /**
+   * {@code maxRebuildFactor} bounds the recoveries for each lost copy until all shards have their
+   * copies again. Small shards are gathered before the test can observe that state.
+   */
   @ParameterizedTest
-  @CsvSource({"400,1,3,120,170000", "400,8,3,120,850", "40,1,3,12,170000", "5,1,1,1,170000"})
+  @CsvSource({
+    "400,1,3,120,170000,1.2",
+    "400,8,3,120,850,2.1",
+    "40,1,3,12,170000,1.2",
+    "5,1,1,1,170000,1.2"
+  })
   void rebuildMovesOnlyTheLostCopiesAndTheReplacementRestoresTheLayout(
-      int nodeCount, int nodesPerHost, int zoneCount, int indexCount, int documentsPerShard) {
+      int nodeCount,
+      int nodesPerHost,
+      int zoneCount,
+      int indexCount,
+      int documentsPerShard,
+      double maxRebuildFactor) {
     master.addNodes(nodeCount, zoneCount, nodesPerHost);
     ZipfTraffic traffic = createIndices(indexCount, documentsPerShard);
     traffic.runUntilSettled(master);
@@ -36,7 +50,14 @@ class NodeReplacementTest {
     master.recoveryCount = 0;
 
     master.setOnline(lostNodes, false);
-    traffic.runSeconds(master, 300);
+    int elapsedSeconds = 0;
+    do {
+      traffic.runSeconds(master, 1);
+    } while (++elapsedSeconds < 300 && !isComplete(master.getState()));
+    assertThat((double) master.recoveryCount)
+        .as("recoveries until every shard has all copies again")
+        .isBetween((double) lostCount, maxRebuildFactor * lostCount);
+    traffic.runSeconds(master, 300 - elapsedSeconds);
 
     int rebuildCount = master.recoveryCount;
     double degradedFanOut = traffic.measureLoad(master.getState()).meanFanOut();
