@@ -33,7 +33,11 @@ public record Failure(
 
   /** Returns a failure with the same status, whose cause is this failure. */
   public Failure wrapFailure(String outerType, String outerReason) {
-    return new Failure(status, outerType, outerReason, Map.of(), this);
+    return wrapFailure(outerType, outerReason, Map.of());
+  }
+
+  public Failure wrapFailure(String outerType, String outerReason, Map<String, String> outerDetails) {
+    return new Failure(status, outerType, outerReason, outerDetails, this);
   }
 
   public Failure withDetail(String name, String value) {

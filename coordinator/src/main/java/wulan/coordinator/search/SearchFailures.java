@@ -126,13 +126,6 @@ public final class SearchFailures {
                 + "]["
                 + first.shard()
                 + "]";
-    Failure cause = first.reason();
-    return new Failure(
-            cause.status(),
-            "search_phase_execution_exception",
-            reason,
-            Map.of("phase", "query"),
-            cause)
-        .toException();
+    return first.reason().wrapFailure("search_phase_execution_exception", reason, Map.of("phase", "query")).toException();
   }
 }

@@ -172,12 +172,8 @@ public final class LuceneShardStore implements ShardStore {
 
   /** Loads the segments into the block cache, if a known order shows that they get searched. */
   void preloadSearchedSegments() {
-    try {
-      if (!filterStatistics.getShares().isEmpty()) {
-        compactor.preloadSegments();
-      }
-    } catch (IOException _) {
-      // The store has failed, which it reports itself.
+    if (!filterStatistics.getShares().isEmpty()) {
+      preloadSegments();
     }
   }
 
