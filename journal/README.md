@@ -8,6 +8,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [One admission mechanism](decisions/admission.md)
 - [Which differences from OpenSearch to close](decisions/api-compatibility.md)
 - [Searching on bit sets and cached arrays](decisions/array-search.md)
+- [One budget for background work](decisions/background-budget.md)
 - [The baseline, and how to compare with it](decisions/baseline.md)
 - [Checking every answer of the load generator](decisions/benchmark-model.md)
 - [The block cache frees memory by references](decisions/block-cache-references.md)
@@ -18,6 +19,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Indexing a listing again, instead of an overlay on its columns](decisions/column-overlay.md)
 - [What the fixes after 0.2.0 cost under a steady load](decisions/cost-of-the-correctness-fixes.md)
 - [What the short lease and the fixes cost together](decisions/cost-of-the-lease-and-the-fixes.md)
+- [Short pool tasks on the thread of their event loop](decisions/detached-tasks.md)
 - [Bounding what one document costs to index](decisions/document-cost.md)
 - [Validating a document before it is acknowledged](decisions/document-validation.md)
 - [Jobs that resume and write each document once](decisions/durable-jobs.md)
@@ -31,10 +33,12 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [The transfer of files](decisions/file-transfer.md)
 - [Formats that can change](decisions/format-evolution.md)
 - [Full disks](decisions/full-disks.md)
+- [Closing idle connections](decisions/idle-connections.md)
 - [Imports and overload](decisions/imports.md)
 - [Independent check of the promises](decisions/independent-check.md)
 - [Analysis components, similarities and hints of real index definitions](decisions/index-definitions.md)
 - [An index format that is searched in place](decisions/index-format.md)
+- [Keeping groups through drains and rebuilds, and moving less](decisions/keeping-groups.md)
 - [What the prototype's ranges and sparse sets gave the kernel](decisions/kernel-ranges-and-leads.md)
 - [Facets on fields with many terms](decisions/large-facets.md)
 - [Sources apart from the index](decisions/large-values.md)
@@ -46,6 +50,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Metadata changes and the size of the state](decisions/metadata-changes.md)
 - [Modules and packages by job](decisions/modules-and-packages.md)
 - [Following the manual on 2 cores](decisions/new-user-check.md)
+- [Messages and packets of a request](decisions/packets.md)
 - [Paging by score after the last write](decisions/paging-and-merges.md)
 - [A short loop: bin/test and parallel CI](decisions/parallel-ci.md)
 - [One-way and partial partitions](decisions/partial-partitions.md)
@@ -54,8 +59,11 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Deleting the protocols of 0.1.0 and 0.2.0](decisions/protocols-of-earlier-releases.md)
 - [Publishing deltas, and knowing when a change is acknowledged](decisions/publication-and-acknowledgement.md)
 - [The token graph of full-text queries](decisions/query-token-graph.md)
+- [One register for the marks of voters and of sole copies](decisions/quorum-register.md)
 - [File copies and the page cache](decisions/recovery-page-cache.md)
 - [The recovery throttle](decisions/recovery-throttle.md)
+- [Relaying large deltas](decisions/relayed-publication.md)
+- [A relay instead of a removal for a broken or lossy link](decisions/relayed-replication.md)
 - [The replication protocol: where it differs from the starting design](decisions/replication-protocol.md)
 - [What a node request costs, and how far to split groups](decisions/request-cost.md)
 - [Bounding the heap of request bodies](decisions/request-memory.md)
@@ -66,21 +74,27 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Restarted voters: old disks, empty disks and witness marks](decisions/restarted-voters.md)
 - [Retention marks snapshots, and proves its ownership by a token](decisions/retention-ownership.md)
 - [JVM options, codecs and the event loop](decisions/runtime-tuning.md)
+- [Restarts that follow only `/_ready`](decisions/safe-restarts.md)
 - [The full node count on real processes](decisions/scale.md)
 - [Scatter and gather](decisions/scatter-and-gather.md)
+- [Scripts are compiled to bytecode, by a parser without a generator](decisions/script-compiler.md)
 - [Retried scroll pages](decisions/scroll-retries.md)
 - [The threads of a search, and its isolation](decisions/search-isolation.md)
 - [A search kernel that ranks best first](decisions/search-kernel.md)
 - [Explicit search phases, and one retry policy](decisions/search-phases.md)
 - [A search sees every acknowledged write](decisions/search-visibility.md)
+- [One derived index for a node's shards of an index](decisions/shared-index.md)
 - [A state lease of 150 ms from a quorum](decisions/short-state-lease.md)
 - [The control plane at 400 and 1,000 simulated nodes](decisions/simulated-scale.md)
 - [The simulator: how it checks, what it found, and what it can miss](decisions/simulator.md)
+- [Fuzzy terms, prefixes, rescoring and deep pages](decisions/site-searches.md)
 - [Late, slow and failed nodes](decisions/slow-nodes.md)
 - [Snapshots](decisions/snapshots.md)
 - [Status page](decisions/status-page.md)
 - [Corruption of an open store](decisions/store-corruption.md)
+- [Suggesters scan the dictionary without building automata](decisions/suggesters.md)
 - [A mutable tail segment instead of an IndexWriter](decisions/tail-segment.md)
+- [Four field types as variants of existing ones, and source filters on output](decisions/type-variants.md)
 - [Merging the records of a reindex by stamps](decisions/version-stamps.md)
 - [Telling a torn tail from corruption in the WAL](decisions/wal-layout.md)
 - [One derived codec for messages and stored values](decisions/wire-and-storage-encoding.md)
@@ -161,6 +175,8 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Existing sole copies got no witnesses at finalization](bugs/control-plane/no-witnesses-after-finalization.md)
 - [A master's disk looked old after a failed fsync and a later power loss](bugs/control-plane/raft-record-lost-after-a-failed-fsync.md)
 - [Refused fields stalled the master](bugs/control-plane/refused-fields-stalled-the-master.md)
+- [A large relayed response exhausted a master's heap](bugs/control-plane/relay-out-of-heap.md)
+- [Requests failed between two state leases](bugs/control-plane/requests-failed-between-two-leases.md)
 - [Data nodes halted beside restored masters](bugs/control-plane/restored-masters-halt-data-nodes.md)
 - [Two crashes with intact disks left files waiting for an operator](bugs/control-plane/retained-files-after-a-term-without-writes.md)
 - [A returning master waits for a voter that was replaced (open)](bugs/control-plane/returning-master-waits-for-a-replaced-voter.md)
@@ -186,6 +202,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A copy refused the repetition of its last event](bugs/jobs/copy-refused-a-repeated-event.md)
 - [A reindex kept a deleted document whose routing had changed before the upgrade](bugs/jobs/delete-after-a-format-3-move.md)
 - [An edit hid a duplicate ID from a reindex](bugs/jobs/edited-duplicate-id.md)
+- [A reindex did not end while clients deleted faster than its throttle](bugs/jobs/endless-second-pass.md)
 - [A reindex with external versions overwrote newer edits](bugs/jobs/external-reindex-over-unversioned-edits.md)
 - [A filtered reindex let a sold listing return](bugs/jobs/filtered-reindex.md)
 - [A reindex loses the version of an ID that is created again](bugs/jobs/id-created-again-during-a-reindex.md)
@@ -201,12 +218,14 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A live reindex failed on routed edits, and misled other jobs](bugs/jobs/live-reindex-edits.md)
 - [A version marker ignored edits, and replaced a delete's version](bugs/jobs/markers-of-edited-documents.md)
 - [Parallel slices with `version_type` omitted edited documents](bugs/jobs/markers-of-parallel-slices.md)
+- [A reindex kept two copies of a document that was moved and then deleted](bugs/jobs/moved-and-deleted-document.md)
 - [A job got a 404 if its index was replaced during its plan](bugs/jobs/plan-across-a-deleted-index.md)
 - [The cursors of a reindex were quadratic in the shard count](bugs/jobs/quadratic-job-cursors.md)
 - [A default reindex deleted half of an archive](bugs/jobs/reindex-deleted-an-archive.md)
 - [A reindex kept writing to a former write index](bugs/jobs/reindex-into-a-rolled-alias.md)
 - [A reindex missed the documents that changed between its passes](bugs/jobs/reindex-missed-moved-documents.md)
 - [A reindex depended on the order of a rerouted document's records](bugs/jobs/reindex-of-a-rerouted-document.md)
+- [A script that wrote no document dropped the external version](bugs/jobs/script-drops-the-external-version.md)
 - [A slice with `dest.deletes: apply` removed the moved documents of other slices](bugs/jobs/slice-deletes-other-slices.md)
 - [A reindex omits rerouted documents if its source is replaced between two slices](bugs/jobs/source-replaced-between-slices.md)
 - [A swap lifted a block, and a late cancellation reported success](bugs/jobs/swap-guards.md)
@@ -305,6 +324,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [The boost of a `boosting` query changed its matches](bugs/search/boost-of-a-boosting-query.md)
 - [`bucket_sort` dropped a bucket without a value for its first key](bugs/search/bucket-sort-gaps.md)
 - [`>b` was text on the default field](bugs/search/comparison-on-the-default-field.md)
+- [The JIT compiler crashed on `SearchFailures.checkFailures`](bugs/search/compiler-crash-in-check-failures.md)
 - [A `composite` aggregation exhausted the heap](bugs/search/composite-keys-not-counted.md)
 - [Scores through a filtered alias disclosed the excluded documents](bugs/search/confined-scores.md)
 - [A point in time returned hits of a closed index](bugs/search/contexts-of-a-closed-index.md)
@@ -355,7 +375,9 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [`min_doc_count` gave results that depended on the placement of shards](bugs/search/terms-depended-on-placement.md)
 - [`terms` on more than 1,024 addresses or dates was a 400](bugs/search/terms-of-many-addresses.md)
 - [Two blending clauses shared one frequency under `dfs_query_then_fetch`](bugs/search/two-blending-clauses.md)
+- [Five defects of the type variants and source filters](bugs/search/type-variant-defects.md)
 - [The history checker ignored hit order and points in time](bugs/search/unchecked-order-and-points-in-time.md)
+- [Readers that a scroll never used stayed open for four minutes](bugs/search/unused-readers-of-a-scroll.md)
 - [Word lists kept byte order marks, line ends and comments](bugs/search/word-lists-as-lines.md)
 - [`insert_zeros` counted the bucket before the first derivative](bugs/search/zero-for-the-first-derivative.md)
 
@@ -431,12 +453,14 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [One bit in a segment's header made a last copy red](bugs/store/segment-version-bit.md)
 - [The history checker accepted a compare-and-set with an outdated token](bugs/store/unchecked-outdated-tokens.md)
 - [One aggregation ended every data node](bugs/store/unmerged-results-not-counted.md)
+- [An unwritten copy of release 0.3.0 was reported as corrupt after the upgrade](bugs/store/unwritten-copy-of-an-earlier-release.md)
 - [A corrupt record header gave a wrong external version and no routing](bugs/store/versions-of-a-corrupt-header.md)
 - [The identity of a WAL did not follow its segments](bugs/store/wal-identity-in-a-separate-file.md)
 
 ## bugs/tests
 
 - [A test of heap allocation failed on two cores](bugs/tests/allocation-test-on-two-cores.md)
+- [The fault tests' nodes did not load their class data archive](bugs/tests/class-data-archive-refused.md)
 - [A test of corruption passed on a timeout](bugs/tests/corruption-test-accepted-a-timeout.md)
 - [The simulator required liveness outside the promises](bugs/tests/false-liveness-failures.md)
 - [The history checker passed a load without a successful search](bugs/tests/final-searches-hid-a-failed-load.md)

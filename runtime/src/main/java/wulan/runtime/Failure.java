@@ -36,7 +36,8 @@ public record Failure(
     return wrapFailure(outerType, outerReason, Map.of());
   }
 
-  public Failure wrapFailure(String outerType, String outerReason, Map<String, String> outerDetails) {
+  public Failure wrapFailure(
+      String outerType, String outerReason, Map<String, String> outerDetails) {
     return new Failure(status, outerType, outerReason, outerDetails, this);
   }
 

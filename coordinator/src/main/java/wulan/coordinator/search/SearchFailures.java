@@ -126,6 +126,9 @@ public final class SearchFailures {
                 + "]["
                 + first.shard()
                 + "]";
-    return first.reason().wrapFailure("search_phase_execution_exception", reason, Map.of("phase", "query")).toException();
+    return first
+        .reason()
+        .wrapFailure("search_phase_execution_exception", reason, Map.of("phase", "query"))
+        .toException();
   }
 }
