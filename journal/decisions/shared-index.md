@@ -85,3 +85,23 @@ a position that is applied to another shard, and a rewrite that reads the shared
 - The first build started after 1,700 searches, which took a cold node two minutes, while the shards reordered segments that no search would read. It now starts after a tenth of that.
 - On a cluster that had just been loaded, an import took 24 µs for each listing instead of the kernel benchmark's 12. The shards were merging beside it, and their indexes were no longer preloaded although they still served.
   A shard that awaits its import now merges as in a bulk load, and is preloaded. Ranking the keys of a sort by binary search was a sixth of the import, and is now a radix sort. These three were not measured alone.
+
+## Result and remaining cost
+
+The kernel gains 1.74x to 1.80x on 50 shards against the commit f4b705ee, which is near the upper bound above and far from the goal of 5x. [The manual](../../docs/shared-index.md#measured) has the table.
+That comparison includes the other kernel changes of the same day, which alone left the mix unchanged. Groups of 10 shards were not measured.
+
+A `production` cluster with shared indexes took 1.85 and 1.78 ms of CPU time for each operation at 2,600 operations/s, and missed the latency bound, with no wrong answer, stale hit or lost write.
+The machine had a load of about 100, the compilers were still running, and no run of release 0.3.0 had the same conditions, so that shows no gain or loss. Its profile:
+
+| part | share of the data nodes' CPU time |
+|---|---|
+| matching, counting and facets | 15% |
+| ranking | 12% |
+| document frequencies by shard | 12% |
+| the fetch, of which a third finds each hit in its shard | 8.5% |
+| flushes and small merges of the shared index | 6% |
+| indexing into the shard's tail; into the shared tail | 4.4%; 2.1% |
+
+The document frequencies are a quarter of the kernel there, more than the estimate that rejected the forward index. They are the next thing to remove.
+Still open are one acquisition for all members, which now follows the acquisition of each shard, and a shard's tail that is inverted only when a search or a flush needs it.
