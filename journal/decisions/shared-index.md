@@ -30,7 +30,7 @@ Only the derived index was built. The first column is reasoning.
 | disk | as before | 160 bytes more for a listing: 1.36 GB beside 3.3 GB |
 | memory | as before | The same 160 bytes. The shards' own indexes need not be cached. |
 | a write | indexed and merged once | parsed once, indexed into two tails, and merged lazily in the shard |
-| restart | at once | The shards serve while the import takes about 100 s of one core for 8.5 million listings. |
+| restart | at once | The shards serve while the import takes 147 s on one thread for 8.5 million listings. |
 
 The derived index won because it cannot lose data, and because every hard case has one answer: use the shards.
 
@@ -78,12 +78,12 @@ a position that is applied to another shard, and a rewrite that reads the shared
 ## What went wrong
 
 - The equivalence test passed on its first run, because its writes outweighed its searches and no shared index was ever built. It now asserts how many searches were served.
-- Repeating a failed search on the shards hides defects. The test therefore asserts that nothing has failed, and it then failed once in about 20 seeds, with a dropped index whose cause was not recorded.
+- Repeating a failed search on the shards hides defects. The test therefore asserts that nothing has failed, and it then failed in one of 12 runs of a seed, with a dropped index whose cause was not recorded.
   Reading the code found a defect that explains it: a merge left out inputs without a live document, which shifted the maps by which it repeats deletions. Such segments are now removed before inputs are selected.
 - The estimate of a buffered write counted the length only of analyzed text. With a `refresh_interval`, 3,000 documents with long keywords then exhausted a heap of 1 GB, which an independent test found.
   The same reading showed that a tail's limit was checked only after a whole refresh, although tokens can take many times the heap of their text. It is now checked after each document.
 - The first build started after 1,700 searches, which took a cold node two minutes, while the shards reordered segments that no search would read. It now starts after a tenth of that.
-- On a cluster that had just been loaded, an import took 24 µs for each listing instead of the kernel benchmark's 12. The shards were merging beside it, and their indexes were no longer preloaded although they still served.
+- On a cluster that had just been loaded, an import took 24 µs of CPU time for each listing. The shards were merging beside it, and their indexes were no longer preloaded although they still served.
   A shard that awaits its import now merges as in a bulk load, and is preloaded. Ranking the keys of a sort by binary search was a sixth of the import, and is now a radix sort. These three were not measured alone.
 
 ## Result and remaining cost
