@@ -14,6 +14,7 @@ import wulan.engine.analysis.IndexAnalyzers;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.RecordTrees;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
@@ -71,8 +72,13 @@ public final class SchemaValidator implements IndexValidator {
   @Override
   public @Nullable String findFilterProblem(IndexMetadata index, JsonNode filter) {
     try {
-      new QueryCompiler(index, schemas.getSchema(index), 0)
-          .compileQuery(filterParser.apply(filter));
+      Query query = filterParser.apply(filter);
+      // A node of format version 3 could not parse the filter.
+      if (index.analysisVersion() < 4
+          && RecordTrees.containsRecord(query, Query.RankFeature.class::isInstance)) {
+        return "[rank_feature] needs an index of analysis version 4";
+      }
+      new QueryCompiler(index, schemas.getSchema(index), 0).compileQuery(query);
       return null;
     } catch (WulanException refusal) {
       return refusal.getFailure().reason();

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.query.Query;
 import wulan.dsl.query.QueryParser;
 import wulan.engine.query.QueryCompiler;
+import wulan.runtime.Json;
 import wulan.state.index.IndexMetadata;
 
 /** A new index gets the rules of version 3, and an index of version 2 keeps its own. */
@@ -69,21 +70,28 @@ class AnalysisVersionTest {
     assertNeedsVersion4(createIndex(mapping, "{}"));
   }
 
+  @Test
+  void refusesARankFeatureInTheAliasFilterOfAnIndexOfVersion3() {
+    IndexMetadata index = createIndex("{}", "{}");
+    SchemaValidator validator =
+        new SchemaValidator(
+            SCHEMAS, _ -> new Query.RankFeature("clicks", Query.RankFeature.Function.LINEAR, 0, 1));
+
+    assertThat(validator.findFilterProblem(index, Json.createObject())).isNull();
+    assertThat(validator.findFilterProblem(toVersion3(index), Json.createObject()))
+        .contains("analysis version 4");
+  }
+
+  private static IndexMetadata toVersion3(IndexMetadata index) {
+    return new IndexMetadata(
+        index.uuid(), index.name(), 1, 0, index.settings(), index.mapping(), index.aliases(), 3);
+  }
+
   private static void assertNeedsVersion4(IndexMetadata index) {
-    IndexMetadata earlier =
-        new IndexMetadata(
-            index.uuid(),
-            index.name(),
-            1,
-            0,
-            index.settings(),
-            index.mapping(),
-            index.aliases(),
-            3);
     SchemaValidator validator = new SchemaValidator(SCHEMAS, _ -> Query.MATCH_ALL);
 
     validator.validateIndex(index);
-    assertRefusal(() -> validator.validateIndex(earlier), "needs analysis version 4");
+    assertRefusal(() -> validator.validateIndex(toVersion3(index)), "needs analysis version 4");
   }
 
   @ParameterizedTest
