@@ -49,6 +49,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A merge policy that follows the searches](decisions/merge-policy.md)
 - [Metadata changes and the size of the state](decisions/metadata-changes.md)
 - [Modules and packages by job](decisions/modules-and-packages.md)
+- [Alerts, the audit log and certificate reloading](decisions/monitoring.md)
 - [Following the manual on 2 cores](decisions/new-user-check.md)
 - [Messages and packets of a request](decisions/packets.md)
 - [Paging by score after the last write](decisions/paging-and-merges.md)
