@@ -57,6 +57,16 @@ test("reports the age of its data while the serving node is frozen", async () =>
   await waitForText("#health", /^green$/);
 });
 
+test("reports the age of its data while only the shard map is outstanding", async () => {
+  await page.route("**/_ui/shards", () => {});
+  try {
+    await openPage();
+    await waitForText("#error", /stale and \d s old.*does not respond/);
+  } finally {
+    await page.unroute("**/_ui/shards");
+  }
+});
+
 test("is yellow and warns while one master of three is down", async () => {
   await openPage();
   await waitForText("#health", /^green$/);

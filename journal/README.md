@@ -259,6 +259,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Small gaps in roles and in escaping](bugs/operations/role-and-escaping-gaps.md)
 - [Small nodes ran the serial collector](bugs/operations/serial-collector.md)
 - [The slow-query log printed values](bugs/operations/slow-log-masking.md)
+- [The status page stayed green for 10 s if its node froze between two requests](bugs/operations/status-page-frozen-between-requests.md)
 - [The status page showed false information](bugs/operations/status-page-truth.md)
 - [The systemd unit allowed less time than a master's stop](bugs/operations/stop-timeout-of-the-systemd-unit.md)
 - [The documented upgrade from 0.1.0 was never finalized](bugs/operations/unfinalized-first-upgrade.md)

@@ -105,7 +105,11 @@ function toggleNodeSelection(name) {
   renderShardMap();
 }
 
-async function fetchStatus() {
+/**
+ * Returns the JSON at `path`, and shows the page as stale while the node does not respond.
+ * @param {string} path
+ */
+async function fetchPageData(path) {
   // The request goes on, because an overloaded node can still answer it.
   const timer = setTimeout(() => {
     statusOverdue = true;
@@ -113,7 +117,7 @@ async function fetchStatus() {
     renderErrors();
   }, STALE_RESPONSE_MILLIS);
   try {
-    return /** @type {Status} */ (await (await sendRequest("/_ui/status")).json());
+    return await (await sendRequest(path)).json();
   } catch (error) {
     renderStaleStatus();
     throw error;
@@ -125,7 +129,7 @@ async function fetchStatus() {
 
 async function updateStatus() {
   const previousInputs = JSON.stringify([selectedNode, listUnresponsiveNodes()]);
-  status = await fetchStatus();
+  status = /** @type {Status} */ (await fetchPageData("/_ui/status"));
   statusTimeMillis = performance.now();
   if (!status.nodes.some((node) => node.name === selectedNode)) selectedNode = null;
   renderSummary(status);
@@ -133,7 +137,7 @@ async function updateStatus() {
   renderRecoveries(status);
   if (JSON.stringify([selectedNode, listUnresponsiveNodes()]) !== previousInputs) renderShardMap();
   if (status.version !== shardMap.version) {
-    shardMap = await (await sendRequest("/_ui/shards")).json();
+    shardMap = await fetchPageData("/_ui/shards");
     renderShardMap();
     void updateExplanations();
   }
