@@ -2,13 +2,10 @@ package wulan.engine.store;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
@@ -17,32 +14,18 @@ import wulan.engine.document.SchemaField;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.OrderGoal;
 import wulan.engine.legacy.StoreMigrator;
-import wulan.engine.store.MergePlanner.Goal;
-import wulan.engine.store.MergePlanner.Range;
-import wulan.engine.store.SegmentCompactor.FlushedFiles;
-import wulan.engine.store.file.Pacer;
 import wulan.engine.store.file.StoreFiles;
-import wulan.engine.store.file.SyncSchedule;
-import wulan.engine.store.segment.CorruptTombstones;
 import wulan.engine.store.segment.DictionarySelector;
 import wulan.engine.store.segment.DiskSegment;
 import wulan.engine.store.segment.LossPolicy;
-import wulan.engine.store.segment.Segment;
-import wulan.engine.store.segment.SegmentList;
-import wulan.engine.store.segment.SegmentView;
 import wulan.engine.store.segment.SegmentWriter.TombstoneExpiry;
-import wulan.engine.store.segment.StoredRecord;
-import wulan.engine.store.shared.SharedIndexes;
 import wulan.engineapi.source.ValueSelector;
-import wulan.engineapi.store.CorruptRecordException;
-import wulan.engineapi.store.LostDocumentException;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardClock;
 import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.StoreExport;
 import wulan.engineapi.store.StoreRefusedException;
 import wulan.engineapi.store.StoredDocument;
-import wulan.runtime.ShardId;
 import wulan.runtime.budget.WorkClass;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.FieldType;
@@ -53,18 +36,6 @@ import wulan.state.mapping.FieldType;
  * decides when files are written and rewritten; only a commit makes them durable.
  */
 public final class LuceneShardStore implements ShardStore {
-  /** These bound how far a tail overshoots its limits, and how long the state's monitor is held. */
-  private static final int MAX_CHUNK_OPERATION_COUNT = 128;
-
-  private static final long MAX_CHUNK_BYTES = 256 << 10;
-  private static final long MAX_CHUNK_INDEXING_BYTES = 8 << 20;
-
-  /** A commit is due when replaced files take this share of the current ones. */
-  private static final double MAX_REPLACED_SHARE = 0.05;
-
-  /** A commit syncs the open value file in the background before a writer would have to. */
-  private static final long MAX_UNCOMMITTED_VALUE_BYTES = SyncSchedule.FIRST_SYNC_BYTES / 2;
-
   private final StoreFiles files;
   private final IndexSchemas schemas;
   private final StoreLimits limits;
@@ -74,7 +45,7 @@ public final class LuceneShardStore implements ShardStore {
   private final StoreState state;
   private final StoreHealth health;
   private final LostDocuments lostDocuments;
-  private final TailUsage usage;
+  private final RecordLookup lookup;
   private final RetentionLeases leases = new RetentionLeases();
   private final FilterStatistics filterStatistics =
       new FilterStatistics(System::nanoTime, this::scheduleReordering);
@@ -82,12 +53,11 @@ public final class LuceneShardStore implements ShardStore {
   private final ValueCollector collector;
   private final StoreVerifier verifier;
   private final StoreMaintenance.Shard maintenance;
+  private final StoreCommitter committer;
+  private final StoreWriter writer;
+  private final StoreSearchAccess searchAccess;
   private final StoreMigrator migrator = new StoreMigrator(this);
-  private final Object commitLock = new Object();
   private volatile IndexMetadata index;
-
-  /** {@link Checkpoint#replacedBytes} of the last commit, which has deleted those files. */
-  private volatile long committedReplacedBytes;
 
   /**
    * Takes ownership of {@code files}, also if it throws.
@@ -120,7 +90,8 @@ public final class LuceneShardStore implements ShardStore {
     }
     health = state.getHealth();
     lostDocuments = new LostDocuments(state);
-    usage = nodeMaintenance.createUsage();
+    lookup = new RecordLookup(state);
+    TailUsage usage = nodeMaintenance.createUsage();
     compactor =
         new SegmentCompactor(
             state,
@@ -150,48 +121,20 @@ public final class LuceneShardStore implements ShardStore {
             usage,
             filterStatistics,
             this::recommitIdleStore);
+    committer = new StoreCommitter(state, files, commits, compactor, maintenance, limits);
+    writer = new StoreWriter(state, usage, maintenance, committer);
+    searchAccess =
+        new StoreSearchAccess(
+            state,
+            compactor,
+            maintenance,
+            filterStatistics,
+            () -> schemas.getSchema(this.index),
+            this::createOrderGoal);
   }
 
-  /** Returns null if the store is closed or has failed. */
-  @Nullable ShardSnapshot acquireSnapshot() {
-    StoreSnapshot snapshot = state.acquireSnapshot();
-    if (state.getFeed().isCovered()) {
-      maintenance.recordFetch(state.getFeed());
-    } else {
-      maintenance.recordSearch();
-    }
-    return snapshot;
-  }
-
-  /** Like {@link #acquireSnapshot}, but with a private segment file instead of the tail. */
-  @Nullable ShardSnapshot acquireSnapshotWithoutTail() throws IOException {
-    try (StoreSnapshot snapshot = state.acquireSnapshot()) {
-      return snapshot == null ? null : compactor.copyTails(snapshot);
-    }
-  }
-
-  /** Loads the segments into the block cache, if a known order shows that they get searched. */
-  void preloadSearchedSegments() {
-    if (!filterStatistics.getShares().isEmpty()) {
-      preloadSegments();
-    }
-  }
-
-  /** Sets the order of new segments until searches have shown one; see {@link OrderInheritance}. */
-  void inheritOrder(List<OrderInheritance.Model> models) {
-    IndexSchema schema = schemas.getSchema(index);
-    try (StoreSnapshot snapshot = state.acquireSnapshot()) {
-      if (snapshot != null) {
-        filterStatistics.adoptShares(
-            OrderInheritance.selectShares(
-                snapshot.getViews(), path -> schema.findField(path) != null, models));
-      }
-    }
-  }
-
-  void joinSharedIndex(ShardId shardId, SharedIndexes sharedIndexes) {
-    sharedIndexes.addShard(
-        shardId, state.getFeed(), new StoreMember(state, this::createOrderGoal, maintenance));
+  StoreSearchAccess getSearchAccess() {
+    return searchAccess;
   }
 
   FilterStatistics getFilterStatistics() {
@@ -206,68 +149,28 @@ public final class LuceneShardStore implements ShardStore {
     return health.isOpen();
   }
 
-  /** Blocks until the whole segment files are in the block cache, as far as it has room. */
-  void preloadSegments() {
-    try (SegmentList segments = state.acquireSegments()) {
-      for (DiskSegment segment : segments.listDiskSegments().reversed()) {
-        segment.preloadBlocks(true);
-      }
-    } catch (IOException _) {
-      // The store reports its own failure, and a search reads again what is not loaded.
-    }
-  }
-
   StoreVerifier getVerifier() {
     return verifier;
   }
 
   @Override
   public @Nullable StoredDocument getDocument(String id, boolean includeSource) throws IOException {
-    Operation operation = readLatest(id, includeSource ? ValueSelector.ALL : null);
-    return operation == null ? null : StoredDocument.fromOperation(operation, includeSource);
+    return lookup.getDocument(id, includeSource);
   }
 
   @Override
   public @Nullable Operation readOperation(String id, ValueSelector selector) throws IOException {
-    return readLatest(id, selector);
+    return lookup.readLatest(id, selector);
   }
 
   @Override
   public @Nullable StoredDocument findReplacedVersion(String id) throws IOException {
-    try {
-      return getDocument(id, false);
-    } catch (CorruptRecordException exception) {
-      try (SegmentList segments = state.acquireSegments()) {
-        SegmentList.Location location =
-            state.isSoleCopy() || exception instanceof LostDocumentException
-                ? segments.findRecord(id)
-                : null;
-        Operation header =
-            location != null && location.segment() instanceof DiskSegment file
-                ? file.readIndexedHeader(location.record(), id)
-                : null;
-        if (header == null) {
-          throw exception;
-        }
-        return StoredDocument.fromOperation(header, false);
-      }
-    }
+    return lookup.findReplacedVersion(id);
   }
 
   @Override
   public long findMaxDeleteMillis(String id) throws IOException {
-    try (Checkpoint checkpoint = state.createCheckpoint()) {
-      SegmentList.Location location = checkpoint.segments().findRecord(id);
-      if (location == null || !location.isTombstone()) {
-        return Long.MAX_VALUE;
-      }
-      List<SegmentView> views = checkpoint.views();
-      int viewIndex = checkpoint.segments().getSegments().indexOf(location.segment());
-      Operation next =
-          CorruptTombstones.findNextHeader(
-              views.subList(viewIndex, views.size()), location.record());
-      return next != null ? next.elapsedMillis() : checkpoint.elapsedMillis();
-    }
+    return lookup.findMaxDeleteMillis(id);
   }
 
   @Override
@@ -277,7 +180,8 @@ public final class LuceneShardStore implements ShardStore {
 
   @Override
   public void applyOperations(IndexMetadata index, List<Operation> operations) throws IOException {
-    applyInChunks(index, operations, false);
+    this.index = index;
+    writer.applyInChunks(schemas.getSchema(index), operations, false);
   }
 
   @Override
@@ -325,7 +229,8 @@ public final class LuceneShardStore implements ShardStore {
 
   @Override
   public void applyCatchUp(IndexMetadata index, List<Operation> operations) throws IOException {
-    applyInChunks(index, operations, true);
+    this.index = index;
+    writer.applyInChunks(schemas.getSchema(index), operations, true);
   }
 
   @Override
@@ -338,22 +243,12 @@ public final class LuceneShardStore implements ShardStore {
 
   @Override
   public boolean isCommitDue() {
-    long replacedBytes = state.getReplacedBytes() - committedReplacedBytes;
-    return health.isOpen()
-        && (state.getUncommittedValueBytes() > MAX_UNCOMMITTED_VALUE_BYTES
-            || (replacedBytes > limits.getMinReplacedBytes()
-                && replacedBytes > MAX_REPLACED_SHARE * state.peekSegments().computeSizeBytes()));
+    return committer.isCommitDue();
   }
 
   @Override
   public Commit commitStore(Supplier<byte[]> metadata) throws IOException {
-    synchronized (commitLock) {
-      if (!commitIf(_ -> true, metadata)) {
-        throw new StoreRefusedException("a store cannot commit a part of a catch-up");
-      }
-      maintenance.scheduleMerge();
-      return commits.getLastCommit();
-    }
+    return committer.commitStore(metadata);
   }
 
   @Override
@@ -461,36 +356,8 @@ public final class LuceneShardStore implements ShardStore {
 
   @Override
   public void forceMerge(int maxSegmentCount, BooleanSupplier isCancelled) throws IOException {
-    IORunnable abortCheck =
-        () -> {
-          health.ensureOpen();
-          if (isCancelled.getAsBoolean()) {
-            throw new StoreRefusedException("the force merge is cancelled");
-          }
-        };
-    compactor.flushTail(Goal.FEW_MERGES, () -> true);
-    Pacer pacer = maintenance.createPacer(WorkClass.MERGE, abortCheck);
-    int lastIndex = Math.max(maxSegmentCount, 1) - 1;
-    LossPolicy lossPolicy = limitLosses(LossPolicy.TOMBSTONES);
-    compactor.mergeSegments(
-        pacer,
-        lossPolicy,
-        views -> views.size() > lastIndex + 1 ? new Range(lastIndex, views.size()) : null);
-    // Each segment is visited once, newest first, so that concurrent deletions cannot prolong this.
-    AtomicInteger remainingCount = new AtomicInteger(Integer.MAX_VALUE);
-    while (remainingCount.get() > 0) {
-      compactor.mergeSegments(
-          pacer,
-          lossPolicy,
-          views -> {
-            int position = remainingCount.updateAndGet(count -> Math.min(count, views.size()) - 1);
-            return position >= 0 && hasDroppableRecords(views.get(position))
-                ? new Range(position, position + 1)
-                : null;
-          });
-    }
-    collector.forceCollection(maintenance.createCollectionPacer(abortCheck));
-    maintenance.scheduleMerge();
+    new ForceMerger(health, compactor, collector, maintenance)
+        .forceMerge(maxSegmentCount, limitLosses(LossPolicy.TOMBSTONES), isCancelled);
   }
 
   @Override
@@ -508,122 +375,20 @@ public final class LuceneShardStore implements ShardStore {
     state.close();
     compactor.awaitTermination();
     collector.awaitTermination();
-    synchronized (commitLock) {
-      maintenance.unregisterShard();
-      files.close();
-      closeListener.accept(this);
-    }
+    committer.runBetweenCommits(
+        () -> {
+          maintenance.unregisterShard();
+          files.close();
+          closeListener.accept(this);
+        });
   }
 
-  /** {@code selector} is null if the source is not requested. */
-  private @Nullable Operation readLatest(String id, @Nullable ValueSelector selector)
-      throws IOException {
-    while (true) {
-      try (SegmentList segments = state.acquireSegments()) {
-        SegmentList.Location location = segments.findRecord(id);
-        if (location == null) {
-          return null;
-        }
-        int doc = selector == null ? Segment.NONE : location.segment().getDoc(location.record());
-        StoredRecord record =
-            doc == Segment.NONE ? location.readRecord(false) : location.segment().readDocument(doc);
-        Operation header = record.getHeader();
-        if (selector == null || header.isDelete()) {
-          return header;
-        }
-        // The tail can have received the record, and a new file its values, after the acquisition.
-        if (record.hasValuesIn(segments.getValues()) || segments == state.peekSegments()) {
-          return header.withSource(record.readRequestedSource(segments.getValues(), selector));
-        }
-      }
-    }
-  }
-
-  private void applyInChunks(IndexMetadata newIndex, List<Operation> operations, boolean isCatchUp)
-      throws IOException {
-    index = newIndex;
-    IndexSchema schema = schemas.getSchema(newIndex);
-    for (int from = 0, to = 0; from < operations.size(); from = to) {
-      long byteCount = 0;
-      double indexingBytes = 0;
-      while (to < operations.size()
-          && to - from < MAX_CHUNK_OPERATION_COUNT
-          && byteCount < MAX_CHUNK_BYTES
-          && indexingBytes < MAX_CHUNK_INDEXING_BYTES) {
-        Operation operation = operations.get(to++);
-        byteCount += operation.isDelete() ? 0 : operation.getPartialSource().computeWholeLength();
-        indexingBytes += schema.estimateIndexingBytes(operation);
-      }
-      List<Operation> chunk = operations.subList(from, to);
-      maintenance.runWrite(
-          chunk.size(),
-          byteCount > 2 * MAX_CHUNK_BYTES || indexingBytes > 2 * MAX_CHUNK_INDEXING_BYTES,
-          () -> state.applyOperations(chunk, isCatchUp, schema, usage));
-      if (state.getUncommittedValueBytes() >= SyncSchedule.FIRST_SYNC_BYTES) {
-        syncValueFile();
-      }
-    }
-  }
-
-  /**
-   * Excludes commits, because only one of two concurrent fsyncs of a file reports a failed write.
-   */
-  private void syncValueFile() throws IOException {
-    synchronized (commitLock) {
-      try (SegmentList _ = state.acquireSegments()) {
-        String name = state.pollDueSync();
-        if (name != null) {
-          files.getDirectory().syncFile(name);
-        }
-      } catch (IOException exception) {
-        throw health.failStore(exception);
-      }
-    }
-  }
-
-  /** Without new operations no other commit may come, and replaced files would stay on disk. */
   private void recommitIdleStore() throws IOException {
-    synchronized (commitLock) {
-      Commit last = commits.getLastCommit();
-      if (state.getAppliedSeqNo() == last.seqNo() && !state.isCatchingUp()) {
-        commitIf(checkpoint -> checkpoint.seqNo() == last.seqNo(), last::metadata);
-      }
-    }
-  }
-
-  /** Flushes, and commits if {@code condition} holds and no catch-up runs. Returns whether so. */
-  private boolean commitIf(Predicate<Checkpoint> condition, Supplier<byte[]> metadata)
-      throws IOException {
-    try (FlushedFiles flushed = compactor.flushFiles(maintenance.getGoal(), true)) {
-      Checkpoint checkpoint = flushed.checkpoint();
-      if (checkpoint.catchingUp() || !condition.test(checkpoint)) {
-        return false;
-      }
-      commits.writeCommit(
-          new Manifest(
-              checkpoint.seqNo(),
-              0,
-              metadata.get(),
-              flushed.segments(),
-              checkpoint.elapsedMillis(),
-              flushed.droppedSeqNo(),
-              checkpoint.valueFiles(),
-              state.getNextOrigin().get(),
-              checkpoint.garbageBytes()));
-      committedReplacedBytes = checkpoint.replacedBytes() + flushed.replacedBytes();
-      return true;
-    } catch (StoreRefusedException refusal) {
-      throw refusal;
-    } catch (IOException exception) {
-      // A second fsync can succeed without writing anything, so the commit is never retried.
-      throw health.failStore(exception);
-    }
+    committer.recommitIdleStore();
   }
 
   private void preloadSegment(DiskSegment segment) throws IOException {
-    if (maintenance.isSearched()) {
-      segment.preloadBlocks(maintenance.isIndexSearched() || state.getFeed().isAwaitingImport());
-    }
+    searchAccess.preloadSegment(segment);
   }
 
   private void scheduleReordering() {
@@ -645,9 +410,5 @@ public final class LuceneShardStore implements ShardStore {
   private TombstoneExpiry computeExpiry(long nowMillis) {
     return new TombstoneExpiry(
         ShardClock.computeDropMillis(index, nowMillis), leases.getMaxDroppableSeqNo());
-  }
-
-  private static boolean hasDroppableRecords(SegmentView view) {
-    return view.deletedDocCount() > 0 || view.content().tombstoneCount() > 0 || view.isLayout2();
   }
 }

@@ -174,7 +174,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public @Nullable ShardSnapshot acquireSnapshot(ShardId shardId) {
     LuceneShardStore store = openStores.get(shardId);
-    return store == null ? null : store.acquireSnapshot();
+    return store == null ? null : store.getSearchAccess().acquireSnapshot();
   }
 
   @Override
@@ -183,8 +183,8 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
     return store == null
         ? null
         : maintenance.isPinningTooMuch()
-            ? store.acquireSnapshotWithoutTail()
-            : store.acquireSnapshot();
+            ? store.getSearchAccess().acquireSnapshotWithoutTail()
+            : store.getSearchAccess().acquireSnapshot();
   }
 
   @Override
@@ -228,15 +228,15 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
               corruptShards.contains(shardId),
               closed -> removeStore(shardId, closed));
       corruptShards.remove(shardId);
-      store.inheritOrder(listOrderModels(shardId));
-      store.joinSharedIndex(shardId, sharedIndexes);
+      store.getSearchAccess().inheritOrder(listOrderModels(shardId));
+      store.getSearchAccess().joinSharedIndex(shardId, sharedIndexes);
       openStores.put(shardId, store);
       if (previous == null) { // A store that reopens after a failure must serve at once.
-        store.preloadSearchedSegments();
+        store.getSearchAccess().preloadSearchedSegments();
       }
       openListener.accept(shardId, index);
       if (receivedShards.remove(shardId)) {
-        store.preloadSegments();
+        store.getSearchAccess().preloadSegments();
       }
       return store;
     } catch (IOException exception) {

@@ -92,7 +92,7 @@ class OrderInheritanceTest {
   private long measureUnloadedBytes(LuceneShardStore store) throws IOException {
     long startBytes = provider.getBlockCache().getLoadedBytes();
     store.getFilterStatistics().adoptShares(Map.of("city", 1f));
-    store.preloadSearchedSegments();
+    store.getSearchAccess().preloadSearchedSegments();
     return provider.getBlockCache().getLoadedBytes() - startBytes;
   }
 
@@ -122,7 +122,7 @@ class OrderInheritanceTest {
             .toList());
     store.commitStore(new byte[0]);
     store.refreshReader();
-    try (StoreSnapshot snapshot = (StoreSnapshot) store.acquireSnapshot()) {
+    try (StoreSnapshot snapshot = (StoreSnapshot) store.getSearchAccess().acquireSnapshot()) {
       return ((StoredIndex) snapshot.getViews().getFirst().content().index()).getSortFields();
     }
   }
