@@ -270,6 +270,26 @@ class RepositoryFaultScenarioTest {
   }
 
   @Test
+  void deletesASnapshotThatADeposedMasterRegistersAfterItsDeletion() throws IOException {
+    startCluster(1);
+    startHeldSnapshot("backups", "first");
+    BackupRun.Snapshot run = getState().backups().listRuns(BackupRun.Snapshot.class).getFirst();
+    holdTransfers(false);
+    waitUntilIdle();
+    submitRequest(new BackupRequest.DropSnapshots("backups", List.of(run.id()), DEFINITION));
+    checked.simulation.runFor(Nanos.ofSeconds(5));
+    assertThat(readStates()).isEmpty();
+
+    // No change of the cluster state follows this write.
+    new Repository(DEFINITION, checked.cluster.getRepository(), FormatVersions.BASE)
+        .registerSnapshot(run, getState().clusterUuid());
+    assertThat(readStates()).hasSize(1);
+    checked.simulation.runFor(Nanos.ofSeconds(25));
+
+    assertThat(readStates()).isEmpty();
+  }
+
+  @Test
   void deletesTheBlobsOfFailedUploadsInAFullRepository() throws IOException {
     startCluster(1);
     checked.cluster.getRepository().refuseWrites("-manifest-");

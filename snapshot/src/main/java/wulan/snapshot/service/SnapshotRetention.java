@@ -93,7 +93,7 @@ final class SnapshotRetention {
    * snapshots of a policy that this cluster has changed or deleted.
    */
   void pollOwner(RepositoryDefinition definition) {
-    if (isEnabled() && !definition.isReadOnly()) {
+    if (isEnabled()) {
       checkOwner(
           definition,
           Callback.createCallback(

@@ -54,7 +54,7 @@ final class SnapshotSupervisor {
   private static final long SCAN_NANOS = Nanos.ofSeconds(5);
 
   /** Below the shortest grace period, which a schedule of one snapshot a minute has. */
-  private static final long OWNER_POLL_NANOS = Nanos.ofSeconds(20);
+  private static final long POLL_NANOS = Nanos.ofSeconds(20);
 
   private static final long REQUEST_TIMEOUT_NANOS = Nanos.ofSeconds(10);
 
@@ -116,7 +116,7 @@ final class SnapshotSupervisor {
         () -> {
           scheduler.scheduleRepeating(TICK_NANOS, this::startScheduledSnapshot);
           scheduler.scheduleRepeating(SCAN_NANOS, this::failMissingPrimaries);
-          scheduler.scheduleRepeating(OWNER_POLL_NANOS, this::pollOwners);
+          scheduler.scheduleRepeating(POLL_NANOS, this::pollRepositories);
         });
   }
 
@@ -162,10 +162,36 @@ final class SnapshotSupervisor {
     cleanDirtyRepositories(state);
   }
 
-  private void pollOwners() {
-    if (elected) {
-      view.getState().backups().repositories().values().forEach(retention::pollOwner);
+  private void pollRepositories() {
+    for (RepositoryDefinition definition : view.getState().backups().repositories().values()) {
+      if (elected && !definition.isReadOnly()) {
+        retention.pollOwner(definition);
+        pollLateRegistrations(definition);
+      }
     }
+  }
+
+  /**
+   * Starts a cleanup if the root lists an ended snapshot as running. A deposed master can register
+   * it at any time after its end, and no change of the cluster state follows that write.
+   */
+  private void pollLateRegistrations(RepositoryDefinition definition) {
+    client.runTask(
+        definition,
+        Repository::readRoot,
+        Callback.createCallback(
+            root -> {
+              BackupState backups = view.getState().backups();
+              if (root.listSnapshots().stream()
+                  .anyMatch(
+                      entry ->
+                          entry.getState() == SnapshotEntry.State.IN_PROGRESS
+                              && backups.findEnd(entry.runId()) != null)) {
+                dirtyRepositories.add(definition.name());
+                advanceRuns();
+              }
+            },
+            failure -> LOG.debug("cannot read a repository's root: {}", failure.getMessage())));
   }
 
   private static BackupRequest registerSnapshot(
