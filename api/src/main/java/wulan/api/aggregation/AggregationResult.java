@@ -141,26 +141,69 @@ public sealed interface AggregationResult {
   @TypeId(9)
   record Omitted() implements AggregationResult {}
 
+  /**
+   * The sums are correctly rounded.
+   *
+   * @param sumResiduals see {@link ExactSum#computeResiduals}
+   * @param squareResiduals the same for {@code sumOfSquares}
+   */
   @TypeId(10)
   record Stats(
-      ValueFormat format, long count, double sum, double min, double max, double sumOfSquares)
+      ValueFormat format,
+      long count,
+      double sum,
+      double min,
+      double max,
+      double sumOfSquares,
+      @Since(value = 4, droppable = true) List<Double> sumResiduals,
+      @Since(value = 4, droppable = true) List<Double> squareResiduals)
       implements AggregationResult {
+    public Stats(
+        ValueFormat format, long count, ExactSum sum, double min, double max, ExactSum squares) {
+      this(
+          format,
+          count,
+          sum.roundSum(),
+          min,
+          max,
+          squares.roundSum(),
+          sum.computeResiduals(),
+          squares.computeResiduals());
+    }
+
     public static Stats createEmpty(ValueFormat format) {
-      return new Stats(format, 0, 0, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY, 0);
+      return new Stats(
+          format,
+          0,
+          0,
+          Double.POSITIVE_INFINITY,
+          Double.NEGATIVE_INFINITY,
+          0,
+          List.of(),
+          List.of());
     }
 
     public Stats addValue(double value) {
-      return addStats(new Stats(format, 1, value, value, value, value * value));
+      return addStats(
+          new Stats(format, 1, value, value, value, value * value, List.of(), List.of()));
     }
 
     public Stats addStats(Stats other) {
       return new Stats(
           AggregationReducer.chooseFormat(format, other.format),
           count + other.count,
-          sum + other.sum,
+          new ExactSum()
+              .addValues(sumResiduals)
+              .addValues(other.sumResiduals)
+              .addValue(sum)
+              .addValue(other.sum),
           Math.min(min, other.min),
           Math.max(max, other.max),
-          sumOfSquares + other.sumOfSquares);
+          new ExactSum()
+              .addValues(squareResiduals)
+              .addValues(other.squareResiduals)
+              .addValue(sumOfSquares)
+              .addValue(other.sumOfSquares));
     }
 
     /** Returns the metric {@code name}, such as {@code avg}; NaN or infinite if it has no value. */

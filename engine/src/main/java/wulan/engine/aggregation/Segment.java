@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.column.SearchSegment;
 import wulan.engine.column.SearchShard;
 import wulan.engine.index.Column;
 import wulan.engine.store.ShardSnapshot;
@@ -21,6 +22,10 @@ public record Segment(
     LeafReaderContext leaf,
     SearchShard shard) {
   public @Nullable Column findColumn(String field) throws IOException {
-    return shard.getSegments()[leaf.ord].getIndex().findColumn(field);
+    return getSearchSegment().getIndex().findColumn(field);
+  }
+
+  public SearchSegment getSearchSegment() {
+    return shard.getSegments()[leaf.ord];
   }
 }

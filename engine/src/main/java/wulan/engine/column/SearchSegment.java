@@ -91,16 +91,27 @@ public final class SearchSegment {
 
   /** Removes the deleted and the nested documents from {@code docs}. */
   public void retainSearchableDocs(DocSet docs) {
-    docs.narrowSpan(startBlock, endBlock);
+    retainLiveDocs(docs);
+    if (rootDocs != null) {
+      docs.intersectWords(rootDocs.getBits());
+    }
+  }
 
+  /** Sets {@code docs} to the live documents of the searched shards, nested ones included. */
+  public void findLiveDocs(DocSet docs) {
+    resetSpan(docs);
+    docs.fillSpan();
+    docs.retainRange(0, maxDoc - 1);
+    retainLiveDocs(docs);
+  }
+
+  private void retainLiveDocs(DocSet docs) {
+    docs.narrowSpan(startBlock, endBlock);
     if (liveDocs != null) {
       docs.intersectWords(liveDocs);
     }
     if (sharedView != null) {
       sharedView.removeDeletedDocs(docs);
-    }
-    if (rootDocs != null) {
-      docs.intersectWords(rootDocs.getBits());
     }
   }
 }

@@ -6,8 +6,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import wulan.api.aggregation.Aggregation;
-import wulan.api.aggregation.AggregationType;
 import wulan.api.search.Hit;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchBody;
@@ -40,8 +38,7 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
         && body.terminateAfter() == 0
         && body.suggesters().isEmpty()
         && (body.rescore() == null || (body.hits().sort().isEmpty() && body.searchAfter() == null))
-        && !sortsById(body.hits().sort())
-        && !listsAbsentTerms(body.aggregations());
+        && !sortsById(body.hits().sort());
   }
 
   /** Such a sort reads the record of every match, which a shared index would have to find first. */
@@ -49,17 +46,6 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
     return !sort.isEmpty()
         && sort.getFirst() instanceof SortKey.Field key
         && key.field().equals(MetaFields.ID);
-  }
-
-  /** Such an aggregation lists the terms of whole segments, which have other shards' too. */
-  private static boolean listsAbsentTerms(List<Aggregation> aggregations) {
-    for (Aggregation aggregation : aggregations) {
-      if ((aggregation.type() instanceof AggregationType.Terms terms && terms.minDocCount() == 0)
-          || listsAbsentTerms(aggregation.children())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**

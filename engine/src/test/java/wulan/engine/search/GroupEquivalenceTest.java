@@ -43,8 +43,6 @@ class GroupEquivalenceTest {
   /** A subset of the shards is searched this many times in a row. */
   private static final int SEARCHES_PER_SUBSET = 25;
 
-  private static final String FILTERED_BODY = "{\"query\":{\"term\":{\"kind\":\"k1\"}}}";
-
   /** The searches that {@link RandomSearches} does not generate. */
   private static final List<String> FURTHER_BODIES =
       List.of(
@@ -63,6 +61,8 @@ class GroupEquivalenceTest {
           "{'sort':[{'sold':{'order':'desc'}},'_id'],'query':{'term':{'kind':'k2'}}}",
           "{'aggs':{'all':{'global':{},'aggs':{'low':{'min':{'field':'time'}}}}},'query':{'term':{'kind':'k1'}}}",
           "{'aggs':{'a':{'terms':{'field':'seller','size':400,'min_doc_count':0}}},'query':{'term':{'kind':'k1'}}}",
+          "{'aggs':{'a':{'nested':{'path':'parts'},'aggs':{'b':{'terms':{'field':'parts.name','min_doc_count':0}}}}},'query':{'term':{'seller':'k7'}}}",
+          "{'aggs':{'a':{'terms':{'field':'stock','missing':-1,'min_doc_count':0,'order':{'_key':'desc'}}}},'query':{'term':{'seller':'k7'}}}",
           "{'aggs':{'a':{'filters':{'filters':[{'term':{'sold':true}},{'fuzzy':{'body':{'value':'w123','max_expansions':2}}}]}}}}",
           "{'aggs':{'a':{'terms':{'field':'kind'},'aggs':{'b':{'top_hits':{'size':2,'sort':['stock']}}}}}}",
           "{'aggs':{'a':{'nested':{'path':'parts'},'aggs':{'b':{'terms':{'field':'parts.name'}},'c':{'top_hits':{}}}}}}",
@@ -92,7 +92,7 @@ class GroupEquivalenceTest {
       List<Integer> numbers = List.of();
       for (int i = 0; i < SEARCH_COUNT; i++) {
         if (i % SEARCHES_PER_SUBSET == 0) {
-          waitUntilServed(provider, group);
+          group.waitUntilServed();
           numbers = selectShards(group, random);
         } else if (random.nextInt(100) == 0) {
           int shard = random.nextInt(ID_COUNTS.size());
@@ -113,20 +113,6 @@ class GroupEquivalenceTest {
       assertThat(group.getSplitSearchCount()).isPositive();
       assertThat(stats.servedSearchCount()).isGreaterThan(SEARCH_COUNT / 2);
     }
-  }
-
-  private static void waitUntilServed(LuceneStoreProvider provider, SearchedGroup group)
-      throws IOException {
-    TestIndices.waitUntil(
-        () -> {
-          for (int shard : group.listShardNumbers()) {
-            group.getStore(shard).refreshReader();
-          }
-          List<Shard> shards = group.acquireShards(group.listShardNumbers());
-          group.getSearcher().searchShards(SearchedGroup.parseJob(FILTERED_BODY), shards, () -> {});
-          SearchedGroup.releaseShards(shards);
-          return provider.getSharedIndexes().computeStats().shardCount() == ID_COUNTS.size();
-        });
   }
 
   private static List<Integer> selectShards(SearchedGroup group, SplittableRandom random) {

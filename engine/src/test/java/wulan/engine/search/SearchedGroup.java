@@ -18,6 +18,7 @@ import wulan.api.search.SearchBody;
 import wulan.dsl.search.SearchBodyParser;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.LuceneStoreProvider;
+import wulan.engine.store.TestIndices;
 import wulan.engineapi.search.NodeSearcher;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
@@ -126,6 +127,25 @@ final class SearchedGroup {
         index.mapping().version(),
         Operation.NO_EXTERNAL_VERSION,
         0);
+  }
+
+  /** Refreshes and searches all shards until the shared index serves them. */
+  void waitUntilServed() throws IOException {
+    ShardSearchRequest job = parseJob("{\"query\":{\"term\":{\"kind\":\"k1\"}}}");
+    TestIndices.waitUntil(
+        () -> {
+          refreshShards();
+          List<Shard> shards = acquireShards(listShardNumbers());
+          searcher.searchShards(job, shards, () -> {});
+          releaseShards(shards);
+          return provider.getSharedIndexes().computeStats().shardCount() == stores.length;
+        });
+  }
+
+  void refreshShards() throws IOException {
+    for (ShardStore store : stores) {
+      store.refreshReader();
+    }
   }
 
   /** Acquires the ascending shards {@code numbers} as a node does for a search. */

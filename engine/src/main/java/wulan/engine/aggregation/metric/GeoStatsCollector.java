@@ -3,6 +3,7 @@ package wulan.engine.aggregation.metric;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import wulan.api.aggregation.AggregationResult;
 import wulan.api.aggregation.AggregationResult.Stats;
+import wulan.api.aggregation.ExactSum;
 import wulan.api.aggregation.ValueFormat;
 import wulan.api.aggregation.ValueSource;
 import wulan.engine.aggregation.AggregationContext;
@@ -34,9 +35,15 @@ public final class GeoStatsCollector extends MetricCollector<GeoStatsCollector.C
 
     /** {@code unit} is the degrees of the encoded value 1. */
     Stats toStats(double unit) {
+      // Both halves of the sum have exact products with unit, which has 6 significant bits.
+      long lowBits = sum & 0xFFFF_FFFFL;
+      ExactSum degrees =
+          new ExactSum()
+              .addValue((double) (sum - lowBits) * unit)
+              .addValue((double) lowBits * unit);
       return count == 0
           ? Stats.createEmpty(ValueFormat.UNMAPPED)
-          : new Stats(ValueFormat.UNMAPPED, count, (double) sum * unit, min * unit, max * unit, 0);
+          : new Stats(ValueFormat.UNMAPPED, count, degrees, min * unit, max * unit, new ExactSum());
     }
   }
 

@@ -1,7 +1,12 @@
 package wulan.engine.aggregation.metric;
 
+import static wulan.api.aggregation.ExactSum.computeRoundingError;
+
 import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.AggregationResult;
+import wulan.api.aggregation.ExactSum;
 import wulan.api.aggregation.ValueSource;
 import wulan.engine.aggregation.AggregationContext;
 import wulan.engine.aggregation.DocumentBatch;
@@ -25,6 +30,8 @@ public final class StatsCollector implements BucketCollector {
   private static final int SUM = 1;
   private static final int SUM_OF_SQUARES = 5;
 
+  private static final int BYTES_PER_RESIDUAL = 72;
+
   private final AggregationContext context;
   private final ValueReader reader;
   private final boolean onlyCounts;
@@ -39,6 +46,9 @@ public final class StatsCollector implements BucketCollector {
 
   private final int stride;
   private double[] state = {};
+
+  /** By half the index of a sum in {@link #state}, the digits that its two doubles cannot hold. */
+  private @Nullable ExactSum[] residuals = {};
 
   public StatsCollector(AggregationContext context, ValueSource source, String typeName) {
     this.context = context;
@@ -148,13 +158,13 @@ public final class StatsCollector implements BucketCollector {
 
   private void addAllToSum(int index, double[] values, int count) {
     double sum = state[index];
-    double error = 0;
+    double error = state[index + 1];
     for (int i = 0; i < count; i++) {
-      error += computeRoundingError(sum, values[i]);
+      error = addToError(index, error, computeRoundingError(sum, values[i]));
       sum += values[i];
     }
     state[index] = sum;
-    state[index + 1] += error;
+    state[index + 1] = error;
   }
 
   private void addExtremes(int base, int count, double min, double max) {
@@ -171,22 +181,43 @@ public final class StatsCollector implements BucketCollector {
   }
 
   private void addToSum(int index, double value) {
-    state[index + 1] += computeRoundingError(state[index], value);
+    state[index + 1] =
+        addToError(index, state[index + 1], computeRoundingError(state[index], value));
     state[index] += value;
   }
 
-  /**
-   * Knuth's two-sum gives the exact rounding error of each addition, which keeps the order of the
-   * documents out of the result.
-   */
-  private static double computeRoundingError(double sum, double value) {
-    double newSum = sum + value;
-    double addedPart = newSum - sum;
-    return (sum - (newSum - addedPart)) + (value - addedPart);
+  /** Returns {@code error + addedError}, and keeps what that rounds off in {@link #residuals}. */
+  private double addToError(int index, double error, double addedError) {
+    double residual = computeRoundingError(error, addedError);
+    if (Math.abs(residual) > 0) {
+      getResidual(index / 2).addValue(residual);
+    }
+    return error + addedError;
   }
 
-  private double getSum(int index) {
-    return Double.isFinite(state[index]) ? state[index] + state[index + 1] : state[index];
+  private ExactSum getResidual(int residualIndex) {
+    if (residualIndex >= residuals.length) {
+      residuals =
+          Arrays.copyOf(
+              residuals, context.reserveCapacity(residuals.length, residualIndex + 1L, Long.BYTES));
+    }
+    ExactSum residual = residuals[residualIndex];
+    if (residual == null) {
+      context.reserveBytes(BYTES_PER_RESIDUAL);
+      residual = new ExactSum();
+      residuals[residualIndex] = residual;
+    }
+    return residual;
+  }
+
+  private ExactSum getSum(int index) {
+    ExactSum sum = new ExactSum().addValue(state[index]);
+    if (!Double.isFinite(state[index])) {
+      return sum;
+    }
+    ExactSum residual = index / 2 < residuals.length ? residuals[index / 2] : null;
+    sum.addValue(state[index + 1]);
+    return residual == null ? sum : sum.addSum(residual);
   }
 
   @Override
@@ -199,9 +230,9 @@ public final class StatsCollector implements BucketCollector {
     return new AggregationResult.Stats(
         reader.format,
         (long) state[base + COUNT],
-        needsSum ? getSum(base + SUM) : 0,
+        needsSum ? getSum(base + SUM) : new ExactSum(),
         needsExtremes ? state[base + minOffset] : 0,
         needsExtremes ? state[base + minOffset + 1] : 0,
-        needsSquares ? getSum(base + SUM_OF_SQUARES) : 0);
+        needsSquares ? getSum(base + SUM_OF_SQUARES) : new ExactSum());
   }
 }

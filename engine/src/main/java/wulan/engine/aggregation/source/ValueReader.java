@@ -35,6 +35,7 @@ import wulan.engine.field.BooleanHandler;
 import wulan.engine.field.IpHandler;
 import wulan.engine.field.NumberHandler;
 import wulan.engine.index.Column;
+import wulan.engine.index.DocSet;
 import wulan.engine.query.NumericQueries;
 import wulan.engine.search.HitFetcher;
 import wulan.engine.store.MetaFields;
@@ -329,34 +330,44 @@ public final class ValueReader implements TermsSelection.KeyOrder {
     return batch.size;
   }
 
-  /** Passes every value of the segment to {@code visitor}; {@link #beginSegment} must follow. */
-  public void visitAllValues(Segment segment, LongConsumer visitor) throws IOException {
+  /**
+   * Adds the values of the live documents of {@code segment} to {@code table}, under parent 0 and
+   * without a count. {@link #beginSegment} must follow.
+   */
+  public void addLiveValues(Segment segment, BucketTable table) throws IOException {
     LongConsumer consumer =
         value -> {
           if (isInPartition(value)) {
-            visitor.accept(value);
+            table.addDocuments(0, value, 0);
           }
         };
     beginSegment(segment);
+    DocSet docs = context.workspace.acquireSet();
+    segment.getSearchSegment().findLiveDocs(docs);
+    if (hasMissingValue && !readsIds && docs.trimSpan()) {
+      consumer.accept(missingValue);
+    }
     Column source = openColumn();
-    if (source != null && source.getTerms() != null) {
-      for (int ordinal = 0; ordinal < source.getTerms().getTermCount(); ordinal++) {
-        context.cancellation.countSteps(1);
-        consumer.accept(getTermIds().convertOrdinal(ordinal));
-      }
-    } else if (source != null) {
-      for (int doc = source.findNextDoc(0);
-          doc != DocIdSetIterator.NO_MORE_DOCS;
-          doc = source.findNextDoc(doc + 1)) {
-        context.cancellation.countSteps(1);
-        int index = source.findValueIndex(doc);
-        for (int end = index + source.getValueCount(doc); index < end; index++) {
-          consumer.accept(convertNumber(source.getValue(index)));
-        }
+    if (source != null) {
+      source.retainPresent(docs);
+      if (source.getTerms() != null) {
+        LiveTermFinder.addTerms(context, source, docs, getTermIds(), table);
+      } else {
+        visitNumbers(source, docs, consumer);
       }
     }
-    if (hasMissingValue && !readsIds) {
-      consumer.accept(missingValue);
+    context.workspace.returnSet(docs);
+  }
+
+  private void visitNumbers(Column source, DocSet docs, LongConsumer consumer) {
+    for (int doc = docs.findNextDoc(0);
+        doc != DocIdSetIterator.NO_MORE_DOCS;
+        doc = docs.findNextDoc(doc + 1)) {
+      context.cancellation.countSteps(1);
+      int index = source.findValueIndex(doc);
+      for (int end = index + source.getValueCount(doc); index < end; index++) {
+        consumer.accept(convertNumber(source.getValue(index)));
+      }
     }
   }
 

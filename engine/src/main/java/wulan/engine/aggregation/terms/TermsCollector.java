@@ -57,7 +57,7 @@ public final class TermsCollector implements BucketCollector {
 
   private final int countSign;
 
-  /** With {@code min_doc_count: 0}, every value of the field, under parent 0. */
+  /** With {@code min_doc_count: 0}, every value of a live document, under parent 0. */
   private final @Nullable BucketTable allValues;
 
   private final @Nullable KeywordCounter counter;
@@ -115,9 +115,8 @@ public final class TermsCollector implements BucketCollector {
   @Override
   public void beginSegment(Segment segment) throws IOException {
     currentSegment = segment;
-    BucketTable values = allValues;
-    if (values != null) {
-      reader.visitAllValues(segment, value -> values.addDocuments(0, value, 0));
+    if (allValues != null) {
+      reader.addLiveValues(segment, allValues);
     }
     reader.beginSegment(segment);
     deferredChildren.beginSegment(segment);
