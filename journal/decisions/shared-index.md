@@ -80,6 +80,7 @@ a position that is applied to another shard, and a rewrite that reads the shared
 - The equivalence test passed on its first run, because its writes outweighed its searches and no shared index was ever built. It now asserts how many searches were served.
 - Repeating a failed search on the shards hides defects. The test therefore asserts that nothing has failed, and it then failed in one of 12 runs of a seed, with a dropped index whose cause was not recorded.
   Reading the code found a defect that explains it: a merge left out inputs without a live document, which shifted the maps by which it repeats deletions. Such segments are now removed before inputs are selected.
+  A test in `SharedIndexTest` blocks such a merge and deletes meanwhile. With the defect restored, it drops the index with an `ArrayIndexOutOfBoundsException`, which fits that failure.
 - The estimate of a buffered write counted the length only of analyzed text. With a `refresh_interval`, 3,000 documents with long keywords then exhausted a heap of 1 GB, which an independent test found.
   The same reading showed that a tail's limit was checked only after a whole refresh, although tokens can take many times the heap of their text. It is now checked after each document.
 - The first build started after 1,700 searches, which took a cold node two minutes, while the shards reordered segments that no search would read. It now starts after a tenth of that.

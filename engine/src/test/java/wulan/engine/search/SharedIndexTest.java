@@ -280,6 +280,42 @@ class SharedIndexTest {
     assertThat(provider.getSharedIndexes().computeStats().dropCount()).isZero();
   }
 
+  /** A flush replaces a small file without a live document, while its other inputs are edited. */
+  @Test
+  void repeatsTheDeletionsDuringAMergeBesideASegmentWithoutALiveDocument() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    flushDocuments("kept", 3 * TAIL_DOC_COUNT + 10);
+    flushDocuments("replaced", TAIL_DOC_COUNT);
+    long fileBytes = provider.getSharedIndexes().computeStats().fileBytes();
+
+    createPermits.acquireUninterruptibly();
+    writeDocuments("replaced", TAIL_DOC_COUNT + 10);
+    waitUntil(createPermits::hasQueuedThreads);
+    writeDocument(0, "kept3", null);
+    writeDocument(0, "replaced5", null);
+    createPermits.release();
+    searchUntil(() -> provider.getSharedIndexes().computeStats().fileBytes() != fileBytes);
+
+    assertThat(provider.getSharedIndexes().computeStats().lastFailure()).isNull();
+    assertThat(searchShared("{\"size\":500,\"query\":{\"match\":{\"title\":\"sofa\"}}}"))
+        .hasSize(4 * TAIL_DOC_COUNT + 18);
+  }
+
+  /** Writes the IDs from {@code idPrefix + 0} on to shard 0, and publishes them in one refresh. */
+  private void writeDocuments(String idPrefix, int docCount) throws IOException {
+    for (int i = 0; i < docCount; i++) {
+      group.applyEdit(0, idPrefix + i, "{\"title\":\"sofa\"}");
+    }
+    group.getStore(0).refreshReader();
+  }
+
+  private void flushDocuments(String idPrefix, int docCount) throws IOException {
+    long fileBytes = provider.getSharedIndexes().computeStats().fileBytes();
+    writeDocuments(idPrefix, docCount);
+    waitUntil(() -> provider.getSharedIndexes().computeStats().fileBytes() != fileBytes);
+  }
+
   @Test
   void forgetsTheWritesThatAReopenedCopyHasLost() throws IOException {
     openGroup(Long.MAX_VALUE);
