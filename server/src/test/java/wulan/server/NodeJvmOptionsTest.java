@@ -3,11 +3,35 @@ package wulan.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Method;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeJvmOptionsTest {
+  private static final String EXCLUSION_PREFIX = "-XX:CompileCommand=exclude,";
+
+  /** The JVM ignores an exclusion whose method was renamed. */
+  @Test
+  void methodsThatAreExcludedFromCompilationExist() throws Exception {
+    List<String> exclusions =
+        Files.readAllLines(Path.of(System.getProperty("wulan.home"), "config", "node.options"))
+            .stream()
+            .filter(line -> line.startsWith(EXCLUSION_PREFIX))
+            .toList();
+
+    assertThat(exclusions).isNotEmpty();
+    for (String exclusion : exclusions) {
+      String[] names = exclusion.substring(EXCLUSION_PREFIX.length()).split("::", 2);
+      assertThat(Class.forName(names[0]).getDeclaredMethods())
+          .extracting(Method::getName)
+          .contains(names[1]);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "-XX:ActiveProcessorCount=1, Using G1",

@@ -20,14 +20,14 @@ public final class SearchFailures {
   private static final String CONTEXT_MISSING = "search_context_missing_exception";
   private static final int MAX_REASON_LENGTH = 2_048;
 
-  /**
-   * The refusals of an unmapped field by a sort, a collapse, a score function, and a nested or geo
-   * query.
-   */
   private static final Comparator<ShardFailure> REPORT_ORDER =
       Comparator.comparing(SearchFailures::isUnmappedField)
           .thenComparing(failure -> failure.reason().getKind());
 
+  /**
+   * The refusals of an unmapped field by a sort, a collapse, a score function, and a nested or geo
+   * query.
+   */
   private static final Pattern UNMAPPED_FIELD_REASON =
       Pattern.compile(
           "[Nn]o mapping found for |failed to find (nested object|geo_point field) "
@@ -84,6 +84,7 @@ public final class SearchFailures {
 
   /**
    * Throws if {@code failures}, which are not empty, fail a search of {@code shardCount} shards.
+   * config/node.options excludes this method and {@link #createSearchFailure} from compilation.
    */
   public static void checkFailures(
       List<ShardFailure> failures, int shardCount, boolean allowPartialResults) {
