@@ -11,6 +11,15 @@
 | Fail the call with a 429 | The reply of a write would then deny a write that has been applied. |
 | **Send a message of over 112 MiB on the direct link** | Chosen. A lossy link delivers it, and a broken one loses it, which every protocol handles. The limit admits a request of 100 MB. |
 
-**Left.** A relay with a heap of under about 384 MB can still fail below the limit.
+A relay with a heap of under about 384 MB could still fail below that limit, so the limit now applies only in format version 3. In version 4, the two ends
+exchange fragments of 256 KiB, which the relay forwards like any other message.
 
-**Test.** `RpcTest.relaysNoMessageAbove112Mebibytes`.
+| option | verdict |
+|---|---|
+| The relay streams a frame from socket to socket | It blocks the outgoing connection at the speed of the incoming one, and the simulator has no sockets. |
+| Fragments without acknowledgements | The relay drops messages once its queue has 1 MiB, so a faster first hop would lose every transfer. |
+| Fragments that later messages overtake | `RepeatedCallFilter` drops a call that 64 later ones have overtaken, and a probe would report the call as lost. |
+| **One acknowledged fragment at a time, with a queue for the later messages of the route** | Chosen. The order is that of a connection. A fragment or its acknowledgement counts as an answer through the relay, because the probes are in that queue. |
+
+**Tests.** In `RpcTest`: `relaysALargeMessageInSmallFrames`, `completesATransferWhoseFragmentsAreLostRepeatedAndReordered`, `dropsAStalledTransferAndSendsTheLaterMessages`
+and `relaysNoMessageAbove112MebibytesUntilTheUpgradeIsFinalized`.

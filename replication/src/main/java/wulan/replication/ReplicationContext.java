@@ -64,6 +64,7 @@ public final class ReplicationContext {
   public final BlockingExecutor writeExecutor;
   public final BlockingExecutor backgroundExecutor;
   public final BlockingExecutor copyExecutor;
+  public final BlockingExecutor scriptExecutor;
 
   /** Runs the short tasks of all shards together in the write pool. */
   public final BlockingExecutor batchingExecutor;
@@ -132,6 +133,7 @@ public final class ReplicationContext {
     this.writeExecutor = runtime.getExecutor(NodeRuntime.Pool.WRITE, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
     this.copyExecutor = runtime.getExecutor(NodeRuntime.Pool.COPY, scheduler);
+    this.scriptExecutor = runtime.getExecutor(NodeRuntime.Pool.SCRIPT, scheduler);
     this.batchingExecutor =
         new BatchingExecutor(
             scheduler, runtime.getShortTaskExecutor(NodeRuntime.Pool.WRITE, scheduler));

@@ -95,7 +95,9 @@ class JobResumptionTest {
             log,
             createState(),
             TermHistory.EMPTY.extendHistory(1, 0),
-            false);
+            false,
+            Map.of(),
+            () -> 0);
 
     WriteResolver.BatchResult result;
     try (MemoryBudget.Reservation memory = new MemoryBudgets().updates.createReservation()) {

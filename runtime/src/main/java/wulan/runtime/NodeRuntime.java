@@ -35,7 +35,9 @@ public interface NodeRuntime {
     /** The disk work of file copies, at a low CPU priority. */
     COPY,
     /** Parsing of large requests, and reduction and rendering of large responses. */
-    REQUEST
+    REQUEST,
+    /** Update scripts that are too slow for a batch of writes, at a low CPU priority. */
+    SCRIPT
   }
 
   NodeIdentity getIdentity();

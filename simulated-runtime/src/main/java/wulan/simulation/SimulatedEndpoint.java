@@ -89,6 +89,11 @@ final class SimulatedEndpoint implements Network {
   }
 
   @Override
+  public int getFormatVersion() {
+    return process.getFormat().getVersion();
+  }
+
+  @Override
   public void addDisconnectListener(Consumer<NodeAddress> listener) {
     disconnectListeners.add(listener);
   }

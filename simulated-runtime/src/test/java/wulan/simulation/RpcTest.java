@@ -3,7 +3,12 @@ package wulan.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
@@ -11,6 +16,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.codec.EncodedMessage;
+import wulan.runtime.codec.FormatVersions;
 import wulan.runtime.codec.TypeId;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.Message;
@@ -99,44 +105,98 @@ class RpcTest {
 
   /** A larger message could exhaust the heap of a relay, which can be a master. */
   @Test
-  void relaysNoMessageAbove112Mebibytes() {
-    Lane lane = caller.getLane(Lane.Kind.DATA);
-    lane.rpc().setRelayCandidates(() -> List.of(getAddress(relay)));
+  void relaysNoMessageAbove112MebibytesUntilTheUpgradeIsFinalized() {
+    separateCallerAndCallee(FormatVersions.MIN_CLUSTER);
+
+    assertThat(sendDownload(1 << 20)).isEqualTo("answered");
+    assertThat(sendDownload(112 << 20)).isEqualTo(Rpc.DISCONNECTED);
+    assertThat(sendPing(0)).isEqualTo("answered");
+  }
+
+  @Test
+  void relaysALargeMessageInSmallFrames() {
+    separateCallerAndCallee(FormatVersions.getLatest());
+    simulation
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(Nanos.ofMillis(5), 0, 0, 0));
+    IntSummaryStatistics frameBytes = new IntSummaryStatistics();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) -> {
+              frameBytes.accept(EncodedMessage.encodeMessage(message).getEncodedSize());
+              return true;
+            });
+
+    // The transfer lasts for longer than the expiry of a relay that answers no probe.
+    assertThat(sendDownload(113 << 20)).isEqualTo("answered");
+    assertThat(frameBytes.getMax()).isLessThan(300 << 10);
+  }
+
+  @Test
+  void completesATransferWhoseFragmentsAreLostRepeatedAndReordered() {
+    separateCallerAndCallee(FormatVersions.getLatest());
+    simulation
+        .getNetwork()
+        .setConditions(new SimulatedNetwork.Conditions(Nanos.ofMillis(1), 0, 0.3, 0.3));
+    AtomicInteger fragmentCount = new AtomicInteger();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof RelayRouter.Forward forward)
+                    || forward.message().getEncodedSize() < 1000
+                    || fragmentCount.incrementAndGet() % 5 != 0);
+
+    for (int responseBytes : List.of(256 << 10, 3_000_000, 1 << 20)) {
+      assertThat(sendDownload(responseBytes)).isEqualTo("answered");
+    }
+  }
+
+  @Test
+  void dropsAStalledTransferAndSendsTheLaterMessages() {
+    separateCallerAndCallee(FormatVersions.getLatest());
+    simulation
+        .getNetwork()
+        .addFilter(
+            (_, _, message) ->
+                !(message instanceof RelayRouter.Forward forward)
+                    || forward.message().getEncodedSize() < 1000);
+
+    assertThat(sendDownload(1 << 20)).isEqualTo(Rpc.DISCONNECTED);
+    assertThat(sendPing(0)).isEqualTo("answered");
+  }
+
+  private void separateCallerAndCallee(int formatVersion) {
+    for (NodeRuntime node : List.of(caller, callee, relay)) {
+      node.raiseFormatVersion(1, formatVersion);
+      assertThat(node.getFormat().getVersion()).isEqualTo(formatVersion);
+    }
+    caller.getLane(Lane.Kind.DATA).rpc().setRelayCandidates(() -> List.of(getAddress(relay)));
     callee
         .getLane(Lane.Kind.DATA)
         .rpc()
         .registerHandler(
             Download.class,
             (_, download, reply) ->
-                reply.onSuccess(new Content(new byte[download.responseBytes()])));
+                reply.onSuccess(new Content(createBytes(download.responseBytes()))));
     simulation
         .getNetwork()
         .partitionNetwork(List.of(getAddress(caller)), List.of(getAddress(callee)));
     assertThat(sendPing(0)).isEqualTo(Rpc.DISCONNECTED);
-    // The transport encodes a message when it is sent, but the simulation only when it arrives.
-    simulation
-        .getNetwork()
-        .addFilter((_, _, message) -> EncodedMessage.encodeMessage(message).getEncodedSize() > 0);
-    List<String> outcomes = new ArrayList<>();
-    Callback<Content> callback =
-        Callback.createCallback(
-            _ -> outcomes.add("answered"), failure -> outcomes.add(failure.getFailure().type()));
+  }
 
-    for (int responseBytes : List.of(1 << 20, 112 << 20)) {
-      lane.scheduler()
-          .executeTask(
-              () ->
-                  lane.rpc()
-                      .callNode(
-                          getAddress(callee),
-                          new Download(responseBytes),
-                          TIMEOUT_NANOS,
-                          callback));
-      simulation.runFor(Nanos.ofSeconds(3));
-    }
+  private static byte[] createBytes(int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(length).nextBytes(bytes);
+    return bytes;
+  }
 
-    assertThat(outcomes).containsExactly("answered", Rpc.DISCONNECTED);
-    assertThat(sendPing(0)).isEqualTo("answered");
+  private String sendDownload(int responseBytes) {
+    return sendRequest(
+        new Download(responseBytes),
+        content ->
+            assertThat(Arrays.mismatch(content.bytes(), createBytes(responseBytes))).isEqualTo(-1));
   }
 
   @Test
@@ -221,8 +281,12 @@ class RpcTest {
     return maxNanos;
   }
 
-  /** Returns "answered" or the type of the failure. */
   private String sendPing(long delayNanos) {
+    return sendRequest(new Ping(delayNanos), _ -> {});
+  }
+
+  /** Returns "answered" or the type of the failure. */
+  private <R extends Message> String sendRequest(Request<R> request, Consumer<R> responseCheck) {
     Lane lane = caller.getLane(Lane.Kind.DATA);
     return simulation.<String>awaitResult(
         done ->
@@ -232,10 +296,13 @@ class RpcTest {
                         lane.rpc()
                             .callNode(
                                 getAddress(callee),
-                                new Ping(delayNanos),
+                                request,
                                 TIMEOUT_NANOS,
                                 Callback.createCallback(
-                                    _ -> done.onSuccess("answered"),
+                                    response -> {
+                                      responseCheck.accept(response);
+                                      done.onSuccess("answered");
+                                    },
                                     failure -> done.onSuccess(failure.getFailure().type())))),
         2 * TIMEOUT_NANOS);
   }

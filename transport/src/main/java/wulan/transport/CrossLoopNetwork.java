@@ -63,6 +63,11 @@ public final class CrossLoopNetwork implements Network {
   }
 
   @Override
+  public int getFormatVersion() {
+    return network.getFormatVersion();
+  }
+
+  @Override
   public void addDisconnectListener(Consumer<NodeAddress> listener) {
     network.addDisconnectListener(
         address -> callerLoop.executeTask(() -> listener.accept(address)));

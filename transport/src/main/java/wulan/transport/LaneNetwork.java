@@ -151,6 +151,11 @@ public final class LaneNetwork implements Network {
   }
 
   @Override
+  public int getFormatVersion() {
+    return format.getVersion();
+  }
+
+  @Override
   public void addDisconnectListener(Consumer<NodeAddress> listener) {
     disconnectListeners.add(listener);
   }

@@ -84,15 +84,17 @@ final class Preamble extends SimpleChannelInboundHandler<ByteBuf> {
                     .scheduler
                     .getLoop()
                     .register(channel)
-                    .addListener(
-                        registration -> {
-                          if (registration.isSuccess()) {
-                            channel.pipeline().remove(this);
-                            network.acceptConnection(channel);
-                            channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
-                            channel.config().setAutoRead(true);
-                          }
-                        }));
+                    .addListener(_ -> handOverChannel(channel, network)));
+  }
+
+  /** A channel that the peer has reset in the meantime is closed, and has lost its handlers. */
+  private void handOverChannel(Channel channel, LaneNetwork network) {
+    if (channel.isRegistered() && channel.isActive()) {
+      channel.pipeline().remove(this);
+      network.acceptConnection(channel);
+      channel.pipeline().fireChannelRead(received).fireChannelReadComplete();
+      channel.config().setAutoRead(true);
+    }
   }
 
   @Override

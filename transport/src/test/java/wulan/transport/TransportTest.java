@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.util.internal.logging.InternalLoggerFactory;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -25,6 +26,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.logging.Handler;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
+import java.util.logging.StreamHandler;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -370,6 +375,37 @@ class TransportTest {
                 .join()
                 .text())
         .isEqualTo("a");
+  }
+
+  /** Netty logs through {@code java.util.logging} here, because SLF4J has no provider. */
+  @Test
+  void logsNothingForAConnectionThatIsResetDuringItsHandshake() throws IOException {
+    Node node = startNode(findFreeAddress());
+    List<String> warnings = new CopyOnWriteArrayList<>();
+    Handler recorder =
+        new StreamHandler() {
+          @Override
+          public void publish(LogRecord record) {
+            warnings.add(record.getMessage() + ": " + record.getThrown());
+          }
+        };
+    Logger nettyLogger = Logger.getLogger("io.netty");
+    nettyLogger.addHandler(recorder);
+    try {
+      InternalLoggerFactory.getInstance(Channel.class).warn("marker");
+      // About one reset in 200 arrives between the registration of a channel and its listener.
+      for (int i = 0; i < 3000; i++) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), node.address.port())) {
+          socket.setSoLinger(true, 0);
+          socket.getOutputStream().write("WULN\2\2\0\0".getBytes(UTF_8), 0, 5 + i % 4);
+          LockSupport.parkNanos(i % 7 * 30_000L);
+        }
+      }
+      sendEcho(startNode(findFreeAddress()), node.address, new Echo("a", new byte[0])).join();
+    } finally {
+      nettyLogger.removeHandler(recorder);
+    }
+    assertThat(warnings).containsExactly("marker: null");
   }
 
   /** The third node relays a probe after 2.5 s, which overtakes a call that needs over 4 s. */

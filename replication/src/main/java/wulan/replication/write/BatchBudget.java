@@ -7,6 +7,9 @@ import wulan.runtime.memory.MemoryBudget;
 
 /** Counts the work of one batch of a {@link WriteResolver}, which ends at the first limit. */
 final class BatchBudget {
+  /** The scripts of a batch take about 20 ms at most, beside the last one. */
+  private static final long MAX_SCRIPT_STEP_COUNT = 1_000_000;
+
   private final long maxBytes;
 
   /** The size of the documents that this batch has updated, which its requests' size omits. */
@@ -16,7 +19,8 @@ final class BatchBudget {
   private long processedBytes;
 
   private long indexingBytes;
-  private boolean memoryExhausted;
+  private long scriptStepCount;
+  private @Nullable Deferral deferral;
 
   BatchBudget(long maxBytes, MemoryBudget.Reservation rewrittenBytes) {
     this.maxBytes = maxBytes;
@@ -24,13 +28,23 @@ final class BatchBudget {
   }
 
   boolean hasRoom() {
-    return !memoryExhausted
+    return deferral == null
+        && scriptStepCount < MAX_SCRIPT_STEP_COUNT
         && processedBytes < maxBytes
         && indexingBytes < UnappliedOperations.MAX_INDEXING_BYTES;
   }
 
   void addProcessedBytes(long byteCount) {
     processedBytes += byteCount;
+  }
+
+  void addScriptSteps(long stepCount) {
+    scriptStepCount += stepCount;
+  }
+
+  /** Ends the batch before the current item. */
+  void deferItem(Deferral reason) {
+    deferral = reason;
   }
 
   void addReadSource(@Nullable Operation operation) {
@@ -50,7 +64,9 @@ final class BatchBudget {
   boolean tryReserveUpdate(long sourceLength) {
     boolean reserved =
         rewrittenBytes.tryReserveBytes(Math.min(sourceLength, Limit.UPDATE_MEMORY.getValue()));
-    memoryExhausted |= !reserved;
+    if (!reserved) {
+      deferItem(new Deferral.MemoryExhausted(rewrittenBytes.getRefusedBytes()));
+    }
     return reserved;
   }
 
@@ -58,7 +74,7 @@ final class BatchBudget {
     return indexingBytes;
   }
 
-  boolean isMemoryExhausted() {
-    return memoryExhausted;
+  @Nullable Deferral getDeferral() {
+    return deferral;
   }
 }

@@ -39,8 +39,8 @@ import wulan.state.index.IndexMetadata;
 
 /**
  * Turns the items of one request into operations: checks versions, merges partial updates and
- * validates documents. A method that resolves an item returns null if the item has to wait for
- * memory, and throws a {@link WulanException} that fails only the item.
+ * validates documents. A method that resolves an item returns null if the item has a {@link
+ * Deferral}, and throws a {@link WulanException} that fails only the item.
  */
 final class OperationBuilder {
   /**
@@ -112,7 +112,7 @@ final class OperationBuilder {
     this.results = results;
     this.budget = budget;
     this.firstSeqNo = firstSeqNo;
-    scripts = new UpdateScriptRunner(shard.wallMillis(), budget);
+    scripts = new UpdateScriptRunner(write, shard.wallMillis(), budget, shard.clock());
     jobScript =
         write.jobId != 0
                 && write.request.items().getFirst().condition()
@@ -181,12 +181,16 @@ final class OperationBuilder {
     UpdateScriptRunner.Output output =
         scripts.runScript(
             jobScript.script(),
+            itemIndex,
             new UpdateScriptRunner.Input(
                 jobScript.sourceIndex(),
                 item.id(),
                 merged.sourceRouting(),
                 merged.version(),
                 source));
+    if (output == null) {
+      return null;
+    }
     return switch (output.decision()) {
       case INDEX -> applyPolicy(item, itemIndex, policy, new WriteItem.Index(output.source()));
       case NOOP -> applyPolicy(item, itemIndex, policy, null);
@@ -354,18 +358,24 @@ final class OperationBuilder {
     Operation base =
         head != null && head.isPatch() ? records.restoreValues(head, ValueSelector.ALL) : head;
     byte[] source = requireNonNull(base == null ? update.upsert() : base.source());
-    if (!budget.tryReserveUpdate(source.length)) {
+    SlowScript slowScript = write.slowScript;
+    boolean reserved = slowScript != null && slowScript.itemIndex == target.itemIndex;
+    if (!reserved && !budget.tryReserveUpdate(source.length)) {
       return null;
     }
     UpdateScriptRunner.Output output =
         scripts.runScript(
             requireNonNull(update.script()),
+            target.itemIndex,
             new UpdateScriptRunner.Input(
                 index.name(),
                 item.id(),
                 target.findRouting(),
                 base == null ? null : base.version(),
                 source));
+    if (output == null) {
+      return null;
+    }
     boolean storesVersion = item.condition() instanceof WriteItem.ExternalVersion;
     boolean staysMissing = output.decision() != Decision.INDEX && base == null;
     if (staysMissing && !storesVersion) {

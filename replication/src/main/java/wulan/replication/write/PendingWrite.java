@@ -55,6 +55,9 @@ public final class PendingWrite {
   /** The result of every further item with a new field, once no master has answered for one. */
   @Nullable Failure mappingFailure;
 
+  /** The script of the next item while that holds one of the {@link DocumentLocks}. */
+  volatile @Nullable SlowScript slowScript;
+
   /** Read the logged operations of recognized updates that return their source, by item index. */
   final Map<Integer, BlockingExecutor.Task<List<LogEntry>>> loggedOperationReads = new HashMap<>(0);
 

@@ -21,6 +21,7 @@ import wulan.replication.protocol.ShardFailures;
 import wulan.replication.protocol.WriteResponse;
 import wulan.replication.store.StoreDriver;
 import wulan.runtime.Callback;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Failure;
 import wulan.runtime.Nanos;
 import wulan.runtime.Unit;
@@ -51,6 +52,7 @@ public final class WritePipeline {
   private final MappingUpdater mappingUpdater;
   private final WriteAcknowledger acknowledger;
   private final UnappliedOperations unapplied = new UnappliedOperations();
+  private final DocumentLocks locks = new DocumentLocks(this::holdUntilApplied);
   private final WriteGuard guard;
   private final Runnable onBatchAppended;
   private final WriteScheduler scheduler;
@@ -172,6 +174,7 @@ public final class WritePipeline {
     long nowNanos = context.scheduler.getNanos();
     long wallMillis = context.scheduler.getWallMillis();
     boolean lastCopy = isLastActiveCopy(state);
+    Map<String, PendingWrite> lockOwners = locks.copyOwners();
     MemoryBudget.Reservation rewrittenBytes = context.memory.updates.createReservation();
     long maxBytes =
         Math.min(
@@ -201,7 +204,9 @@ public final class WritePipeline {
                       latestOperations,
                       state,
                       terms,
-                      lastCopy),
+                      lastCopy,
+                      lockOwners,
+                      context.scheduler::getNanos),
                   nextSeqNo,
                   maxBytes,
                   rewrittenBytes)
@@ -211,12 +216,7 @@ public final class WritePipeline {
             result -> {
               batch.forEach(write -> write.recordBatchStart(taskStartNanos.get()));
               long appendedBytes = log.getAppendedBytes();
-              finishBatch(
-                  batch,
-                  result,
-                  rewrittenBytes.getRefusedBytes(),
-                  index.mapping().version(),
-                  part != null);
+              finishBatch(batch, result, index.mapping().version(), part != null);
               if (part != null) {
                 scheduler.holdPartUntilIndexed(part, log.getAppendedBytes() - appendedBytes);
               }
@@ -224,7 +224,12 @@ public final class WritePipeline {
                 unapplied.addIndexingCost(log.getLastSeqNo(), result.indexingBytes());
               }
               group.addIndexingCost(result.indexingBytes());
-              holdUntilApplied(rewrittenBytes);
+              if (result.deferral() instanceof SlowScript script
+                  && batch.get(result.resolutions().size() - 1).slowScript == script) {
+                script.memory = rewrittenBytes;
+              } else {
+                holdUntilApplied(rewrittenBytes);
+              }
               onBatchAppended.run();
               scheduler.completeBatch();
             },
@@ -305,6 +310,7 @@ public final class WritePipeline {
   private void failRemainingItems(PendingWrite write, Failure failure) {
     if (write.request.retry() || retryFilter.hasWritten(write)) {
       write.failRemainingItems(failure);
+      locks.releaseLock(write);
       acknowledger.acknowledgeWrite(write, true);
     } else {
       refuseWrite(write, failure);
@@ -324,13 +330,10 @@ public final class WritePipeline {
   /**
    * Appends the entries of {@code batch}. If a block, a swap or an alias change has been applied
    * since {@link #takeBatch}, its writes return to the queue instead, so that none follows a drain.
-   *
-   * @param lackingBytes the update memory that the last resolved write needs, if that was exhausted
    */
   private void finishBatch(
       List<PendingWrite> batch,
       WriteResolver.BatchResult result,
-      long lackingBytes,
       long mappingVersion,
       boolean imported) {
     if (group.isClosed()) {
@@ -353,6 +356,11 @@ public final class WritePipeline {
     }
     for (int i = 0; i < resolutions.size(); i++) {
       PendingWrite write = batch.get(i);
+      Deferral deferral = i == resolutions.size() - 1 ? result.deferral() : null;
+      SlowScript script = write.slowScript;
+      if (script != null && script.itemIndex < write.nextItemIndex) {
+        locks.releaseLock(write);
+      }
       if (resolutions.get(i) instanceof WriteResolver.MappingNeeded needed) {
         updateMapping(write, needed, mappingVersion);
       } else if (write.listRemainingItems().isEmpty()) {
@@ -363,12 +371,34 @@ public final class WritePipeline {
             WulanException.createRejection(
                     "the request's [timeout] ended before this item was executed; send it again")
                 .getFailure());
-      } else if (result.memoryExhausted() && i == resolutions.size() - 1) {
-        scheduler.awaitUpdateMemory(write, lackingBytes);
+      } else if (deferral != null) {
+        scheduler.suspendWrite(write, resume -> awaitDeferralEnd(write, deferral, resume));
       } else {
         scheduler.continueWrite(write);
       }
     }
+  }
+
+  private Cancellable awaitDeferralEnd(PendingWrite write, Deferral deferral, Runnable resume) {
+    return switch (deferral) {
+      case Deferral.MemoryExhausted(long byteCount) ->
+          context.memory.updates.awaitFreeBytes(byteCount, resume);
+      case Deferral.DocumentLocked(String id) -> locks.awaitRelease(id, resume);
+      case SlowScript script -> startSlowScript(write, script, resume);
+    };
+  }
+
+  private Cancellable startSlowScript(PendingWrite write, SlowScript script, Runnable resume) {
+    locks.acquireLock(write, script);
+    context.scriptExecutor.submitTask(
+        () -> {
+          if (write.slowScript == script) { // Otherwise the write has ended in the pool's queue.
+            script.computeResult();
+          }
+          return Unit.INSTANCE;
+        },
+        Callback.createCallback(_ -> resume.run(), _ -> resume.run()));
+    return () -> {};
   }
 
   private void updateMapping(
@@ -416,6 +446,7 @@ public final class WritePipeline {
 
   private void completeWrite(PendingWrite write, WriteResponse.Outcome outcome) {
     unansweredWrites.remove(write);
+    locks.releaseLock(write);
     admission.releaseBytes(write, write.bytes);
     scheduler.recordAnswer(write);
     write.completeWrite(outcome);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteFilter;
 import wulan.api.write.WriteItem;
@@ -49,6 +50,8 @@ public final class WriteResolver {
    * @param unappliedOperations the latest operation of each ID that the store may not have yet
    * @param lastCopy whether no other copy is active, so that an unreadable record fails only its
    *     item instead of the copy
+   * @param lockOwners see {@link DocumentLocks}
+   * @param clock returns monotonic nanoseconds, on any thread
    */
   public record ShardView(
       ShardId shardId,
@@ -60,7 +63,9 @@ public final class WriteResolver {
       Map<String, Operation> unappliedOperations,
       ClusterState state,
       TermHistory terms,
-      boolean lastCopy) {}
+      boolean lastCopy,
+      Map<String, PendingWrite> lockOwners,
+      LongSupplier clock) {}
 
   /** What a request needs next. */
   sealed interface Resolution {}
@@ -86,11 +91,11 @@ public final class WriteResolver {
    * The outcome of a batch.
    *
    * @param resolutions one for each of the first requests; the batch had no room for the others
-   * @param memoryExhausted whether it ended because the node's update memory is in use
+   * @param deferral why the last resolved request cannot continue at once, or null
    * @param indexingBytes the estimated cost of indexing its operations
    */
   public record BatchResult(
-      List<Resolution> resolutions, boolean memoryExhausted, long indexingBytes) {}
+      List<Resolution> resolutions, @Nullable Deferral deferral, long indexingBytes) {}
 
   private final DocumentProcessor documents;
   private final FilterCompiler filters;
@@ -131,7 +136,7 @@ public final class WriteResolver {
     while (resolutions.size() < batch.size() && budget.hasRoom()) {
       resolutions.add(new RequestResolution(batch.get(resolutions.size())).resolveRequest());
     }
-    return new BatchResult(resolutions, budget.isMemoryExhausted(), budget.getIndexingBytes());
+    return new BatchResult(resolutions, budget.getDeferral(), budget.getIndexingBytes());
   }
 
   /** The operations of one request, kept apart until it is known that the mapping covers them. */
@@ -232,7 +237,7 @@ public final class WriteResolver {
       return new Resolved(results, builder.entries, cursor);
     }
 
-    /** Returns null if the item has to wait for memory. */
+    /** Returns null if the item has a {@link Deferral}. */
     private @Nullable WriteResult computeResult(
         WriteItem item, int itemIndex, JobBatchResolver.@Nullable CopyPolicy policy)
         throws IOException {
@@ -246,6 +251,10 @@ public final class WriteResolver {
       }
       if (builder.followsMappingFailure(item.id())) {
         return new WriteResult.Failed(requireNonNull(write.mappingFailure));
+      }
+      if (shard.lockOwners().getOrDefault(item.id(), write) != write) {
+        budget.deferItem(new Deferral.DocumentLocked(item.id()));
+        return null;
       }
       WriteFilter filter = write.request.filter();
       try {

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.ReplicationContext;
 import wulan.replication.group.ReplicationGroup;
@@ -45,8 +46,8 @@ final class WriteScheduler {
   private final WriteQueue imports;
   private final ImportParts importParts;
 
-  /** The writes that {@link #awaitUpdateMemory} keeps out of their queues, with their wake-ups. */
-  private final Map<PendingWrite, List<Cancellable>> memoryWaiters = new LinkedHashMap<>();
+  /** The writes that {@link #suspendWrite} keeps out of their queues, with their wake-ups. */
+  private final Map<PendingWrite, List<Cancellable>> suspendedWrites = new LinkedHashMap<>();
 
   private boolean batchScheduled;
   private boolean batchRunning;
@@ -111,28 +112,29 @@ final class WriteScheduler {
   }
 
   /**
-   * Queues the next part of {@code write} once {@code byteCount} of update memory are free, or when
-   * it is too late for a further part. Other writes run meanwhile.
+   * Queues the next part of {@code write} after an event, or when it is too late for a further
+   * part. Other writes run meanwhile.
+   *
+   * @param subscriber receives a thread-safe action, and has it run at the event
    */
-  void awaitUpdateMemory(PendingWrite write, long byteCount) {
+  void suspendWrite(PendingWrite write, Function<Runnable, Cancellable> subscriber) {
     Runnable resume =
         () -> {
-          if (removeMemoryWaiter(write)) {
+          if (removeSuspendedWrite(write)) {
             continueWrite(write);
             startNextBatch();
           }
         };
-    memoryWaiters.put(
+    suspendedWrites.put(
         write,
         List.of(
-            context.memory.updates.awaitFreeBytes(
-                byteCount, () -> context.scheduler.executeTask(resume)),
+            subscriber.apply(() -> context.scheduler.executeTask(resume)),
             context.scheduler.scheduleTask(
                 write.call.lastPartNanos - context.scheduler.getNanos(), resume)));
   }
 
-  private boolean removeMemoryWaiter(PendingWrite write) {
-    List<Cancellable> wakeUps = memoryWaiters.remove(write);
+  private boolean removeSuspendedWrite(PendingWrite write) {
+    List<Cancellable> wakeUps = suspendedWrites.remove(write);
     if (wakeUps != null) {
       wakeUps.forEach(Cancellable::cancelTask);
     }
@@ -145,8 +147,8 @@ final class WriteScheduler {
     for (WriteQueue queue : List.of(smallWrites, imports)) {
       queue.removeMatching(write -> write.call.deadlineNanos <= nowNanos).forEach(onExpired);
     }
-    for (PendingWrite write : List.copyOf(memoryWaiters.keySet())) {
-      if (write.call.deadlineNanos <= nowNanos && removeMemoryWaiter(write)) {
+    for (PendingWrite write : List.copyOf(suspendedWrites.keySet())) {
+      if (write.call.deadlineNanos <= nowNanos && removeSuspendedWrite(write)) {
         onExpired.accept(write);
       }
     }

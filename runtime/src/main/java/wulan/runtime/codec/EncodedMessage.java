@@ -13,52 +13,36 @@ import wulan.runtime.network.Message;
  * is encoded in the format version of the first connection that sends it. Thread-safe.
  */
 public final class EncodedMessage {
-  /** The type of the failure for a message that exceeds its {@code maxBytes}. */
-  public static final String TOO_LARGE = "encoded_message_too_large_exception";
-
   public static final Codec<EncodedMessage> CODEC =
       Codec.createCodec(
           (writer, encoded) -> {
             ByteBuffer bytes = encoded.getBytes(writer.getFormatVersion());
-            if (bytes.limit() > encoded.maxBytes) {
-              throw new WulanException(
-                  413,
-                  TOO_LARGE,
-                  "a message has %d bytes, but maxBytes is %d"
-                      .formatted(bytes.limit(), encoded.maxBytes));
-            }
             writer.writeLong(bytes.limit());
             writer.writeRawBytes(bytes.array(), bytes.arrayOffset(), bytes.limit());
           },
-          reader ->
-              new EncodedMessage(null, ByteBuffer.wrap(reader.readBytes()), Integer.MAX_VALUE));
+          reader -> wrapBytes(reader.readBytes()));
 
   private static final int DEFAULT_CAPACITY = 512;
 
   private final @Nullable Message message;
-  private final int maxBytes;
 
   /** Backed by an array, from its start. */
   private volatile @Nullable ByteBuffer bytes;
 
-  private EncodedMessage(@Nullable Message message, @Nullable ByteBuffer bytes, int maxBytes) {
-    this.maxBytes = maxBytes;
+  private EncodedMessage(@Nullable Message message, @Nullable ByteBuffer bytes) {
     this.message = message;
     this.bytes = bytes;
   }
 
   /** Wraps {@code message}, which the caller must not change afterwards. */
   public static EncodedMessage encodeMessage(Message message) {
-    return encodeMessage(message, Integer.MAX_VALUE);
+    MessageTypes.registerTypes(message.getClass());
+    return new EncodedMessage(message, null);
   }
 
-  /**
-   * As {@link #encodeMessage(Message)}. Encoding the enclosing message throws {@link #TOO_LARGE} if
-   * {@code message} has more than {@code maxBytes}.
-   */
-  public static EncodedMessage encodeMessage(Message message, int maxBytes) {
-    MessageTypes.registerTypes(message.getClass());
-    return new EncodedMessage(message, null, maxBytes);
+  /** Wraps, without a copy, all {@code bytes} that {@link #copyBytes} has returned. */
+  public static EncodedMessage wrapBytes(byte[] bytes) {
+    return new EncodedMessage(null, ByteBuffer.wrap(bytes));
   }
 
   /**
@@ -70,7 +54,7 @@ public final class EncodedMessage {
     BinaryWriter writer = new BinaryWriter(formatVersion, expectedSize);
     writer.writeLong(formatVersion);
     MessageTypes.CODEC.writeValue(writer, message);
-    return new EncodedMessage(null, writer.asByteBuffer(), Integer.MAX_VALUE);
+    return new EncodedMessage(null, writer.asByteBuffer());
   }
 
   /**
@@ -92,6 +76,13 @@ public final class EncodedMessage {
         ? encoded.limit()
         : encodeNow(requireNonNull(message), FormatVersions.getLatest(), DEFAULT_CAPACITY)
             .getEncodedSize();
+  }
+
+  /** Returns {@code length} bytes from {@code offset} of a result of {@link #encodeNow}. */
+  public byte[] copyBytes(int offset, int length) {
+    byte[] copy = new byte[length];
+    requireNonNull(bytes).get(offset, copy);
+    return copy;
   }
 
   private static Message decodeBytes(ByteBuffer bytes) throws UnsupportedFormatException {

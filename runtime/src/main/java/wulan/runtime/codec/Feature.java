@@ -47,6 +47,8 @@ public enum Feature {
   RETENTION_TOKENS(4),
   /** A primary's stream to another copy can pass through a third node. */
   RELAYED_REPLICATION(4),
+  /** A large message passes a relay in fragments. */
+  RELAYED_FRAGMENTS(4),
   /** The state lists the grantors of a short state lease, and routings have removal fences. */
   SHORT_STATE_LEASE(4),
   /** Searches and writes can have scripts. */

@@ -37,6 +37,9 @@ public interface Network {
     return false;
   }
 
+  /** Returns the format version in which this node encodes messages. */
+  int getFormatVersion();
+
   /** Adds a listener for refused, reset and closed connections. Silence is not reported. */
   void addDisconnectListener(Consumer<NodeAddress> listener);
 }

@@ -37,15 +37,11 @@ public final class RelayRouter {
   @TypeId(102)
   record Forwarded(NodeIdentity origin, EncodedMessage message) implements Message {}
 
-  /**
-   * A relay holds a message about three times, outside its memory budgets, and can be a master with
-   * a small heap. This admits the largest request of a client with default settings.
-   */
-  private static final int MAX_RELAYED_BYTES = 112 << 20;
-
   private final Network network;
   private final Scheduler scheduler;
   private final Runnable onSuspicion;
+  private final Receiver receiver;
+  private final RelayTransfers transfers;
 
   /** A destination that answers on time has no entry. */
   private final Map<NodeAddress, PeerRoute> routes = new LinkedHashMap<>();
@@ -55,15 +51,13 @@ public final class RelayRouter {
 
   /** After {@code onSuspicion}, {@link #probeSuspects} must run until there is no suspect. */
   RelayRouter(
-      Network network,
-      Scheduler scheduler,
-      long firstCandidateIndex,
-      Receiver receiver,
-      Runnable onSuspicion) {
+      Network network, Scheduler scheduler, long bootId, Receiver receiver, Runnable onSuspicion) {
     this.onSuspicion = onSuspicion;
     this.network = network;
     this.scheduler = scheduler;
-    this.nextCandidateIndex = firstCandidateIndex;
+    this.nextCandidateIndex = bootId;
+    this.receiver = receiver;
+    this.transfers = new RelayTransfers(network, scheduler, bootId);
     network.registerHandler(
         Forward.class,
         (sender, forward) -> {
@@ -73,16 +67,29 @@ public final class RelayRouter {
         });
     network.registerHandler(
         Forwarded.class,
-        (relay, forwarded) -> {
-          Message message;
-          try {
-            message = forwarded.message().decodeMessage(Message.class);
-          } catch (WulanException _) {
-            // The transport also drops an undecodable message. A probe reports the call as lost.
-            return;
-          }
-          receiver.handleMessage(forwarded.origin(), relay.address(), message);
-        });
+        (relay, forwarded) ->
+            handleRelayedMessage(forwarded.origin(), relay.address(), forwarded.message()));
+  }
+
+  private void handleRelayedMessage(
+      NodeIdentity origin, NodeAddress relay, EncodedMessage encoded) {
+    Message message;
+    try {
+      message = encoded.decodeMessage(Message.class);
+    } catch (WulanException _) {
+      // The transport also drops an undecodable message. A probe reports the call as lost.
+      return;
+    }
+    if (message instanceof RelayTransfers.TransferMessage part) {
+      // Probes and their replies are queued behind a transfer, so its progress verifies the relay.
+      recordAnswer(origin.address(), relay);
+      EncodedMessage assembled = transfers.handleMessage(origin, relay, part);
+      if (assembled != null) {
+        handleRelayedMessage(origin, relay, assembled);
+      }
+    } else {
+      receiver.handleMessage(origin, relay, message);
+    }
   }
 
   void setCandidateSupplier(Supplier<List<NodeAddress>> supplier) {
@@ -108,27 +115,12 @@ public final class RelayRouter {
     return route != null && route.isDirectLinkBroken();
   }
 
-  /**
-   * A message above {@link #MAX_RELAYED_BYTES} takes the direct link, where it can be lost. It is
-   * not refused, because a failure in place of a reply would deny a write that has been applied.
-   */
+  /** {@code relay} is null for the direct link. */
   void sendMessage(NodeAddress destination, @Nullable NodeAddress relay, Message message) {
-    if (relay == null || !trySendToRelay(destination, relay, message)) {
+    if (relay == null) {
       network.sendMessage(destination, message);
-    }
-  }
-
-  private boolean trySendToRelay(NodeAddress destination, NodeAddress relay, Message message) {
-    try {
-      network.sendMessage(
-          relay,
-          new Forward(destination, EncodedMessage.encodeMessage(message, MAX_RELAYED_BYTES)));
-      return true;
-    } catch (WulanException refusal) {
-      if (refusal.hasType(EncodedMessage.TOO_LARGE)) {
-        return false;
-      }
-      throw refusal;
+    } else {
+      transfers.sendMessage(destination, relay, message);
     }
   }
 

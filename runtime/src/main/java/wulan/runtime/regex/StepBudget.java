@@ -72,6 +72,11 @@ public final class StepBudget {
     return new StepBudget(origin, null);
   }
 
+  /** Lowers the remaining steps to at most {@code stepCount}. Each text still adds its own. */
+  public void limitSteps(long stepCount) {
+    remainingCount = Math.min(remainingCount, stepCount);
+  }
+
   /** Runs {@code task}, all of whose texts are also charged to this budget. */
   public <T, X extends Throwable> T runInSharedScope(ScopedValue.CallableOp<T, X> task) throws X {
     return ScopedValue.where(SHARED_BUDGET, this).where(ORIGIN, origin).call(task);

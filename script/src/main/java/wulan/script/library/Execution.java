@@ -58,6 +58,9 @@ public abstract class Execution {
   /** The source offset of the current statement. */
   public int position;
 
+  /** A lower limit of the steps of a run's regular expressions, which no check interrupts. */
+  public long maxRegexStepCount = Long.MAX_VALUE;
+
   private List<String> fieldNames = List.of();
   private @Nullable FieldValues[] fields = {};
   private long nowMillis;
@@ -212,8 +215,14 @@ public abstract class Execution {
   final StepBudget getRegexBudget() {
     if (regexBudget == null) {
       regexBudget = StepBudget.createShared(StepBudget.Origin.REQUEST);
+      regexBudget.limitSteps(maxRegexStepCount);
     }
     return regexBudget;
+  }
+
+  /** Returns whether a regular expression of the last run was stopped at a limit. */
+  public final boolean isRegexBudgetExceeded() {
+    return regexBudget != null && regexBudget.isExceeded();
   }
 
   /** Returns what {@code parser} gives for {@code text}, which is usually equal in every run. */

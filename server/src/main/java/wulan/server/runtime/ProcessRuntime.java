@@ -147,6 +147,7 @@ public final class ProcessRuntime implements NodeRuntime {
             IDLE_THREAD_SECONDS,
             new SynchronousQueue<>(),
             createThreadFactory(Pool.REPOSITORY)));
+    createPool(Pool.SCRIPT, Math.max(2, processorCount / 2));
     createPool(Pool.COPY, COPY_THREAD_COUNT);
   }
 
@@ -297,7 +298,7 @@ public final class ProcessRuntime implements NodeRuntime {
               () -> {
                 if (pool == Pool.COPY || pool == Pool.REPOSITORY) {
                   ThreadPriorities.lowerPriority(ThreadPriorities.RECOVERY_NICE_INCREMENT);
-                } else if (pool == Pool.IMPORT) {
+                } else if (pool == Pool.IMPORT || pool == Pool.SCRIPT) {
                   ThreadPriorities.lowerPriority(ThreadPriorities.IMPORT_NICE_INCREMENT);
                 }
                 memory.bindTask(task).run();

@@ -1,5 +1,6 @@
 package wulan.simulator.fault;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -56,7 +57,10 @@ final class ProcessFaults {
     faults.put(
         "stalled pool",
         node -> {
-          NodeRuntime.Pool pool = cluster.drawElement(List.of(NodeRuntime.Pool.values()));
+          // The random workloads have no slow scripts.
+          NodeRuntime.Pool pool =
+              cluster.drawElement(
+                  List.copyOf(EnumSet.complementOf(EnumSet.of(NodeRuntime.Pool.SCRIPT))));
           return toggleFault(stalled -> node.getMachine().setPoolStalled(pool, stalled));
         });
     faults.put(
