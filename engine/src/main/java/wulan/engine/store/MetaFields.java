@@ -43,6 +43,16 @@ public final class MetaFields {
   public static final String VERSION_DISTANCE = ".version_distance";
 
   /**
+   * Numeric doc values on top-level documents: a random number of the tail that has indexed the
+   * document. Merges keep it, so two documents of a shard with the same {@link #SEQ_NO} and stamp
+   * have the same indexed content. Releases before 0.4.0 write none.
+   */
+  public static final String INDEXING_STAMP = ".indexing_stamp";
+
+  /** A stamp has this many bits. */
+  public static final int INDEXING_STAMP_BITS = 24;
+
+  /**
    * The {@link Defect}s of a top-level document, as terms. No mapped field can have this name, so
    * no request can refer to it.
    */

@@ -85,7 +85,7 @@ final class StoreSnapshot implements ShardSnapshot {
   }
 
   MemberStore.ShardState toShardState() {
-    return new MemberStore.ShardState(segments, views, this);
+    return new MemberStore.ShardState(segments, views, getVisibleSeqNo(), this);
   }
 
   boolean tryRetain() {

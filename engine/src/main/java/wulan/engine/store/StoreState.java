@@ -97,7 +97,7 @@ final class StoreState {
       reader.accept(
           snapshot.getVisibleSeqNo() == appliedSeqNo
               ? snapshot.toShardState()
-              : new MemberStore.ShardState(segments, segments.createViews(), null));
+              : new MemberStore.ShardState(segments, segments.createViews(), appliedSeqNo, null));
     }
   }
 

@@ -8,9 +8,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.lucene.document.Document;
+import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public final class TailSegment extends Segment {
   private static final int VALUE_OVERHEAD_BYTES = 120;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TailSegment.class);
+
+  private final int indexingStamp =
+      ThreadLocalRandom.current().nextInt(1 << MetaFields.INDEXING_STAMP_BITS);
 
   private TailIndex index = new TailIndex();
 
@@ -160,6 +165,7 @@ public final class TailSegment extends Segment {
       throws IOException {
     Document root = block.getLast();
     MetaFields.addFields(block, operation);
+    root.add(new NumericDocValuesField(MetaFields.INDEXING_STAMP, indexingStamp));
     int endDoc = index.getDocCount() + block.size();
     if (endDoc > recordsByDoc.length) {
       recordsByDoc = ArrayUtil.grow(recordsByDoc, endDoc);

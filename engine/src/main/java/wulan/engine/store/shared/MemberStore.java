@@ -14,10 +14,11 @@ public interface MemberStore {
   /**
    * The content of a store at one point in time.
    *
+   * @param seqNo the last operation that {@code views} include
    * @param snapshot has the same documents as {@code views}; null if some are not yet visible
    */
   record ShardState(
-      SegmentList segments, List<SegmentView> views, @Nullable ShardSnapshot snapshot) {
+      SegmentList segments, List<SegmentView> views, long seqNo, @Nullable ShardSnapshot snapshot) {
     long countLiveWrites() {
       long writeCount = 0;
       for (SegmentView view : views) {
