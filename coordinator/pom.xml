@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>wulan</groupId>
+      <artifactId>wulan-query-dsl</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>wulan</groupId>
       <artifactId>wulan-replication</artifactId>
       <version>${project.version}</version>
     </dependency>

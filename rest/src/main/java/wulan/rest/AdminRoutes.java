@@ -37,6 +37,7 @@ import wulan.rest.indices.PutIndexSettingsHandler;
 import wulan.rest.indices.PutMappingHandler;
 import wulan.rest.indices.TemplateRoutes;
 import wulan.rest.indices.UpdateAliasesHandler;
+import wulan.rest.search.SearchPipelineRoutes;
 import wulan.state.index.Template;
 
 /** The endpoints that manage indices and the cluster. */
@@ -67,6 +68,7 @@ public final class AdminRoutes {
     new TemplateRoutes(context, Template.Kind.COMPONENT)
         .registerRoutes(router, "/_component_template");
     new TemplateRoutes(context, Template.Kind.LEGACY).registerRoutes(router, "/_template");
+    new SearchPipelineRoutes(context).registerRoutes(router);
     registerClusterRoutes(router, context);
     new DanglingIndexRoutes(context).registerRoutes(router);
   }

@@ -44,6 +44,11 @@ public sealed interface Query {
     public static Bool createFiltered(Query query, Query filter) {
       return new Bool(List.of(query), List.of(filter), List.of(), List.of(), null);
     }
+
+    /** Returns the matches of any of {@code queries}, with the sum of their scores. */
+    public static Bool createUnion(List<Query> queries) {
+      return new Bool(List.of(), List.of(), queries, List.of(), null);
+    }
   }
 
   @TypeId(6)

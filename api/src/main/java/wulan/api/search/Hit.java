@@ -35,6 +35,10 @@ public record Hit(
     return new Hit(shardOrdinal, seqNo, doc, score, sortValues, collapseKey, newContent);
   }
 
+  public Hit withScore(float newScore) {
+    return new Hit(shardOrdinal, seqNo, doc, newScore, sortValues, collapseKey, content);
+  }
+
   public Hit withSortValues(List<@Nullable Object> newValues) {
     return new Hit(shardOrdinal, seqNo, doc, score, newValues, collapseKey, content);
   }

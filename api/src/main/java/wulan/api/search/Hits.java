@@ -1,9 +1,9 @@
 package wulan.api.search;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +21,12 @@ public record Hits(long totalCount, float maxScore, List<Hit> hits) {
 
   /** Merges the results of disjoint sets of shards and keeps the best {@code limit} hits. */
   public static Hits mergeHits(List<Hits> parts, List<SortKey> sort, int limit) {
-    return mergeHits(parts, sort, limit, false);
+    return mergeHits(parts, sort, limit, null);
   }
 
-  /** With {@code collapse}, keeps only the best hit of each collapse key. */
-  public static Hits mergeHits(List<Hits> parts, List<SortKey> sort, int limit, boolean collapse) {
+  /** With {@code collapse}, keeps only the best hits of each collapse key. */
+  public static Hits mergeHits(
+      List<Hits> parts, List<SortKey> sort, int limit, @Nullable Collapse collapse) {
     if (parts.size() == 1 && parts.getFirst().hits.size() <= limit) {
       return parts.getFirst();
     }
@@ -44,9 +45,15 @@ public record Hits(long totalCount, float maxScore, List<Hit> hits) {
       candidates.addAll(part.hits);
     }
     candidates.sort(new HitComparator(sort));
-    if (collapse) {
-      Set<@Nullable Object> seenKeys = new HashSet<>();
-      candidates = candidates.stream().filter(hit -> seenKeys.add(hit.collapseKey())).toList();
+    if (collapse != null) {
+      Map<@Nullable Object, Integer> hitCounts = new HashMap<>();
+      candidates =
+          candidates.stream()
+              .filter(
+                  hit ->
+                      hitCounts.merge(hit.collapseKey(), 1, Integer::sum)
+                          <= collapse.maxHitsPerGroup())
+              .toList();
     }
     return new Hits(totalCount, maxScore, candidates).sliceHits(0, limit);
   }

@@ -2,13 +2,17 @@ package wulan.api.search;
 
 import java.util.List;
 import wulan.api.query.Query;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
  * Scores the best hits of each shard again. A shard ranks {@code candidateCount} hits for the first
  * stage.
+ *
+ * @param ranksAllMatches whether the other matches rank among the candidates, with their weighted
+ *     scores. The order of hits is then the same for every page size
  */
-public record Rescore(List<Stage> stages, int candidateCount) {
+public record Rescore(List<Stage> stages, int candidateCount, @Since(4) boolean ranksAllMatches) {
   /**
    * Hits beyond {@code windowSize}, or that {@code query} does not match, get only {@code
    * queryWeight}.

@@ -3,6 +3,8 @@ package wulan.api.search;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.Aggregation;
+import wulan.api.page.Composition;
+import wulan.api.page.Rankings;
 import wulan.api.query.Query;
 import wulan.api.suggest.Suggester;
 import wulan.runtime.codec.Since;
@@ -15,6 +17,7 @@ import wulan.runtime.codec.Since;
  * @param terminateAfter the most matches to collect on each shard, or 0 for all
  * @param isConfined whether term and field statistics count only the documents that each shard's
  *     alias filter matches, because the client may not read the others
+ * @param composition null if the page is a part of a single ranking
  */
 public record SearchBody(
     Query query,
@@ -28,7 +31,8 @@ public record SearchBody(
     List<Aggregation> aggregations,
     @Nullable Rescore rescore,
     @Since(value = 4, droppable = true) boolean isConfined,
-    @Since(4) List<Suggester> suggesters) {
+    @Since(4) List<Suggester> suggesters,
+    @Since(4) @Nullable Composition composition) {
   public static final int COUNT_NONE = -1;
   public static final int COUNT_ALL = Integer.MAX_VALUE;
 
@@ -56,7 +60,8 @@ public record SearchBody(
         aggregations,
         rescore,
         false,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns a search for {@code hits} of {@code query}, with an exact count. */
@@ -77,7 +82,8 @@ public record SearchBody(
         aggregations,
         rescore,
         true,
-        suggesters);
+        suggesters,
+        composition);
   }
 
   public SearchBody withAggregations(List<Aggregation> newAggregations) {
@@ -93,7 +99,8 @@ public record SearchBody(
         newAggregations,
         rescore,
         isConfined,
-        suggesters);
+        suggesters,
+        composition);
   }
 
   public SearchBody withSuggesters(List<Suggester> newSuggesters) {
@@ -109,7 +116,42 @@ public record SearchBody(
         aggregations,
         rescore,
         isConfined,
-        newSuggesters);
+        newSuggesters,
+        composition);
+  }
+
+  public SearchBody withQuery(Query newQuery) {
+    return new SearchBody(
+        newQuery,
+        postFilter,
+        minScore,
+        hits,
+        searchAfter,
+        collapse,
+        totalHitsLimit,
+        terminateAfter,
+        aggregations,
+        rescore,
+        isConfined,
+        suggesters,
+        composition);
+  }
+
+  public SearchBody withComposition(@Nullable Composition newComposition) {
+    return new SearchBody(
+        query,
+        postFilter,
+        minScore,
+        hits,
+        searchAfter,
+        collapse,
+        totalHitsLimit,
+        terminateAfter,
+        aggregations,
+        rescore,
+        isConfined,
+        suggesters,
+        newComposition);
   }
 
   public SearchBody withSearchAfter(SearchAfter position) {
@@ -125,7 +167,8 @@ public record SearchBody(
         aggregations,
         rescore,
         isConfined,
-        suggesters);
+        suggesters,
+        composition);
   }
 
   /** Returns a search for the page after {@code position}, without count and aggregations. */
@@ -142,7 +185,8 @@ public record SearchBody(
         List.of(),
         null,
         isConfined,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Returns a search for {@code innerHits} among the matches of {@code groupFilter}. */
@@ -161,12 +205,15 @@ public record SearchBody(
         List.of(),
         null,
         isConfined,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Merges the hits of disjoint sets of shards. */
   public Hits mergeHits(List<Hits> parts) {
-    return Hits.mergeHits(parts, hits.sort(), hits.getLimit(), collapse != null);
+    return composition != null
+        ? new Rankings(this).mergeHits(parts)
+        : Hits.mergeHits(parts, hits.sort(), hits.getLimit(), collapse);
   }
 
   /** Returns the same search for at most the best {@code limit} hits, with another count limit. */
@@ -187,6 +234,7 @@ public record SearchBody(
         aggregations,
         rescore,
         isConfined,
-        suggesters);
+        suggesters,
+        composition);
   }
 }

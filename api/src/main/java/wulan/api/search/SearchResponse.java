@@ -20,6 +20,7 @@ import wulan.runtime.network.Message;
  * @param contextId the ID of the scroll or point in time
  * @param profile null unless the client has asked for it
  * @param suggestions parallel to the body's suggesters; empty if no shard answered
+ * @param nextCursor the {@code cursor} of the next page, if the search has one and its page is full
  */
 @TypeId(301)
 public record SearchResponse(
@@ -34,7 +35,8 @@ public record SearchResponse(
     List<AggregationResult> aggregations,
     @Nullable String contextId,
     @Since(value = 4, droppable = true) @Nullable SearchProfile profile,
-    @Since(4) List<Suggestion> suggestions)
+    @Since(4) List<Suggestion> suggestions,
+    @Since(4) @Nullable String nextCursor)
     implements Message {
   public SearchResponse withContextId(String newContextId) {
     return withPage(body, hits, newContextId);
@@ -57,7 +59,8 @@ public record SearchResponse(
         aggregations,
         newContextId,
         profile,
-        suggestions);
+        suggestions,
+        nextCursor);
   }
 
   /** Estimates the heap that the hits, inner hits and aggregations take. */

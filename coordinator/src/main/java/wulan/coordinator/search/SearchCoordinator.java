@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.KeyFormatter;
+import wulan.api.page.Composition;
 import wulan.api.query.Query;
 import wulan.api.script.Script;
 import wulan.api.search.SearchBody;
@@ -500,6 +501,7 @@ public final class SearchCoordinator {
   /** Throws a 400 if {@code body} uses a feature that {@code formatVersion} lacks. */
   private static void checkFeatures(int formatVersion, SearchBody body) {
     Script.checkEnabled(formatVersion, body);
+    Composition.checkEnabled(formatVersion, body);
     if (!body.suggesters().isEmpty()) {
       Feature.SUGGESTERS.checkEnabled(formatVersion, "[suggest]");
     }

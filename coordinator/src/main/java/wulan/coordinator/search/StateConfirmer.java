@@ -21,6 +21,11 @@ public final class StateConfirmer {
     this.stateReader = stateReader;
   }
 
+  /** Returns the state that this node has applied, without a read. */
+  public ClusterState getAppliedState() {
+    return clusterView.view().getState();
+  }
+
   public boolean hasLastReadFailed() {
     return lastReadFailed;
   }

@@ -139,7 +139,7 @@ class SearchConsistencyTest {
             SearchBody.COUNT_ALL,
             0,
             List.of(),
-            new Rescore(List.of(), 10));
+            new Rescore(List.of(), 10, false));
     assertThat(Preference.NONE.adaptToSearch(body, Json.createObject()).rule())
         .isEqualTo(Preference.Rule.BY_QUERY);
   }

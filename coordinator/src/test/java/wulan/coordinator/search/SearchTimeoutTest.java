@@ -73,7 +73,7 @@ class SearchTimeoutTest {
             null,
             page.body().hits(),
             null,
-            new Collapse("seller", innerHits, Map.of(), 1),
+            new Collapse("seller", innerHits, Map.of(), 1, 1),
             SearchBody.COUNT_ALL,
             0,
             List.of(),

@@ -1,7 +1,10 @@
 package wulan.engine.search;
 
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +18,7 @@ import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import wulan.api.page.DocumentKey;
 import wulan.api.search.Collapse;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
@@ -26,12 +30,13 @@ import wulan.runtime.WulanException;
 import wulan.state.mapping.FieldType;
 
 /**
- * Finds the best hit of each of the best groups of some shards. It ranks plain hits, keeps the
- * first of each group, and repeats without the groups that it has until it has enough.
+ * Finds the best hits of some shards, with at most {@code max_hits_per_group} of each group. It
+ * ranks plain hits, keeps the first ones of each group, and repeats without the full groups until
+ * it has enough.
  */
 final class Collapser {
-  /** How many hits a pass ranks for each group that is still needed. */
-  private static final int HITS_PER_GROUP = 4;
+  /** How many hits a pass ranks for each requested one. */
+  private static final int CANDIDATES_PER_HIT = 4;
 
   /** Ranks the best {@code limit} matches of a query. */
   @FunctionalInterface
@@ -39,6 +44,49 @@ final class Collapser {
     Hits findHits(Query query, int limit) throws IOException;
   }
 
+  /** The hits that have been kept, in rank order and with their collapse keys. */
+  private final class Selection {
+    final List<Hit> hits = new ArrayList<>();
+    final Set<@Nullable Object> fullGroups = new LinkedHashSet<>();
+    private final Map<@Nullable Object, Integer> hitCountsByGroup = new HashMap<>();
+
+    /** A later pass repeats the hits of the groups that are not full. */
+    private final Set<DocumentKey> documents = new HashSet<>();
+
+    private final List<NodeSearcher.Shard> shards;
+    private final int limit;
+
+    Selection(List<NodeSearcher.Shard> shards, int limit) {
+      this.shards = shards;
+      this.limit = limit;
+    }
+
+    void addHits(List<Hit> rankedHits) throws IOException {
+      for (int i = 0; i < rankedHits.size() && hits.size() < limit; i++) {
+        Hit hit = rankedHits.get(i);
+        Object key =
+            readKey(
+                LuceneNodeSearcher.getSnapshot(LuceneNodeSearcher.findShard(shards, hit)),
+                hit.doc());
+        if (!fullGroups.contains(key) && documents.add(new DocumentKey(hit))) {
+          hits.add(
+              new Hit(
+                  hit.shardOrdinal(),
+                  hit.seqNo(),
+                  hit.doc(),
+                  hit.score(),
+                  hit.sortValues(),
+                  key,
+                  null));
+          if (hitCountsByGroup.merge(key, 1, Integer::sum) == maxHitsPerGroup) {
+            fullGroups.add(key);
+          }
+        }
+      }
+    }
+  }
+
+  private final int maxHitsPerGroup;
   private final SchemaField field;
   private final DocValueReader valueReader;
 
@@ -54,39 +102,36 @@ final class Collapser {
               + collapse.field()
               + "`, only keywords and numbers are accepted");
     }
+    this.maxHitsPerGroup = collapse.maxHitsPerGroup();
     this.field = schemaField;
     this.valueReader = new DocValueReader(schemaField, null);
   }
 
-  Hits findGroups(List<NodeSearcher.Shard> shards, Query query, int groupLimit, HitSource source)
+  /** Returns the best {@code limit} matches of {@code query} that their groups have room for. */
+  Hits findGroups(List<NodeSearcher.Shard> shards, Query query, int limit, HitSource source)
       throws IOException {
-    Map<@Nullable Object, Hit> groups = new LinkedHashMap<>();
-    int hitLimit = (int) Math.min(Integer.MAX_VALUE, (long) groupLimit * HITS_PER_GROUP);
-    Hits firstPass = source.findHits(query, hitLimit);
+    Selection selection = new Selection(shards, limit);
+    int passLimit =
+        maxHitsPerGroup >= limit
+            ? limit
+            : (int) Math.min(Integer.MAX_VALUE, (long) limit * CANDIDATES_PER_HIT);
+    Hits firstPass = source.findHits(query, passLimit);
     for (Hits pass = firstPass;
         ;
-        pass = source.findHits(excludeGroups(query, groups.keySet()), hitLimit)) {
-      for (int i = 0; i < pass.hits().size() && groups.size() < groupLimit; i++) {
-        Hit hit = pass.hits().get(i);
-        Object key =
-            readKey(
-                LuceneNodeSearcher.getSnapshot(LuceneNodeSearcher.findShard(shards, hit)),
-                hit.doc());
-        groups.putIfAbsent(
-            key,
-            new Hit(
-                hit.shardOrdinal(),
-                hit.seqNo(),
-                hit.doc(),
-                hit.score(),
-                hit.sortValues(),
-                key,
-                null));
-      }
-      if (groups.size() == groupLimit || pass.hits().size() < hitLimit) {
-        return firstPass.withHits(List.copyOf(groups.values()));
+        pass = source.findHits(excludeGroups(query, selection.fullGroups), passLimit)) {
+      selection.addHits(pass.hits());
+      if (selection.hits.size() == limit || pass.hits().size() < passLimit) {
+        return firstPass.withHits(selection.hits);
       }
     }
+  }
+
+  /** Returns the first {@code limit} of {@code rankedHits} that their groups have room for. */
+  List<Hit> selectHits(List<NodeSearcher.Shard> shards, List<Hit> rankedHits, int limit)
+      throws IOException {
+    Selection selection = new Selection(shards, limit);
+    selection.addHits(rankedHits);
+    return selection.hits;
   }
 
   private @Nullable Object readKey(ShardSnapshot snapshot, int doc) throws IOException {

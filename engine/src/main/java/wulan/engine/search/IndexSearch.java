@@ -129,8 +129,7 @@ final class IndexSearch {
         passes.computeResults(
             () -> {
               PartialResult result =
-                  TaskMemory.runTask(
-                      () -> runPass(shards, executorFactory.apply(search), passes, shared));
+                  TaskMemory.runTask(() -> runPass(shards, executorFactory, passes, shared));
               lastResult.set(result);
               return result.aggregations();
             });
@@ -140,15 +139,23 @@ final class IndexSearch {
 
   private PartialResult runPass(
       List<Shard> shards,
-      SearchExecutor executor,
+      Function<CompiledSearch, SearchExecutor> executorFactory,
       AggregationPasses passes,
       @Nullable SharedSearch shared)
       throws IOException {
+    SearchExecutor executor = executorFactory.apply(search);
     try (Aggregator aggregator = createAggregator(shards, passes, shared)) {
       Collapser collapser = createCollapser();
       int limit = body.hits().getLimit();
       Hits hits;
-      if (collapser == null) {
+      if (rescorer != null && limit > 0 && requireNonNull(body.rescore()).ranksAllMatches()) {
+        hits =
+            new RescoredRanking(search, rescorer, collapser, executorFactory)
+                .findHits(
+                    shards,
+                    aggregator,
+                    other -> restrictToSearchable(compiler.compileQuery(other)));
+      } else if (collapser == null) {
         hits = findHits(executor, shards, query, limit, aggregator);
       } else {
         if (aggregator != null) {

@@ -211,7 +211,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
 
   @Override
   public PreparedSearch prepareSearch(ShardSearchRequest request) {
-    return new Preparation(request);
+    return request.body().composition() != null
+        ? new ComposedSearch(this, request)
+        : new Preparation(request);
   }
 
   private PartialResult searchIndices(
@@ -370,6 +372,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   public List<Hit> fetchHits(
       ShardSearchRequest job, List<Shard> shards, List<Hit> hits, Runnable checkDeadline)
       throws IOException {
+    if (job.body().composition() != null) {
+      return ComposedSearch.fetchHits(this, job, shards, hits, checkDeadline);
+    }
     return runTask(
         shards,
         checkDeadline,
@@ -423,6 +428,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   @Override
   public ScoreStatistics collectStatistics(
       ShardSearchRequest job, List<Shard> shards, Runnable checkDeadline) throws IOException {
+    if (job.body().composition() != null) {
+      return ComposedSearch.collectStatistics(this, job, shards, checkDeadline);
+    }
     return runTask(
         shards,
         checkDeadline,

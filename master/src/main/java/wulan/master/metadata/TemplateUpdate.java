@@ -11,6 +11,7 @@ import wulan.runtime.Json;
 import wulan.runtime.Unit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.codec.Feature;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
@@ -43,7 +44,10 @@ public final class TemplateUpdate {
           "index template [" + template.name() + "] already exists");
     } else if (!exists && state.templates().size() >= MAX_TEMPLATE_COUNT) {
       throw WulanException.createIllegalArgument(
-          "a cluster holds at most " + MAX_TEMPLATE_COUNT + " templates");
+          "a cluster holds at most " + MAX_TEMPLATE_COUNT + " templates and search pipelines");
+    } else if (template.kind() == Template.Kind.SEARCH_PIPELINE) {
+      Feature.COMPOSED_PAGES.checkEnabled(state.formatVersion(), "a search pipeline");
+      return List.of(new StateChange.PutTemplate(template.getKey(), template));
     }
     IndexSettings.REGISTRY.validateSettings(template.settings());
     StateBuilder trial = new StateBuilder(state);
@@ -121,10 +125,15 @@ public final class TemplateUpdate {
       }
     }
     if (changes.isEmpty() && !request.pattern().equals("*")) {
-      throw new WulanException(
-          404,
-          "index_template_missing_exception",
-          "index_template [" + request.pattern() + "] missing");
+      throw request.kind() == Template.Kind.SEARCH_PIPELINE
+          ? new WulanException(
+              404,
+              "resource_not_found_exception",
+              "pipeline [" + request.pattern() + "] is missing")
+          : new WulanException(
+              404,
+              "index_template_missing_exception",
+              "index_template [" + request.pattern() + "] missing");
     }
     return changes;
   }

@@ -93,6 +93,9 @@ public final class QueryParser {
                       options.getString("pivot")));
       case "rank_feature" -> parseOptions(type, body, RankFeatureParser::parseRankFeature);
       case "more_like_this" -> parseOptions(type, body, MoreLikeThisParser::parseMoreLikeThis);
+      case "hybrid" ->
+          throw WulanException.createIllegalArgument(
+              "hybrid query must be a top level query of a search and cannot be wrapped into other queries");
       default ->
           throw UnknownNames.addUnknownName(
               WulanException.createParsingError("unknown query [" + type + "]"), type);

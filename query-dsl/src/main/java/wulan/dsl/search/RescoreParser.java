@@ -12,17 +12,25 @@ import wulan.dsl.query.QueryParser;
 final class RescoreParser {
   private RescoreParser() {}
 
-  static @Nullable Rescore parseRescore(@Nullable JsonNode json, HitsRequest hits) {
+  /** See {@link Rescore#ranksAllMatches}. */
+  static @Nullable Rescore parseRescore(
+      @Nullable JsonNode json, HitsRequest hits, boolean ranksAllMatches) {
     List<Rescore.Stage> stages = JsonOptions.toList(json, RescoreParser::parseStage);
     if (stages.isEmpty()) {
       return null;
     } else if (!hits.sort().isEmpty()) {
       throw SearchBodyParser.createShardsFailure(
           "Cannot use [sort] option in conjunction with [rescore].");
+    } else if (ranksAllMatches && stages.stream().anyMatch(stage -> stage.queryWeight() < 0)) {
+      throw SearchBodyParser.createShardsFailure(
+          "[query_weight] cannot be negative with [collapse], [hybrid], [promote] or [cursor]");
     }
     return new Rescore(
         stages,
-        stages.stream().mapToInt(Rescore.Stage::windowSize).reduce(hits.getLimit(), Math::max));
+        stages.stream()
+            .mapToInt(Rescore.Stage::windowSize)
+            .reduce(ranksAllMatches ? 1 : hits.getLimit(), Math::max),
+        ranksAllMatches);
   }
 
   private static Rescore.Stage parseStage(JsonNode json) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.api.query.ScoreFunction;
@@ -15,7 +16,6 @@ import wulan.api.search.Collapse;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchBody;
-import wulan.api.search.SortKey;
 import wulan.api.suggest.Suggester;
 import wulan.dsl.aggregation.AggregationParser;
 import wulan.dsl.json.JsonOptions;
@@ -55,31 +55,41 @@ public final class SearchBodyParser {
     List<Suggester> suggesters = SuggestParser.parseSuggesters(options.findNode("suggest"));
     boolean onlySuggests =
         !suggesters.isEmpty() && !json.hasNonNull("aggs") && !json.hasNonNull("aggregations");
-    Query query =
-        Objects.requireNonNullElse(
-            parseOptionalQuery(options, "query"),
-            onlySuggests ? new Query.MatchNone() : Query.MATCH_ALL);
     HitsRequest hits = HitsParser.parseHitsRequest(options, 10);
-    if (json.hasNonNull("collapse") && json.hasNonNull("rescore")) {
-      throw createShardsFailure("cannot use `collapse` in conjunction with `rescore`");
+    UnaryOperator<Query> queryWrapper =
+        inner ->
+            applySlice(
+                applyIndexBoosts(inner, options.findNode("indices_boost")),
+                options.findNode("slice"));
+    CompositionParser composition = new CompositionParser(options, hits, queryWrapper);
+    Query query = composition.findHybridUnion();
+    if (query == null) {
+      Query bodyQuery =
+          Objects.requireNonNullElse(
+              parseOptionalQuery(options, "query"),
+              onlySuggests ? new Query.MatchNone() : Query.MATCH_ALL);
+      query = queryWrapper.apply(uriQuery != null ? uriQuery : bodyQuery);
+    } else if (uriQuery != null) {
+      throw WulanException.createIllegalArgument("[q] cannot be used with a [hybrid] query");
     }
     Double minScore = options.findDouble("min_score");
     JsonNode aggregations = options.findNode(json.has("aggs") ? "aggs" : "aggregations");
     SearchBody body =
         new SearchBody(
-            applySlice(
-                applyIndexBoosts(
-                    uriQuery != null ? uriQuery : query, options.findNode("indices_boost")),
-                options.findNode("slice")),
+            query,
             parseOptionalQuery(options, "post_filter"),
             minScore == null ? null : minScore.floatValue(),
             hits,
-            parseSearchAfter(options.findNode("search_after"), hits),
+            composition.continuesAfterScore()
+                ? null
+                : parseSearchAfter(options.findNode("search_after"), hits),
             parseCollapse(options.findNode("collapse")),
             parseTotalHitsLimit(options, exactTotal),
             options.getInt("terminate_after", 0, 0),
             aggregations == null ? List.of() : AggregationParser.parseAggregations(aggregations),
-            RescoreParser.parseRescore(options.findNode("rescore"), hits));
+            RescoreParser.parseRescore(
+                options.findNode("rescore"), hits, composition.ranksAllMatches()));
+    body = composition.addComposition(body);
     // These two concern only the coordinator, which reads them from the JSON.
     options.getStrings("stats");
     options.getBoolean("profile", false);
@@ -97,7 +107,6 @@ public final class SearchBodyParser {
     }
 
     options.checkFullyRead();
-    checkCollapsedPaging(body);
     return new ParsedBody(
         suggesters.isEmpty() ? body : body.withSuggesters(suggesters),
         timeoutNanos,
@@ -216,7 +225,8 @@ public final class SearchBodyParser {
             options.getString("field"),
             new LinkedHashMap<>(),
             new LinkedHashMap<>(),
-            options.getInt("max_concurrent_group_searches", 16, 1));
+            options.getInt("max_concurrent_group_searches", 16, 1),
+            options.getInt("max_hits_per_group", 1, 1));
     for (JsonOptions innerOptions :
         JsonOptions.toList(
             options.findNode("inner_hits"), element -> new JsonOptions("inner_hits", element))) {
@@ -230,25 +240,13 @@ public final class SearchBodyParser {
         JsonOptions innerCollapse = innerOptions.getObject("collapse");
         collapse
             .innerCollapses()
-            .put(name, new Collapse(innerCollapse.getString("field"), Map.of(), Map.of(), 1));
+            .put(name, new Collapse(innerCollapse.getString("field"), Map.of(), Map.of(), 1, 1));
         innerCollapse.checkFullyRead();
       }
       innerOptions.checkFullyRead();
     }
     options.checkFullyRead();
     return collapse;
-  }
-
-  private static void checkCollapsedPaging(SearchBody body) {
-    List<SortKey> sort = body.hits().sort();
-    if (body.collapse() != null
-        && body.searchAfter() != null
-        && !(sort.size() == 1
-            && sort.getFirst() instanceof SortKey.Field key
-            && key.field().equals(body.collapse().field()))) {
-      throw createShardsFailure(
-          "collapse field and sort field must be the same when use `collapse` in conjunction with `search_after`");
-    }
   }
 
   /** Returns a 400 in the form of the errors that OpenSearch detects on the shards. */

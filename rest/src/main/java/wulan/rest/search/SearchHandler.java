@@ -100,6 +100,9 @@ final class SearchHandler implements RestHandler {
           "using [rescore] is not allowed in a scroll context");
     } else if (body.collapse() != null) {
       throw SearchBodyParser.createShardsFailure("cannot use `collapse` in a scroll context");
+    } else if (body.composition() != null && body.composition().affectsPage(body)) {
+      throw SearchBodyParser.createShardsFailure(
+          "cannot use `hybrid`, `promote` or `cursor` in a scroll context");
     } else if (body.searchAfter() != null) {
       throw SearchBodyParser.createShardsFailure(
           "`search_after` cannot be used in a scroll context.");

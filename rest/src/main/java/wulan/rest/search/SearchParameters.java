@@ -69,6 +69,13 @@ public final class SearchParameters {
         request.getList(key).forEach(overrides.putArray(key)::add);
       }
     }
+    String pipelineName = request.getString("search_pipeline");
+    if (pipelineName != null && body.path("search_pipeline").isObject()) {
+      throw WulanException.createIllegalArgument(
+          "Both named and inline search pipeline were specified. Please only specify one or the other.");
+    } else if (pipelineName != null) {
+      overrides.put("search_pipeline", pipelineName);
+    }
     List<String> sort = request.getList("sort");
     if (!sort.isEmpty()) {
       overrides

@@ -63,6 +63,9 @@ record SearchResponseWriter(boolean typedKeys, boolean totalAsInteger, boolean h
     if (response.contextId() != null) {
       generator.writeStringField(contextIdName, response.contextId());
     }
+    if (response.nextCursor() != null) {
+      generator.writeStringField("next_cursor", response.nextCursor());
+    }
     generator.writeNumberField("took", response.tookMillis());
     generator.writeBooleanField("timed_out", response.timedOut());
     writeTermination(generator, response);

@@ -105,6 +105,9 @@ public final class IndexSettings {
   // Search.
   public static final Setting<Integer> MAX_RESULT_WINDOW =
       REGISTRY.registerSetting(ofInt("index.max_result_window", 10_000, 1));
+  public static final Setting<String> DEFAULT_SEARCH_PIPELINE =
+      REGISTRY.registerSetting(
+          Setting.ofScalar("index.search.default_pipeline", "_none", text -> text));
   public static final Setting<Integer> MAX_TERMS_COUNT =
       REGISTRY.registerSetting(ofInt("index.max_terms_count", 65_536, 1));
 
@@ -203,6 +206,10 @@ public final class IndexSettings {
     if (AUTO_EXPAND_REPLICAS.getValue(settings).isPresent()) {
       Feature.PLACEMENT_SETTINGS.checkEnabled(
           formatVersion, "the setting [" + AUTO_EXPAND_REPLICAS.key() + "]");
+    }
+    if (settings.values().containsKey(DEFAULT_SEARCH_PIPELINE.key())) {
+      Feature.COMPOSED_PAGES.checkEnabled(
+          formatVersion, "the setting [" + DEFAULT_SEARCH_PIPELINE.key() + "]");
     }
     if (settings.values().containsKey(TOTAL_SHARDS_PER_NODE.key())) {
       Feature.PLACEMENT_SETTINGS.checkEnabled(

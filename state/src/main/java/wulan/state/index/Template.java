@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 import wulan.state.settings.Settings;
 
@@ -25,8 +26,8 @@ public record Template(
     List<Alias> aliases,
     JsonNode annotations) {
   /**
-   * The API that defines a template: {@code _index_template}, {@code _component_template} or {@code
-   * _template}.
+   * The API that defines a template: {@code _index_template}, {@code _component_template}, {@code
+   * _template} or {@code _search/pipeline}.
    */
   public enum Kind {
     @TypeId(0)
@@ -34,7 +35,11 @@ public record Template(
     @TypeId(1)
     COMPONENT,
     @TypeId(2)
-    LEGACY;
+    LEGACY,
+    /** Matches no index. Its {@code annotations} are the definition of a search pipeline. */
+    @TypeId(3)
+    @Since(4)
+    SEARCH_PIPELINE;
 
     /** Returns the key of the template {@code name} in the cluster state. */
     public String toKey(String name) {

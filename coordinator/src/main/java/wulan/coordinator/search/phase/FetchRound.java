@@ -89,9 +89,7 @@ final class FetchRound {
               throw failure;
             }
             attempt.queryPhase.requestNodeQuery(
-                result,
-                action == RetryPolicy.Action.SAME_COPY,
-                attempt.request.body().hits().getLimit());
+                result, action == RetryPolicy.Action.SAME_COPY, Integer.MAX_VALUE);
           });
     }
 

@@ -144,12 +144,15 @@ final class QueryPhase implements SearchPhase {
   private Hits mergeHits(List<NodeResult> results) {
     List<Hits> nodeHits = new ArrayList<>(results.size());
     results.forEach(result -> nodeHits.add(result.getHits()));
-    return attempt.request.body().mergeHits(nodeHits);
+    return attempt.shardRequest.body().mergeHits(nodeHits);
   }
 
   private void completePage(Hits merged) {
     HitsRequest hits = attempt.request.body().hits();
-    attempt.page = merged.sliceHits(hits.from(), hits.size());
+    attempt.page =
+        attempt.shardRequest.body().composition() != null
+            ? merged
+            : merged.sliceHits(hits.from(), hits.size());
     attempt.terminatedEarly = false;
     for (NodeResult result : List.copyOf(attempt.nodeResults)) {
       attempt.terminatedEarly |= result.getResult().terminatedEarly();

@@ -63,6 +63,7 @@ final class SearchAttempt {
   List<AggregationResult> aggregations = List.of();
   List<Map<String, Hits>> innerHits = List.of();
   List<Suggestion> suggestions = List.of();
+  @Nullable String nextCursor;
   boolean terminatedEarly;
   boolean refinementTimedOut;
   boolean expansionTimedOut;
@@ -92,13 +93,23 @@ final class SearchAttempt {
   private List<SearchPhase> createPhases() {
     SearchBody body = request.body();
     List<SearchPhase> requiredPhases = new ArrayList<>();
+    PageComposition composition = body.composition() == null ? null : new PageComposition(this);
+    if (composition != null) {
+      requiredPhases.add(composition::planRankings);
+    }
     if (request.useGlobalStatistics() && remainingShards.size() > 1) {
       requiredPhases.add(new StatisticsPhase(this));
     }
     requiredPhases.add(queryPhase);
+    if (composition != null) {
+      requiredPhases.add(composition::selectHits);
+    }
     // The page is fetched before a long reduction, during which the nodes would release its
     // readers.
     requiredPhases.add(new FetchPhase(this));
+    if (composition != null) {
+      requiredPhases.add(composition::finishHits);
+    }
     if (!body.aggregations().isEmpty()) {
       requiredPhases.add(new RefinementPhase(this));
       requiredPhases.add(new TopHitsPhase(this));
@@ -305,7 +316,8 @@ final class SearchAttempt {
             task.getTrace().isProfiled() && !execution.isSubsearch
                 ? task.getTrace().createProfile(getNanos())
                 : null,
-            suggestions);
+            suggestions,
+            nextCursor);
     endAttempt();
     execution.handleResponse(response);
   }

@@ -44,7 +44,7 @@ public record HitQuota(int limit, int countLimit, int fetchStart, int fetchEnd) 
     double deviation = Math.sqrt(hits.getLimit() * variance);
     double mean = hits.getLimit() * share;
     int limit =
-        share > MAX_LIMITED_SHARE
+        share > MAX_LIMITED_SHARE || body.composition() != null
             ? hits.getLimit()
             : Math.min(hits.getLimit(), (int) Math.ceil(mean + LIMIT_MARGIN * deviation) + 2);
     if (share < 1 && (hits.fetch().highlight() != null || hits.fetch().explain())) {

@@ -79,7 +79,8 @@ class ClientSortValuesTest {
                 List.of(),
                 null,
                 null,
-                List.of()));
+                List.of(),
+                null));
     double clientValue =
         ((Number) responses.getFirst().hits().hits().getFirst().sortValues().getFirst())
             .doubleValue();

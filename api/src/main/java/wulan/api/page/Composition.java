@@ -1,0 +1,64 @@
+package wulan.api.page;
+
+import org.jspecify.annotations.Nullable;
+import wulan.api.search.Collapse;
+import wulan.api.search.SearchBody;
+import wulan.api.search.SortKey;
+import wulan.runtime.codec.Feature;
+
+/**
+ * The parts of a search whose page the coordinator composes of several {@link Rankings}.
+ *
+ * @param pipelineName the stored search pipeline that the request names, or {@link #NO_PIPELINE}
+ * @param organicDepth how many hits of the search's query each node ranks. The coordinator sets it
+ * @param promotedDepth the same for the query of {@code promotion}
+ */
+public record Composition(
+    @Nullable Hybrid hybrid,
+    @Nullable Promotion promotion,
+    @Nullable PageCursor cursor,
+    @Nullable String pipelineName,
+    int organicDepth,
+    int promotedDepth) {
+  public static final String NO_PIPELINE = "_none";
+
+  /** Throws a 400 if {@code body} has a page that a node of {@code formatVersion} cannot rank. */
+  public static void checkEnabled(int formatVersion, SearchBody body) {
+    Collapse collapse = body.collapse();
+    if (body.composition() != null) {
+      Feature.COMPOSED_PAGES.checkEnabled(
+          formatVersion,
+          "[hybrid], [search_pipeline], [promote], [cursor], or [collapse] with [search_after]");
+    } else if (collapse != null && (collapse.maxHitsPerGroup() > 1 || body.rescore() != null)) {
+      Feature.COMPOSED_PAGES.checkEnabled(
+          formatVersion, "[collapse] with [max_hits_per_group] or [rescore]");
+    }
+  }
+
+  /**
+   * Returns whether the page of {@code body} depends on the hits before its {@code search_after},
+   * because a group can have hits on both sides of that position.
+   */
+  public static boolean collapsesAcrossPosition(SearchBody body) {
+    Collapse collapse = body.collapse();
+    return collapse != null
+        && body.searchAfter() != null
+        && !(body.hits().sort().size() == 1
+            && body.hits().sort().getFirst() instanceof SortKey.Field key
+            && key.field().equals(collapse.field()));
+  }
+
+  /** Returns false if this only names a pipeline, which has no effect on {@code body}. */
+  public boolean affectsPage(SearchBody body) {
+    return hybrid != null || promotion != null || cursor != null || collapsesAcrossPosition(body);
+  }
+
+  public Composition withDepths(int newOrganicDepth, int newPromotedDepth) {
+    return new Composition(
+        hybrid, promotion, cursor, pipelineName, newOrganicDepth, newPromotedDepth);
+  }
+
+  public Composition withHybrid(Hybrid newHybrid) {
+    return new Composition(newHybrid, promotion, cursor, pipelineName, organicDepth, promotedDepth);
+  }
+}

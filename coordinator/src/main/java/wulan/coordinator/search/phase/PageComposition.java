@@ -1,0 +1,181 @@
+package wulan.coordinator.search.phase;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import wulan.api.page.ComposedPage;
+import wulan.api.page.Composition;
+import wulan.api.page.Hybrid;
+import wulan.api.page.PageCursor;
+import wulan.api.page.Promotion;
+import wulan.api.page.Rankings;
+import wulan.api.search.Hit;
+import wulan.api.search.HitContent;
+import wulan.api.search.Hits;
+import wulan.api.search.SearchBody;
+import wulan.coordinator.search.SearchPipelines;
+import wulan.coordinator.search.routing.SearchTargets;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.state.index.IndexSettings;
+
+/**
+ * The three phases that a search with a {@link Composition} adds. Nodes rank from the first hit to
+ * a depth, also for a later page. If the page needs more, all shards are queried again, so that one
+ * reader of each shard supplies the whole response.
+ */
+final class PageComposition {
+  /** Hits beyond the estimated need, for duplicates and for writes since the previous page. */
+  private static final int SPARE_HIT_COUNT = 4;
+
+  /**
+   * A {@code search_after} does not say how many hits precede it, so this many pages are assumed.
+   */
+  private static final int ASSUMED_PAGE_COUNT = 4;
+
+  private static final int DEPTH_GROWTH_FACTOR = 4;
+
+  private final SearchAttempt attempt;
+  private int maxDepth = Integer.MAX_VALUE;
+
+  /** Null if the composition only names a pipeline. */
+  private @Nullable ComposedPage page;
+
+  PageComposition(SearchAttempt attempt) {
+    this.attempt = attempt;
+  }
+
+  /** Precedes the query: resolves the search pipeline, and estimates the depth of each ranking. */
+  void planRankings() {
+    SearchBody body = attempt.shardRequest.body();
+    Composition composition =
+        SearchPipelines.resolvePipeline(
+            attempt.services.stateConfirmer().getAppliedState(),
+            attempt.targets,
+            requireNonNull(body.composition()));
+    for (SearchTargets.Index index : attempt.targets.indices()) {
+      maxDepth =
+          Math.min(maxDepth, IndexSettings.MAX_RESULT_WINDOW.getValue(index.metadata().settings()));
+    }
+    Hybrid hybrid = composition.hybrid();
+    if (hybrid != null && hybrid.depth() > maxDepth) {
+      throw WulanException.createIllegalArgument(
+          "[pagination_depth] must be less than or equal to [index.max_result_window], [%d], but was [%d]"
+              .formatted(maxDepth, hybrid.depth()));
+    }
+    setComposition(composition.affectsPage(body) ? estimateDepths(body, composition) : null);
+    attempt.completePhase();
+  }
+
+  private Composition estimateDepths(SearchBody body, Composition composition) {
+    PageCursor cursor = Objects.requireNonNullElse(composition.cursor(), PageCursor.START);
+    long limit = body.hits().getLimit();
+    long organicDepth = limit;
+    if (cursor.offset() > 0) {
+      organicDepth += cursor.organic().depth() + SPARE_HIT_COUNT;
+    } else if (body.searchAfter() != null || cursor.organic().lastHit() != null) {
+      organicDepth += ASSUMED_PAGE_COUNT * limit;
+    }
+    Promotion promotion = composition.promotion();
+    long promotedDepth = 0;
+    if (promotion != null) {
+      long positionCount =
+          promotion.countPositions(cursor.offset() + limit)
+              - promotion.countPositions(cursor.offset());
+      promotedDepth = cursor.promoted().depth() + 2 * positionCount + SPARE_HIT_COUNT;
+    }
+    return composition.withDepths(
+        (int) Math.min(organicDepth, maxDepth), (int) Math.min(promotedDepth, maxDepth));
+  }
+
+  /** Follows the query: selects the hits to fetch, or requests a deeper query. */
+  void selectHits() {
+    SearchBody body = attempt.shardRequest.body();
+    Composition composition = body.composition();
+    if (composition == null) {
+      attempt.completePhase();
+      return;
+    }
+    Hits merged = attempt.page;
+    attempt.reduceResults(
+        attempt.hasLargeResults(),
+        _ -> new Rankings(body).composePage(merged),
+        composed -> {
+          if (composed.lacksOrganicHits() || composed.lacksPromotedHits()) {
+            setComposition(
+                composition.withDepths(
+                    growDepth(composition.organicDepth(), composed.lacksOrganicHits()),
+                    growDepth(composition.promotedDepth(), composed.lacksPromotedHits())));
+            attempt.queryPhase.requestFullQuery(_ -> false);
+          } else {
+            page = composed;
+            attempt.page =
+                merged.withHits(composed.entries().stream().map(ComposedPage.Entry::hit).toList());
+          }
+          attempt.completePhase();
+        });
+  }
+
+  private int growDepth(int depth, boolean lacksHits) {
+    if (lacksHits && depth >= maxDepth) {
+      throw WulanException.createIllegalArgument(
+          "Result window is too large: a page with [cursor], [promote], or [collapse] and [search_after] must end within the first [%d] hits. This limit can be set by changing the [index.max_result_window] index level setting."
+              .formatted(maxDepth));
+    }
+    return lacksHits ? Math.clamp((long) depth * DEPTH_GROWTH_FACTOR, 1, maxDepth) : depth;
+  }
+
+  private void setComposition(@Nullable Composition composition) {
+    attempt.shardRequest =
+        attempt.shardRequest.withBody(attempt.shardRequest.body().withComposition(composition));
+  }
+
+  /** Follows the fetch: gives the hits their final scores and fields. */
+  void finishHits() {
+    if (page != null) {
+      SearchBody body = attempt.shardRequest.body();
+      Composition composition = requireNonNull(body.composition());
+      List<Hit> hits = new ArrayList<>(page.entries().size());
+      for (ComposedPage.Entry entry : page.entries()) {
+        hits.add(finishHit(entry, attempt.page.hits().get(hits.size())));
+      }
+      boolean isHybrid = composition.hybrid() != null;
+      attempt.page =
+          new Hits(
+              isHybrid && body.minScore() != null ? page.fusedCount() : attempt.page.totalCount(),
+              isHybrid ? page.maxFusedScore() : attempt.page.maxScore(),
+              hits);
+      attempt.nextCursor =
+          composition.cursor() == null || page.next() == null || hits.isEmpty()
+              ? null
+              : page.next().toToken();
+    }
+    attempt.completePhase();
+  }
+
+  /** A promoted hit has no {@code sort}, because its values are not those of the search's keys. */
+  private static Hit finishHit(ComposedPage.Entry entry, Hit fetchedHit) {
+    Hit hit = Rankings.removeTag(fetchedHit).withScore(entry.score());
+    JsonNode explanation = entry.explanation();
+    if (!entry.isPromoted() && explanation == null) {
+      return hit;
+    }
+    HitContent content = requireNonNull(hit.content());
+    ObjectNode extras = Json.createObject();
+    if (content.extras() instanceof ObjectNode fetchedExtras) {
+      extras.setAll(fetchedExtras);
+    }
+    if (entry.isPromoted()) {
+      extras.put("_promoted", true).remove("sort");
+      hit = hit.withSortValues(List.of());
+    } else {
+      extras.set("_explanation", explanation);
+    }
+    return hit.withContent(content.withExtras(extras));
+  }
+}
