@@ -42,6 +42,9 @@ public final class JsonValues {
 
   private static final int VALUES_PER_RESERVATION = 8192;
 
+  private static final Class<?> READ_ONLY_LIST_CLASS =
+      Collections.unmodifiableList(new ArrayList<>()).getClass();
+
   private static final DateTimeFormatter DATE_FORMAT =
       new DateTimeFormatterBuilder()
           .appendPattern("uuuu-MM-dd'T'HH:mm:ss")
@@ -78,6 +81,11 @@ public final class JsonValues {
     } catch (IOException exception) {
       throw Json.toParseFailure(exception);
     }
+  }
+
+  /** Returns whether {@code list} is an array of read-only params, which never changes. */
+  public static boolean isReadOnlyList(List<?> list) {
+    return list.getClass() == READ_ONLY_LIST_CLASS;
   }
 
   /** Parses a JSON object, whose heap counts in the current task. Anything else is a 400. */

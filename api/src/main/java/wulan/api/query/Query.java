@@ -1,12 +1,14 @@
 package wulan.api.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import wulan.api.script.Script;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SortKey;
+import wulan.runtime.codec.RecordTrees;
 import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
@@ -318,4 +320,53 @@ public sealed interface Query {
   @TypeId(51)
   @Since(4)
   record ScriptScore(Query query, Script script, @Nullable Float minScore) implements Query {}
+
+  /**
+   * Matches each shard's nearest neighbors of {@code vector} among the matches of {@code filter}.
+   *
+   * @param vector not to be modified
+   * @param neighborCount OpenSearch's {@code k}; 0 if {@code minScore} or {@code maxDistance} is
+   *     set
+   * @param minProbeCount the fewest clusters that are searched
+   */
+  @TypeId(60)
+  @Since(4)
+  @SuppressWarnings("ArrayRecordComponent") // A list would box each component.
+  record Knn(
+      String field,
+      float[] vector,
+      int neighborCount,
+      @Nullable Float minScore,
+      @Nullable Float maxDistance,
+      @Nullable Query filter,
+      int minProbeCount,
+      boolean ignoreUnmapped)
+      implements Query {
+    /** Returns whether a query of this type is among the records of {@code request}. */
+    public static boolean occursIn(Object request) {
+      return RecordTrees.containsRecord(request, Knn.class::isInstance);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Knn knn
+          && Arrays.equals(vector, knn.vector)
+          && listOptions().equals(knn.listOptions());
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * Arrays.hashCode(vector) + listOptions().hashCode();
+    }
+
+    @Override
+    public String toString() {
+      return "Knn" + listOptions() + Arrays.toString(vector);
+    }
+
+    private List<@Nullable Object> listOptions() {
+      return Arrays.asList(
+          field, neighborCount, minScore, maxDistance, filter, minProbeCount, ignoreUnmapped);
+    }
+  }
 }

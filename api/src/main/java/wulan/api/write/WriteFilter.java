@@ -20,7 +20,7 @@ public record WriteFilter(Query query, long nowMillis) {
    */
   public static boolean isDecidable(Query query) {
     return switch (query) {
-      case Query.MoreLikeThis _ -> false;
+      case Query.MoreLikeThis _, Query.Knn _ -> false;
       case Query.FunctionScore scored -> scored.minScore() == null && isDecidable(scored.query());
       case Query.ScriptScore scored -> scored.minScore() == null && isDecidable(scored.query());
       case Query.Boosted boosted -> isDecidable(boosted.query());

@@ -509,5 +509,8 @@ public final class SearchCoordinator {
         && RecordTrees.containsRecord(body, Query.RankFeature.class::isInstance)) {
       Feature.RANK_FEATURE_QUERIES.checkEnabled(formatVersion, "a [rank_feature] query");
     }
+    if (!Feature.KNN_QUERIES.isEnabled(formatVersion) && Query.Knn.occursIn(body)) {
+      Feature.KNN_QUERIES.checkEnabled(formatVersion, "a [knn] query");
+    }
   }
 }

@@ -67,10 +67,11 @@ final class DynamicFields {
   }
 
   /**
-   * Maps a field whose value is an array, if a template makes it a {@code geo_point}, for which an
-   * array can be one value. Otherwise returns null, and the elements decide the type.
+   * Maps a field whose value is an array, if a template makes it a {@code geo_point} or a {@code
+   * knn_vector}, for which an array can be one value. Otherwise returns null, and the elements
+   * decide the type.
    */
-  @Nullable SchemaField tryAddGeoPoint(SchemaField parent, String name) {
+  @Nullable SchemaField tryAddArrayField(SchemaField parent, String name) {
     ObjectNode definition =
         applyTemplates(
             FieldNames.joinPath(parent.getPath(), name),
@@ -78,7 +79,8 @@ final class DynamicFields {
             "object",
             createDefinition(FieldType.OBJECT));
     return definition != null
-            && definition.path("type").asText().equals(FieldType.GEO_POINT.getTypeName())
+            && List.of(FieldType.GEO_POINT.getTypeName(), FieldType.KNN_VECTOR.getTypeName())
+                .contains(definition.path("type").asText())
         ? addObject(parent, name)
         : null;
   }

@@ -131,7 +131,10 @@ public final class SchemaField {
     listedInFieldNames =
         text
             ? indexed && (docValues || !mapping.hasNorms())
-            : !docValues && (indexed || mapping.getBoolean("store", false));
+            : !docValues
+                && (indexed
+                    || getType() == FieldType.KNN_VECTOR
+                    || mapping.getBoolean("store", false));
     String normalizerName = mapping.findString("normalizer");
     normalized = normalizerName != null;
     try {

@@ -19,6 +19,8 @@ import wulan.runtime.regex.StepBudget;
 import wulan.state.index.DocumentRouting;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexValidator;
+import wulan.state.mapping.FieldMapping;
+import wulan.state.mapping.FieldType;
 import wulan.state.mapping.Mapping;
 import wulan.state.mapping.MappingErrors;
 
@@ -115,6 +117,11 @@ public final class SchemaValidator implements IndexValidator {
    */
   private static void checkVersion3Mapping(IndexMetadata index) {
     Mapping mapping = index.mapping();
+    for (FieldMapping field : mapping.fields().values()) {
+      if (field.type() == FieldType.KNN_VECTOR) {
+        throw createVersionError("type: knn_vector", field, index);
+      }
+    }
     Stream.concat(Stream.of(mapping.root()), mapping.fields().values().stream())
         .forEach(
             field ->
@@ -122,14 +129,16 @@ public final class SchemaValidator implements IndexValidator {
                     .filter(name -> field.findParameter(name) != null)
                     .forEach(
                         name -> {
-                          throw WulanException.createIllegalArgument(
-                              "[%s: %s] on field [%s] needs analysis version 4, but the index has version %d; finalize any upgrade, and then create a new index"
-                                  .formatted(
-                                      name,
-                                      field.findParameter(name),
-                                      field.path(),
-                                      index.analysisVersion()));
+                          throw createVersionError(
+                              name + ": " + field.findParameter(name), field, index);
                         }));
+  }
+
+  private static WulanException createVersionError(
+      String parameter, FieldMapping field, IndexMetadata index) {
+    return WulanException.createIllegalArgument(
+        "[%s] on field [%s] needs analysis version 4, but the index has version %d; finalize any upgrade, and then create a new index"
+            .formatted(parameter, field.path(), index.analysisVersion()));
   }
 
   private static void checkField(SchemaField field) {

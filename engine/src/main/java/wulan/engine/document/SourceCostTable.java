@@ -114,6 +114,9 @@ final class SourceCostTable {
                 IndexingCost.VALUE_BYTES / MIN_VALUE_LENGTH,
                 IndexingCost.estimateCharacterBytes(field))
             : 0;
+    if (field.getType() == FieldType.KNN_VECTOR) {
+      factor = 2 * Float.BYTES / MIN_VALUE_LENGTH; // A parsed array, and its row.
+    }
     for (SchemaField multiField : field.multiFields) {
       factor += computeLeafFactor(multiField);
     }

@@ -56,7 +56,12 @@ public final class SourceFieldReader {
           if (effectiveValue != null
               && !refusedString
               && effectiveValue.asText().length() <= field.ignoreAbove) {
-            values.add(convertValue(effectiveValue));
+            JsonNode converted = convertValue(effectiveValue);
+            if (field.getType() == FieldType.KNN_VECTOR) {
+              converted.forEach(values::add);
+            } else {
+              values.add(converted);
+            }
           }
         } catch (WulanException _) {
           // The source was validated, so indexing skipped this value too, as with ignore_malformed.

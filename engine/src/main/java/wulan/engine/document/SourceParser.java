@@ -203,9 +203,9 @@ final class SourceParser {
     } else if (parent == null || !acceptsNewField(parent, name)) {
       parser.skipChildren();
     } else if (parser.currentToken() == JsonToken.START_ARRAY) {
-      SchemaField point = requireNonNull(dynamicFields).tryAddGeoPoint(parent, name);
-      if (point != null) {
-        parseField(point, scope);
+      SchemaField arrayField = requireNonNull(dynamicFields).tryAddArrayField(parent, name);
+      if (arrayField != null) {
+        parseField(arrayField, scope);
         return;
       }
       while (parser.nextToken() != JsonToken.END_ARRAY) {

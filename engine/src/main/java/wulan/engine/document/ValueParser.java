@@ -3,6 +3,7 @@ package wulan.engine.document;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,7 @@ public final class ValueParser {
   private long positionCount;
 
   private boolean hasStructuredValue;
+  private @Nullable Set<SchemaField> singleValuedFields;
 
   /** The number of Lucene documents that get the current value. */
   private int copyCount = 1;
@@ -95,6 +97,17 @@ public final class ValueParser {
     for (int i = 0; cost != null && i < copyCount; i++) {
       cost.addValue(field, characterCount);
     }
+  }
+
+  /** As {@link #countValue}, but a second value of {@code field} in the source is a 400. */
+  public void countSingleValue(SchemaField field, int characterCount) {
+    if (singleValuedFields == null) {
+      singleValuedFields = new HashSet<>();
+    }
+    if (!singleValuedFields.add(field)) {
+      throw WulanException.createIllegalArgument("the field can have only one value in a document");
+    }
+    countValue(field, characterCount);
   }
 
   void setBudgets(@Nullable FieldBudgets newBudgets) {

@@ -19,6 +19,7 @@ import wulan.runtime.WulanException;
 import wulan.state.mapping.DateFormat;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.FieldType;
+import wulan.state.mapping.VectorFormat;
 
 /**
  * Parses, indexes, queries, sorts and formats the values of one family of field types. Stateless.
@@ -35,8 +36,9 @@ public abstract sealed class FieldHandler
         IpHandler,
         BinaryHandler,
         GeoPointHandler,
+        VectorHandler,
         FieldHandler.WithoutValues {
-  /** The handler of objects and aliases. */
+  /** The handler of objects and aliases, and of vectors without a mapping. */
   static final class WithoutValues extends FieldHandler {
     WithoutValues() {
       super(null, null);
@@ -58,7 +60,10 @@ public abstract sealed class FieldHandler
 
   public static FieldHandler getHandler(FieldMapping field) {
     return switch (field.findVariant()) {
-      case null -> getHandler(field.type());
+      case null ->
+          field.type() == FieldType.KNN_VECTOR
+              ? new VectorHandler(VectorFormat.parseMapping(field))
+              : getHandler(field.type());
       case SEARCH_AS_YOU_TYPE -> getHandler(field.type());
       case CONSTANT_KEYWORD -> new ConstantKeywordHandler();
       case FLAT_OBJECT -> new FlatObjectHandler();
@@ -75,7 +80,7 @@ public abstract sealed class FieldHandler
       case IP -> new IpHandler();
       case BINARY -> new BinaryHandler();
       case GEO_POINT -> new GeoPointHandler();
-      case CONTAINER, ALIAS -> new WithoutValues();
+      case VECTOR, CONTAINER, ALIAS -> new WithoutValues();
     };
   }
 

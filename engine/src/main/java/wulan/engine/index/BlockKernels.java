@@ -14,6 +14,11 @@ public sealed interface BlockKernels permits ScalarKernels, VectorKernels {
           ? new VectorKernels()
           : new ScalarKernels();
 
+  /** Returns whether other kernels can use the Vector API too. */
+  static boolean usesVectorApi() {
+    return !(INSTANCE instanceof ScalarKernels);
+  }
+
   /**
    * Writes the indexes of the non-zero words in {@code [start, end)} to {@code blocks}, and returns
    * their number.

@@ -1,10 +1,12 @@
 package wulan.engine.index;
 
 import java.io.IOException;
+import java.util.Map;
 import org.apache.lucene.index.FieldInfos;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.vector.VectorColumn;
 
 /**
  * The columns and postings of one segment, deleted documents included. Immutable and thread-safe.
@@ -29,6 +31,16 @@ public interface SegmentIndex {
    * document with a term of the field has one.
    */
   @Nullable Column findNorms(String field) throws IOException;
+
+  /** Returns the vectors by field. A search calls {@link #findVectors} instead. */
+  default Map<String, VectorColumn> getVectorColumns() {
+    return Map.of();
+  }
+
+  /** Returns the field's vectors, or null if no document has one. */
+  default @Nullable VectorColumn findVectors(String field) {
+    return getVectorColumns().get(field);
+  }
 
   /** Loads the heap objects that every access needs; see {@link Prefetcher}. */
   default void prefetchObjects(Prefetcher prefetcher) {}

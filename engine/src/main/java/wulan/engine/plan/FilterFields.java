@@ -12,6 +12,7 @@ import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import wulan.engine.column.ColumnQuery;
 import wulan.engine.query.CombinedScoreQuery;
+import wulan.engine.query.KnnQuery;
 
 /** Finds the fields by which a segment could be sorted to bring a query's matches together. */
 public final class FilterFields {
@@ -39,6 +40,7 @@ public final class FilterFields {
       case ConstantScoreQuery constant -> fields.addAll(findFields(constant.getQuery()));
       case BoostQuery boosted -> fields.addAll(findFields(boosted.getQuery()));
       case CombinedScoreQuery combined -> fields.addAll(findFields(combined.getQuery()));
+      case KnnQuery knn -> fields.addAll(findFields(knn.getFilter()));
       case BooleanQuery bool -> addBooleanFields(bool, fields);
       default -> {}
     }

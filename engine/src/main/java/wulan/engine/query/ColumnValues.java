@@ -191,7 +191,7 @@ final class ColumnValues extends FieldValues {
       cachedOrdinals[slot] = ordinal;
       cachedTerms[slot] = term;
     } else {
-      owner.countLongTerm(term);
+      owner.countDecodedBytes(term.length());
     }
     return term;
   }

@@ -33,6 +33,7 @@ import wulan.api.query.Query.GeoBoundingBox;
 import wulan.api.query.Query.GeoDistance;
 import wulan.api.query.Query.GeoPolygon;
 import wulan.api.query.Query.Ids;
+import wulan.api.query.Query.Knn;
 import wulan.api.query.Query.Match;
 import wulan.api.query.Query.MatchAll;
 import wulan.api.query.Query.MatchNone;
@@ -199,6 +200,7 @@ final class Compilation {
               field -> ScoreFunctions.compileDistanceFeature(this, field, feature));
       case RankFeature feature ->
           compileLeaf(feature.field(), field -> RankFeatureQuery.compileQuery(field, feature));
+      case Knn knn -> KnnQuery.compileQuery(this, knn);
       case MoreLikeThis like -> new SimilarTextQuery(this, like);
     };
   }

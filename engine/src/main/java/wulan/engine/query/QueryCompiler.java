@@ -41,6 +41,7 @@ public final class QueryCompiler {
   private final IndexSchema schema;
   private final long nowMillis;
   private @Nullable Set<Script> scripts;
+  private wulan.api.query.Query aliasFilter = wulan.api.query.Query.MATCH_ALL;
 
   /**
    * @param nowMillis the value of {@code now} in date math, the same on all nodes
@@ -55,7 +56,17 @@ public final class QueryCompiler {
   public QueryCompiler copyCompiler() {
     QueryCompiler copy = new QueryCompiler(index, schema, nowMillis);
     copy.patterns.addUsage(patterns);
-    return copy;
+    return copy.setAliasFilter(aliasFilter);
+  }
+
+  /** Sets the filter that the candidates of a {@code knn} query must match. Call it first. */
+  public QueryCompiler setAliasFilter(wulan.api.query.@Nullable Query filter) {
+    aliasFilter = filter == null ? wulan.api.query.Query.MATCH_ALL : filter;
+    return this;
+  }
+
+  Query compileAliasFilter() {
+    return compileQuery(aliasFilter);
   }
 
   /** Compiles a query on top-level documents; throws a 400 if it does not fit the mapping. */

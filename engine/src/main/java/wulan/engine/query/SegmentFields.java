@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.query.Distances;
 import wulan.api.query.ScoreFunction.RandomScore;
 import wulan.engine.document.SchemaField;
+import wulan.engine.field.VectorHandler;
 import wulan.engine.query.CombinedScoreQuery.DocumentFunction;
 import wulan.runtime.WulanException;
 import wulan.script.library.DocumentFields;
@@ -51,6 +52,7 @@ final class SegmentFields extends DocumentFields {
 
   private final QueryCompiler compiler;
   private final Map<String, ColumnValues> valuesByName = new HashMap<>();
+  private final Map<String, VectorFieldValues> vectorsByName = new HashMap<>();
 
   /** Compared by identity. A name whose values are null is not a field. */
   private final @Nullable String[] cachedNames = new String[CACHED_NAME_COUNT];
@@ -100,9 +102,9 @@ final class SegmentFields extends DocumentFields {
     batchIndex = batchCursor < batchSize && batchDocs[batchCursor] == newDoc ? batchCursor : -1;
   }
 
-  /** Counts a term whose decoding costs far more than the steps of the code that reads it. */
-  void countLongTerm(String term) {
-    requireNonNull(execution).allocateBytes(term.length());
+  /** Counts a value whose decoding costs far more than the steps of the code that reads it. */
+  void countDecodedBytes(int byteCount) {
+    requireNonNull(execution).allocateBytes(byteCount);
   }
 
   LeafReader getReader() {
@@ -136,6 +138,9 @@ final class SegmentFields extends DocumentFields {
           MetaFieldQueries.isMetaField(name)
               ? "[doc['" + name + "']] is not supported"
               : "No field found for [" + name + "] in mapping");
+    } else if (field.getHandler() instanceof VectorHandler handler) {
+      return vectorsByName.computeIfAbsent(
+          name, _ -> new VectorFieldValues(this, field.getPath(), handler.getFormat()));
     } else if (!field.hasDocValues() || field.getType() == FieldType.BINARY) {
       throw WulanException.createIllegalArgument(
           "a script cannot read the field [%s] of type [%s], because it has no doc values; use a keyword, number, date or geo_point field"

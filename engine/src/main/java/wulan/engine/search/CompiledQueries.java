@@ -21,7 +21,8 @@ record CompiledQueries(
       ShardSearchRequest request, Shard shard, IndexSchemas schemas) {
     SearchBody body = request.body();
     QueryCompiler compiler =
-        new QueryCompiler(shard.index(), schemas.getSchema(shard.index()), request.nowMillis());
+        new QueryCompiler(shard.index(), schemas.getSchema(shard.index()), request.nowMillis())
+            .setAliasFilter(shard.filter());
     return new CompiledQueries(
         compiler,
         shard.filter() == null ? null : compiler.compileQuery(shard.filter()),

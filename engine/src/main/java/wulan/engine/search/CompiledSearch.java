@@ -34,6 +34,6 @@ record CompiledSearch(
   IndexSearcher createSearcher(ShardSnapshot snapshot) {
     return snapshot instanceof SharedSnapshot shared
         ? new SharedSearcher(shared, similarities)
-        : new StatisticsSearcher(snapshot.getReader(), job.statistics(), similarities);
+        : new StatisticsSearcher(snapshot, job.statistics(), similarities);
   }
 }

@@ -45,7 +45,8 @@ final class IndexFetch {
   IndexFetch(ShardSearchRequest job, Shard shard, IndexSchemas schemas) {
     SearchBody body = job.body();
     IndexSchema schema = schemas.getSchema(shard.index());
-    QueryCompiler compiler = new QueryCompiler(shard.index(), schema, job.nowMillis());
+    QueryCompiler compiler =
+        new QueryCompiler(shard.index(), schema, job.nowMillis()).setAliasFilter(shard.filter());
     this.job = job;
     similarities = compiler.getSchema().getSimilarities();
     this.fetcher =
@@ -122,8 +123,7 @@ final class IndexFetch {
     if (clauses.isEmpty() && explainer == null) {
       return fetcher.fetchHit(snapshot, hit);
     }
-    IndexSearcher searcher =
-        new StatisticsSearcher(snapshot.getReader(), job.statistics(), similarities);
+    IndexSearcher searcher = new StatisticsSearcher(snapshot, job.statistics(), similarities);
     ObjectNode extras = Json.createObject();
     clauses.addExtras(snapshot, searcher, hit, extras);
     if (explainer != null) {

@@ -229,9 +229,7 @@ final class IndexSearch {
 
   StatisticsSearcher createSearcher(Shard shard) {
     return new StatisticsSearcher(
-        LuceneNodeSearcher.getSnapshot(shard).getReader(),
-        job.statistics(),
-        schema.getSimilarities());
+        LuceneNodeSearcher.getSnapshot(shard), job.statistics(), schema.getSimilarities());
   }
 
   /** Excludes nested documents and those that the alias hides. */

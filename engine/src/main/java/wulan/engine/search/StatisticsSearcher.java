@@ -21,16 +21,30 @@ import wulan.engine.column.ColumnQuery;
 import wulan.engine.document.Similarities;
 import wulan.engine.plan.ColumnWeight;
 import wulan.engine.query.BlendedTerm;
+import wulan.engine.query.KnnQuery;
+import wulan.engine.store.ShardSnapshot;
 import wulan.engineapi.search.ScoreStatistics;
 import wulan.engineapi.search.ScoreStatistics.FieldCounts;
 import wulan.engineapi.search.ScoreStatistics.FieldTerm;
 import wulan.engineapi.search.ScoreStatistics.TermCounts;
+import wulan.runtime.WulanException;
 
 /** The searcher of one shard. It scores with given statistics, or records the shard's own. */
 sealed class StatisticsSearcher extends IndexSearcher
-    implements ColumnQuery.Evaluator, BlendedTerm.StatisticsSource permits SharedSearcher {
+    implements ColumnQuery.Evaluator, BlendedTerm.StatisticsSource, KnnQuery.Evaluator
+    permits SharedSearcher {
   private final @Nullable ScoreStatistics globalStatistics;
   private @Nullable ScoreStatistics recordedStatistics;
+  private @Nullable ShardSnapshot snapshot;
+
+  /** Creates a searcher that also evaluates {@code knn} queries. */
+  StatisticsSearcher(
+      ShardSnapshot snapshot,
+      @Nullable ScoreStatistics globalStatistics,
+      Similarities similarities) {
+    this(snapshot.getReader(), globalStatistics, similarities);
+    this.snapshot = snapshot;
+  }
 
   StatisticsSearcher(
       IndexReader reader, @Nullable ScoreStatistics globalStatistics, Similarities similarities) {
@@ -66,6 +80,14 @@ sealed class StatisticsSearcher extends IndexSearcher
   @Override
   public boolean usesGlobalStatistics() {
     return globalStatistics != null || recordedStatistics != null;
+  }
+
+  @Override
+  public Query findNeighbors(KnnQuery query) throws IOException {
+    if (snapshot == null) {
+      throw WulanException.createIllegalArgument("[knn] is not supported in this context");
+    }
+    return KnnExecutor.searchShard(query, snapshot);
   }
 
   @Override

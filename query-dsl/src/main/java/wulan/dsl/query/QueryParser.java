@@ -92,6 +92,7 @@ public final class QueryParser {
                       options.getNode("origin"),
                       options.getString("pivot")));
       case "rank_feature" -> parseOptions(type, body, RankFeatureParser::parseRankFeature);
+      case "knn" -> parseFieldQuery(type, body, null, KnnParser::parseKnn);
       case "more_like_this" -> parseOptions(type, body, MoreLikeThisParser::parseMoreLikeThis);
       case "hybrid" ->
           throw WulanException.createIllegalArgument(

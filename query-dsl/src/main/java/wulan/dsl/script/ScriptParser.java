@@ -26,7 +26,9 @@ public final class ScriptParser {
     }
     JsonOptions options = new JsonOptions("script", json, "x_content_parse_exception");
     String language = options.getString("lang", "painless");
-    if (!language.equals("painless")) {
+    if (language.equals("knn")) {
+      return parseKnnScore(options);
+    } else if (!language.equals("painless")) {
       throw WulanException.createIllegalArgument("script_lang not supported [" + language + "]");
     } else if (options.findNode("id") != null) {
       throw WulanException.createIllegalArgument(
@@ -41,5 +43,21 @@ public final class ScriptParser {
     options.getObject("options").checkFullyRead();
     options.checkFullyRead();
     return new Script(source, params == null || params.isEmpty() ? null : params);
+  }
+
+  /** Returns the Painless equivalent of {@code knn_score}, the only script of its language. */
+  private static Script parseKnnScore(JsonOptions options) {
+    options.getChoice("source", "knn_score");
+    options.getNode("source");
+    JsonOptions params = options.getObject("params");
+    params.getString("field");
+    params.getNode("query_value");
+    params.getNode("space_type");
+    String space =
+        params.getChoice("space_type", "l2", "l1", "linf", "cosinesimil", "innerproduct");
+    options.checkFullyRead();
+    return new Script(
+        "knnScore(params.query_value, doc[params.field], '" + space + "')",
+        options.getNode("params"));
   }
 }

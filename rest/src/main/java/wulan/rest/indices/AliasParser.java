@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
 import wulan.api.script.Script;
 import wulan.dsl.json.JsonFields;
 import wulan.dsl.query.QueryParser;
@@ -39,6 +40,9 @@ final class AliasParser {
     if (!filter.isEmpty()
         && RecordTrees.containsRecord(QueryParser.parseQuery(filter), Script.class::isInstance)) {
       throw WulanException.createIllegalArgument("a script is not supported in an alias filter");
+    }
+    if (!filter.isEmpty() && Query.Knn.occursIn(QueryParser.parseQuery(filter))) {
+      throw WulanException.createIllegalArgument("[knn] is not supported in an alias filter");
     }
     return new Alias(
         name,

@@ -57,6 +57,9 @@ public enum Feature {
   SUGGESTERS(4),
   /** A search can have a {@code rank_feature} query. */
   RANK_FEATURE_QUERIES(4),
+
+  /** A search can have a {@code knn} query. */
+  KNN_QUERIES(4),
   /** Searches can have a composed page, and the state can have search pipelines. */
   COMPOSED_PAGES(4),
   ;

@@ -27,6 +27,7 @@ import wulan.script.library.ScoreFunctions;
 import wulan.script.library.StaticMethods;
 import wulan.script.library.StreamMethods;
 import wulan.script.library.StringMethods;
+import wulan.script.library.VectorFunctions;
 
 /**
  * The closed set of what a script can call. Each entry is a static Java method: a public one of the
@@ -59,7 +60,8 @@ final class Library {
             Regex.class)
         .flatMap(Library::listStaticMethods)
         .forEach(method -> addMethod(Namespace.INSTANCE_METHOD, method.getName(), method));
-    listStaticMethods(ScoreFunctions.class)
+    Stream.of(ScoreFunctions.class, VectorFunctions.class)
+        .flatMap(Library::listStaticMethods)
         .forEach(method -> addMethod(Namespace.SCORE_FUNCTION, method.getName(), method));
     listStaticMethods(Constructors.class)
         .forEach(

@@ -34,7 +34,8 @@ class RecordedRequestsTest {
         "field-types",
         "scripts",
         "suggesters",
-        "term-vectors"
+        "term-vectors",
+        "vectors"
       })
   void answersAsOpenSearchDoes(String name, @TempDir Path directory) throws IOException {
     try (TestCluster cluster = new TestCluster(directory, 2);

@@ -162,6 +162,11 @@ public final class IndexSettings {
             "zstd",
             "zstd_no_dict",
             "lucene_default"));
+    REGISTRY.registerSetting(ofBoolean("index.knn", false));
+    REGISTRY.registerSetting(ofInt("index.knn.algo_param.ef_search", 100, 2));
+    REGISTRY.registerSetting(ofInt("index.knn.advanced.approximate_threshold", 0, -1));
+    REGISTRY.registerSetting(ofInt("index.knn.advanced.filtered_exact_search_threshold", -1, -1));
+    REGISTRY.registerSetting(ofBoolean("index.knn.derived_source.enabled", false));
     REGISTRY.registerSetting(ofInt("index.codec.compression_level", 3, 1, 6));
     REGISTRY.registerSetting(ofInt("index.merge.scheduler.max_thread_count", 1, 1));
     REGISTRY.registerSetting(ofInt("index.merge.scheduler.max_merge_count", 6, 1));

@@ -3,6 +3,7 @@ package wulan.state.mapping;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Invariants;
+import wulan.runtime.codec.Since;
 import wulan.runtime.codec.TypeId;
 
 /**
@@ -43,7 +44,10 @@ public enum FieldType {
   @TypeId(15)
   NESTED(Family.CONTAINER),
   @TypeId(16)
-  ALIAS(Family.ALIAS);
+  ALIAS(Family.ALIAS),
+  @TypeId(17)
+  @Since(4)
+  KNN_VECTOR(Family.VECTOR);
 
   /** The types that most code treats alike. */
   public enum Family {
@@ -55,6 +59,7 @@ public enum FieldType {
     IP(Storage.TERMS),
     BINARY(Storage.NONE),
     GEO_POINT(Storage.UNORDERED),
+    VECTOR(Storage.NONE),
     CONTAINER(Storage.NONE),
     ALIAS(Storage.NONE);
 
@@ -65,7 +70,7 @@ public enum FieldType {
     }
   }
 
-  /** What the index holds of a family's values. */
+  /** What the postings and doc values hold of a family's values. */
   private enum Storage {
     SORTABLE_LONGS,
     TERMS,

@@ -349,6 +349,15 @@ final class MappingMerger {
       throw createParsingError(
           "Field [" + field.path() + "] of type [constant_keyword] cannot be in a nested object");
     }
+    if (field.type() == FieldType.KNN_VECTOR) {
+      VectorFormat.parseMapping(field);
+      if (nestedPath != null || field.multiField()) {
+        throw createParsingError(
+            "Field ["
+                + field.path()
+                + "] of type [knn_vector] can neither be a multi-field nor in a nested object");
+      }
+    }
     if (field.type() == FieldType.ALIAS) {
       String targetPath = Objects.requireNonNullElse(field.findString("path"), "");
       FieldMapping target = mapping.getField(targetPath);
@@ -375,6 +384,8 @@ final class MappingMerger {
           || (target != null
               && (target.type().isContainer() || target.type() == FieldType.ALIAS))) {
         problem = "the target is an object, an alias or a metadata field";
+      } else if (target != null && target.type() == FieldType.KNN_VECTOR) {
+        problem = "the target is a vector";
       } else if (targetNestedPath != null && !field.path().startsWith(targetNestedPath + ".")) {
         problem = "the target must be in the same nested document or in an enclosing one";
       }

@@ -237,6 +237,18 @@ record MappingParameter(String name, Update update, Parser parser) {
               new MappingParameter(
                   "ignore_z_value", Update.VERSIONED, MappingParameter::parseBoolean));
       case BINARY -> List.of(NO_DOC_VALUES);
+      case KNN_VECTOR ->
+          List.of(
+              new MappingParameter("dimension", Update.FIXED, MappingParameter::parseCount),
+              new MappingParameter("space_type", Update.FIXED, VectorFormat::parseSpace),
+              new MappingParameter("method", Update.FIXED, VectorFormat::parseMethod),
+              new MappingParameter("data_type", Update.FIXED, parseChoice("float", "byte")),
+              new MappingParameter("doc_values", Update.FIXED, parseChoice("true")),
+              new MappingParameter("mode", Update.FIXED, parseChoice("", "in_memory", "on_disk")),
+              new MappingParameter(
+                  "compression_level",
+                  Update.FIXED,
+                  parseChoice("", "1x", "2x", "4x", "8x", "16x", "32x")));
     };
   }
 
@@ -291,7 +303,7 @@ record MappingParameter(String name, Update update, Parser parser) {
   }
 
   /** Accepts {@code defaultChoice}, unless it is empty, and {@code otherChoices}. */
-  private static Parser parseChoice(String defaultChoice, String... otherChoices) {
+  static Parser parseChoice(String defaultChoice, String... otherChoices) {
     List<String> choices =
         Stream.concat(Stream.of(defaultChoice), Stream.of(otherChoices))
             .filter(choice -> !choice.isEmpty())
@@ -332,7 +344,7 @@ record MappingParameter(String name, Update update, Parser parser) {
     return IntNode.valueOf(value.asInt());
   }
 
-  private static JsonNode parseObject(JsonNode value) {
+  static JsonNode parseObject(JsonNode value) {
     if (!value.isObject()) {
       throw createMismatch("an object", value);
     }

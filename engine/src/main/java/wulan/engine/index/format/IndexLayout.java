@@ -15,6 +15,7 @@ import wulan.engine.store.file.Section;
 import wulan.runtime.codec.Codec;
 import wulan.runtime.codec.RecordCodec;
 import wulan.runtime.codec.Since;
+import wulan.state.mapping.VectorFormat;
 
 /**
  * Locates the parts of an index section. The section is the data of each field, then this record,
@@ -25,7 +26,11 @@ import wulan.runtime.codec.Since;
  * @param filterShares the {@link FilterStatistics} that {@code sortFields} were selected for
  */
 record IndexLayout(
-    int maxDoc, List<String> sortFields, Map<String, Float> filterShares, List<Field> fields) {
+    int maxDoc,
+    List<String> sortFields,
+    Map<String, Float> filterShares,
+    List<Field> fields,
+    @Since(4) List<VectorParts> vectors) {
 
   /**
    * A field's positions, other postings and dictionary entries are written at the same time, the
@@ -165,6 +170,24 @@ record IndexLayout(
       return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
     }
   }
+
+  /**
+   * The vectors of a field. Rows and codes start at multiples of 64 bytes.
+   *
+   * @param docs the documents with a vector, whose ranks are the numbers of their rows
+   * @param rowsOffset where the {@link wulan.engine.vector.VectorRows} start
+   * @param center the center of the codes, or null if there are none
+   * @param codesOffset where the codes of {@link wulan.engine.vector.CodeEncoder} start. They are
+   *     followed by 64 bytes of padding
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record VectorParts(
+      String field,
+      VectorFormat format,
+      DocIds docs,
+      long rowsOffset,
+      float @Nullable [] center,
+      long codesOffset) {}
 
   /** Ends the section. */
   void writeLayout(IndexOutput output, int formatVersion) throws IOException {

@@ -116,7 +116,9 @@ public final class IndexMerger {
         fields.add(field);
       }
     }
-    new IndexLayout(order.docCount(), order.sortFields(), order.filterShares(), fields)
+    List<IndexLayout.VectorParts> vectors =
+        VectorMerger.writeVectors(inputs, order, output, abortCheck);
+    new IndexLayout(order.docCount(), order.sortFields(), order.filterShares(), fields, vectors)
         .writeLayout(output, goal.formatVersion());
     return order.docMaps();
   }

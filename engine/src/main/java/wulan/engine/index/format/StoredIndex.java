@@ -2,6 +2,7 @@ package wulan.engine.index.format;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.index.FieldInfo;
@@ -15,6 +16,7 @@ import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.TermLookup;
 import wulan.engine.store.file.Section;
+import wulan.engine.vector.VectorColumn;
 
 /**
  * The index in a segment file's section. It reads the section in place, and keeps only the {@link
@@ -26,6 +28,7 @@ public final class StoredIndex implements SegmentIndex {
   private final int maxDoc;
   private final FieldInfos fieldInfos;
   private final FieldNumbers numbers;
+  private final Map<String, VectorColumn> vectorColumns = new HashMap<>();
 
   // By field number, and then null for a missing field.
   private final @Nullable StoredColumn[] norms;
@@ -49,6 +52,9 @@ public final class StoredIndex implements SegmentIndex {
               ? null
               : new StoredTerms(section, infos[number], field.postings());
       values[number] = field.values() == null ? null : new StoredColumn(section, field.values());
+    }
+    for (IndexLayout.VectorParts parts : layout.vectors()) {
+      vectorColumns.put(parts.field(), new StoredVectors(section, parts));
     }
     fieldInfos = new FieldInfos(infos);
     numbers = FieldNumbers.getShared(fieldInfos);
@@ -82,6 +88,11 @@ public final class StoredIndex implements SegmentIndex {
   @Override
   public @Nullable Column findNorms(String field) {
     return norms[numbers.findNumber(field)];
+  }
+
+  @Override
+  public Map<String, VectorColumn> getVectorColumns() {
+    return vectorColumns;
   }
 
   @Override

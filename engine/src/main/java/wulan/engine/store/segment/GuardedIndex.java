@@ -12,6 +12,7 @@ import wulan.engine.index.FieldInfoFactory;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.TermLookup;
 import wulan.engine.store.MetaFields;
+import wulan.engine.vector.VectorColumn;
 import wulan.runtime.WulanException;
 
 /**
@@ -51,6 +52,17 @@ final class GuardedIndex implements SegmentIndex {
   public @Nullable Column findNorms(String field) throws IOException {
     checkField(field);
     return index.findNorms(field);
+  }
+
+  @Override
+  public Map<String, VectorColumn> getVectorColumns() {
+    return index.getVectorColumns();
+  }
+
+  @Override
+  public @Nullable VectorColumn findVectors(String field) {
+    checkField(field);
+    return index.findVectors(field);
   }
 
   @Override

@@ -11,6 +11,7 @@ import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.ShardRequiredException;
 import wulan.engine.index.TermLookup;
+import wulan.engine.vector.VectorColumn;
 
 /**
  * A shared segment as searches read it. A request for an {@linkplain SharedFields#isOmitted omitted
@@ -53,6 +54,12 @@ final class OmissionGuard implements SegmentIndex {
   @Override
   public @Nullable Column findNorms(String field) throws IOException {
     return index.findNorms(field);
+  }
+
+  /** A shared index has no vectors. */
+  @Override
+  public VectorColumn findVectors(String field) {
+    throw new ShardRequiredException(field);
   }
 
   @Override

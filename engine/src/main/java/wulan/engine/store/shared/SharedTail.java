@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
 import wulan.engine.store.MetaFields;
 import wulan.engine.store.tail.TailIndex;
+import wulan.engine.vector.VectorField;
 
 /** The segment on the heap that receives the writes of all members. */
 final class SharedTail extends SharedSegment {
@@ -54,7 +55,7 @@ final class SharedTail extends SharedSegment {
     for (Document document : block) {
       List<IndexableField> fields = new ArrayList<>(document.getFields().size() + 2);
       for (IndexableField field : document) {
-        if (!SharedFields.isOmitted(field.name())) {
+        if (!SharedFields.isOmitted(field.name()) && !(field instanceof VectorField)) {
           fields.add(field);
         }
       }

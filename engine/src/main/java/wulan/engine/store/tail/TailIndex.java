@@ -17,13 +17,16 @@ import wulan.engine.index.FieldNumbers;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.TermLookup;
+import wulan.engine.vector.TailVectors;
+import wulan.engine.vector.VectorColumn;
+import wulan.engine.vector.VectorField;
 
 /**
  * An append-only index on the heap that can be searched while it is written. One thread at a time
  * calls its methods. A view that is safely published is read without locks.
  *
- * <p>It supports postings with positions, norms, and numeric, sorted numeric and sorted set doc
- * values. It is unusable after {@link #addDocument} throws.
+ * <p>It supports postings with positions, norms, vectors, and numeric, sorted numeric and sorted
+ * set doc values. It is unusable after {@link #addDocument} throws.
  */
 public final class TailIndex {
   /** The documents that were added before {@link #createView}. Immutable. */
@@ -33,10 +36,16 @@ public final class TailIndex {
     private final FieldInfos fieldInfos;
     private final FieldNumbers numbers;
     private final TailField.View[] fields;
+    private final Map<String, VectorColumn> vectorColumns;
     private final int docCount;
 
     private View(
-        FieldInfos fieldInfos, FieldNumbers numbers, TailField.View[] fields, int docCount) {
+        FieldInfos fieldInfos,
+        FieldNumbers numbers,
+        TailField.View[] fields,
+        Map<String, VectorColumn> vectorColumns,
+        int docCount) {
+      this.vectorColumns = vectorColumns;
       this.numbers = numbers;
       this.fieldInfos = fieldInfos;
       this.fields = fields;
@@ -69,6 +78,11 @@ public final class TailIndex {
     }
 
     @Override
+    public Map<String, VectorColumn> getVectorColumns() {
+      return vectorColumns;
+    }
+
+    @Override
     public TermLookup startLookup(String field, BytesRef term) {
       TailTerms terms = getField(field).terms();
       return terms == null ? TermLookup.EMPTY : new TailTerms.Lookup(terms, term);
@@ -91,6 +105,7 @@ public final class TailIndex {
   private final Map<String, TailField> fieldsByName = new HashMap<>();
   private final List<TailField> fields = new ArrayList<>();
   private final List<TailField> documentFields = new ArrayList<>();
+  private final TailVectors vectors = new TailVectors();
   private @Nullable FieldInfos fieldInfos;
   private FieldNumbers numbers = new FieldNumbers(Map.of());
   private int docCount;
@@ -100,6 +115,10 @@ public final class TailIndex {
     TokenBatch batch = BATCH.get();
     batch.count = 0; // An exception can have left tokens.
     for (IndexableField value : document) {
+      if (value instanceof VectorField vector) {
+        vectors.addVector(docCount, vector);
+        continue;
+      }
       TailField field = fieldsByName.get(value.name());
       if (field == null) {
         field = new TailField(value.name(), fields.size());
@@ -135,12 +154,12 @@ public final class TailIndex {
     for (int number = 0; number < views.length; number++) {
       views[number] = fields.get(number).createView();
     }
-    return new View(fieldInfos, numbers, views, docCount);
+    return new View(fieldInfos, numbers, views, vectors.createViews(), docCount);
   }
 
   /** Returns the heap size of the arrays, in time proportional to the field count. */
   public long getMemoryBytes() {
-    long bytes = 0;
+    long bytes = vectors.getMemoryBytes();
     for (TailField field : fields) {
       bytes += field.getMemoryBytes();
     }

@@ -1,0 +1,112 @@
+package wulan.engine.vector;
+
+import java.util.Arrays;
+import wulan.state.mapping.VectorFormat;
+import wulan.state.mapping.VectorFormat.Space;
+
+/**
+ * Estimates the {@linkplain VectorScorer similarities} of one query from the codes of a {@link
+ * CodeEncoder}. The query's residual is quantized to 4 bits. Used by one thread.
+ */
+final class CodeQuery {
+  private static final int MAX_LEVEL = 15;
+
+  /** Exceeds the rounding errors of a similarity, relative to the squared lengths. */
+  private static final float ROUNDING_MARGIN = 1e-6f;
+
+  private final Space space;
+  private final int codeWords;
+  private final float[] residual;
+  private final long[] planes;
+  private final int[] products;
+
+  // The product of a code's signs and the residual is a linear function of two integers.
+  private float productFactor;
+  private float bitCountFactor;
+  private float signConstant;
+
+  private float errorFactor;
+  private float similarityConstant;
+
+  /** {@code maxCount} is the most codes of one call. */
+  CodeQuery(VectorFormat format, int maxCount) {
+    space = format.space();
+    codeWords = CodeEncoder.getCodeWords(format);
+    residual = new float[Rotation.getLength(format.dimension())];
+    int paddingWords = DistanceKernels.PADDING_WORDS;
+    planes = new long[4 * paddingWords * Math.ceilDiv(residual.length / Long.SIZE, paddingWords)];
+    products = new int[maxCount];
+  }
+
+  /**
+   * Prepares for the codes with {@code center}.
+   *
+   * @param query a result of {@link CodeEncoder#rotateVector}
+   * @param deviationCount the standard deviations that are added to each estimate
+   */
+  void bindQuery(float[] query, float[] center, float deviationCount) {
+    float min = Float.POSITIVE_INFINITY;
+    float max = Float.NEGATIVE_INFINITY;
+    for (int i = 0; i < residual.length; i++) {
+      residual[i] = query[i] - center[i];
+    }
+    for (float value : residual) {
+      min = value < min ? value : min;
+      max = value > max ? value : max;
+    }
+    float step = Math.max((max - min) / MAX_LEVEL, Float.MIN_NORMAL);
+    long levelSum = quantizeResidual(min, 1 / step);
+    productFactor = 2 * step;
+    bitCountFactor = 2 * min;
+    signConstant = -(min * residual.length + step * levelSum);
+
+    DistanceKernels kernels = DistanceKernels.INSTANCE;
+    float squaredLength = kernels.computeProduct(residual, residual);
+    // The rounding to levels adds a variance of step^2 / 12 to each component.
+    errorFactor =
+        deviationCount * (float) Math.sqrt(squaredLength + step * step * residual.length / 4);
+    similarityConstant =
+        switch (space) {
+          case L2 -> -squaredLength / 2;
+          case COSINESIMIL -> 1 - squaredLength / 2;
+          case INNERPRODUCT -> kernels.computeProduct(query, center);
+        };
+    similarityConstant += ROUNDING_MARGIN * (kernels.computeProduct(query, query) + squaredLength);
+  }
+
+  /** Fills {@link #planes}, and returns the sum of the levels. */
+  private long quantizeResidual(float min, float levelsPerUnit) {
+    int planeWords = planes.length / 4;
+    Arrays.fill(planes, 0);
+    long levelSum = 0;
+    for (int start = 0; start < residual.length; start += 16) {
+      long levels = 0;
+      for (int i = 0; i < 16; i++) {
+        // The addition leaves the nearest integer in the low bits of the mantissa.
+        float level = (residual[start + i] - min) * levelsPerUnit + 0x1p23f;
+        levels |= (long) (Float.floatToRawIntBits(level) & MAX_LEVEL) << (4 * i);
+      }
+      for (int plane = 0; plane < 4; plane++) {
+        long bits = Long.compress(levels, 0x1111_1111_1111_1111L << plane);
+        planes[plane * planeWords + start / Long.SIZE] |= bits << (start % Long.SIZE);
+        levelSum += (long) Long.bitCount(bits) << plane;
+      }
+    }
+    return levelSum;
+  }
+
+  /** Sets {@code bounds[i]} to the estimate for code {@code i}, plus its deviations. */
+  void computeBounds(long[] codes, int count, float[] bounds) {
+    DistanceKernels.INSTANCE.multiplyCodes(codes, codeWords, count, planes, products);
+    for (int i = 0; i < count; i++) {
+      long scaleAndOffset = codes[(i + 1) * codeWords - 2];
+      long bitCountAndError = codes[(i + 1) * codeWords - 1];
+      float signProduct =
+          productFactor * products[i] + bitCountFactor * (int) bitCountAndError + signConstant;
+      bounds[i] =
+          Float.intBitsToFloat((int) scaleAndOffset) * signProduct
+              + (Float.intBitsToFloat((int) (scaleAndOffset >>> Integer.SIZE)) + similarityConstant)
+              + Float.intBitsToFloat((int) (bitCountAndError >>> Integer.SIZE)) * errorFactor;
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package wulan.engine.vector;
+
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.column.SearchGroup;
+import wulan.engine.column.SearchSegment;
+import wulan.engine.index.DocCursor;
+import wulan.engine.index.DocSet;
+import wulan.engine.index.Workspace;
+import wulan.runtime.memory.TaskMemory;
+
+/** Finds the nearest neighbors among a filter's matches in a group of shards. Single use. */
+public final class NeighborSearch {
+  /** Selects the documents that can be neighbors. */
+  @FunctionalInterface
+  public interface Filter {
+    /** Sets {@code docs} to the live matches in a segment of the group. */
+    void findMatches(int segmentIndex, DocSet docs) throws IOException;
+  }
+
+  /** A group whose vectors have at most this many components in all is searched exactly. */
+  private static final long MAX_EXACT_COMPONENT_COUNT = 1 << 20;
+
+  private final NeighborRequest request;
+  private final SearchGroup group;
+  private final @Nullable VectorColumn[] columns;
+  private final int[] matchCountsByShard;
+  private long rowCount;
+
+  public NeighborSearch(NeighborRequest request, SearchGroup group) {
+    this.request = request;
+    this.group = group;
+    SearchSegment[] segments = group.getSegments();
+    columns = new VectorColumn[segments.length];
+    matchCountsByShard = new int[group.getShardCount()];
+    for (int i = 0; i < segments.length; i++) {
+      VectorColumn column = segments[i].getIndex().findVectors(request.field());
+      columns[i] = column;
+      rowCount += column == null ? 0 : column.getRowCount();
+    }
+  }
+
+  /** Returns the neighbors, the best one first. */
+  public List<Neighbor> findNeighbors(Filter filter) throws IOException {
+    return TaskMemory.runStep(() -> scanSegments(filter));
+  }
+
+  /** Returns how many matches of the filter have a vector, after {@link #findNeighbors}. */
+  public int getMatchCount(int shardIndex) {
+    return matchCountsByShard[shardIndex];
+  }
+
+  private List<Neighbor> scanSegments(Filter filter) throws IOException {
+    NeighborCollector collector = new NeighborCollector(request, group, columns);
+    boolean isExact = rowCount * request.format().dimension() <= MAX_EXACT_COMPONENT_COUNT;
+    Workspace workspace = Workspace.getCurrent();
+    DocSet matches = workspace.acquireSet();
+    Workspace.Batch batch = workspace.acquireBatch();
+    for (int segmentIndex = 0; segmentIndex < columns.length; segmentIndex++) {
+      VectorColumn column = columns[segmentIndex];
+      if (column == null) {
+        continue;
+      }
+      filter.findMatches(segmentIndex, matches);
+      column.retainPresent(matches);
+      DocCursor cursor = batch.cursor.resetCursor(matches);
+      for (int count = cursor.readBatch(); count > 0; count = cursor.readBatch()) {
+        matchCountsByShard[group.getShardIndex(segmentIndex)] += count;
+        if (isExact) {
+          collector.collectExactly(segmentIndex, cursor.docs, count);
+        } else {
+          collector.collectByCodes(segmentIndex, cursor.docs, count);
+        }
+      }
+    }
+    workspace.returnBatch(batch);
+    workspace.returnSet(matches);
+    return collector.listNeighbors();
+  }
+}

@@ -1,0 +1,165 @@
+package wulan.engine.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import wulan.api.search.Hit;
+import wulan.api.search.Hits;
+import wulan.engine.document.IndexSchemas;
+import wulan.engine.store.LuceneStoreProvider;
+import wulan.engine.store.TestIndices;
+import wulan.engine.store.file.StoreDirectory;
+import wulan.engine.store.shared.SharedLimits;
+import wulan.engineapi.search.NodeSearcher.Shard;
+
+/** The approximate selection of {@code knn}, against {@code knn_score} on the same readers. */
+class KnnRecallTest {
+  private static final int SHARD_COUNT = 2;
+  private static final int DIMENSION = 200;
+  private static final int ID_COUNT = 8000;
+  private static final int TOPIC_COUNT = 300;
+  private static final int QUERY_COUNT = 40;
+  private static final String ALL = "{'exists': {'field': 'v'}}";
+  private static final String FEW = "{'term': {'kind': 'k1'}}";
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private LuceneStoreProvider provider;
+  private SearchedGroup group;
+  private String space;
+
+  /** The mean of every component, which makes all vectors point in nearly one direction. */
+  private float mean;
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void closeProvider() throws IOException {
+    provider.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "l2, 1x, 0",
+    "l2, 4x, 20",
+    "cosinesimil, 1x, 3",
+    "innerproduct, 1x, 0",
+    "innerproduct, 4x, -1"
+  })
+  void findsNearlyAllNeighborsWithTheirExactScores(
+      String spaceType, String compressionLevel, float componentMean) throws IOException {
+    openGroup(spaceType, compressionLevel, componentMean);
+
+    for (String filter : List.of(ALL, FEW)) {
+      assertThat(measureRecall(filter, 10)).as(filter).isGreaterThan(0.97);
+    }
+  }
+
+  @Test
+  void returnsTheSameHitsWhileASharedIndexServes() throws IOException {
+    openGroup("l2", "1x", 0);
+    String search = formatKnn(createVector(), FEW, 10);
+    Hits expected = searchGroup(search);
+    group.waitUntilServed();
+
+    assertThat(listKeys(searchGroup(search))).isEqualTo(listKeys(expected)).hasSize(10);
+    assertThat(measureRecall(ALL, 10)).isGreaterThan(0.97);
+  }
+
+  /** Each shard has a large segment with deletions, a small one and a tail. */
+  private void openGroup(String spaceType, String compressionLevel, float componentMean)
+      throws IOException {
+    space = spaceType;
+    mean = componentMean;
+    IndexSchemas schemas = new IndexSchemas();
+    SharedLimits limits = new SharedLimits(64 << 20, 4 << 20, 20, 1, Integer.MAX_VALUE, 5, 0);
+    provider = TestIndices.createProvider(directory, schemas, limits, StoreDirectory::new);
+    group = new SearchedGroup(provider, schemas, SHARD_COUNT);
+    group.addFields(
+        "{'v': {'type': 'knn_vector', 'dimension': %d, 'space_type': '%s', 'compression_level': '%s'}}"
+            .formatted(DIMENSION, spaceType, compressionLevel)
+            .replace('\'', '"'));
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      for (int id = 0; id < ID_COUNT; id++) {
+        writeDocument(shard, id);
+      }
+      for (int editCount : new int[] {40, 200}) {
+        group.getStore(shard).commitStore(new byte[0]);
+        for (int i = 0; i < editCount; i++) {
+          writeDocument(shard, random.nextInt(ID_COUNT));
+        }
+      }
+    }
+    group.refreshShards();
+  }
+
+  private void writeDocument(int shard, int id) throws IOException {
+    String vector = id % 11 == 0 ? "null" : createVector();
+    group.applyEdit(shard, "id" + id, "{\"kind\": \"k%d\", \"v\": %s}".formatted(id % 20, vector));
+  }
+
+  /** Returns a point near one of the topics. A few components vary far more than the others. */
+  private String createVector() {
+    SplittableRandom topic = new SplittableRandom(random.nextInt(TOPIC_COUNT));
+    float[] vector = new float[DIMENSION];
+    for (int i = 0; i < DIMENSION; i++) {
+      double value = (topic.nextGaussian() + 0.7 * random.nextGaussian()) * (i < 4 ? 4 : 1);
+      vector[i] = Math.round(16 * (mean + value)) / 16f;
+    }
+    return Arrays.toString(vector);
+  }
+
+  /** Also asserts that each hit is a match of {@code filter}, with its exact score. */
+  private double measureRecall(String filter, int size) throws IOException {
+    int foundCount = 0;
+    for (int i = 0; i < QUERY_COUNT; i++) {
+      String vector = createVector();
+      String exactSearch =
+          """
+          {'size': %d, 'query': {'script_score': {'query': %s, 'script': {'lang': 'knn',
+           'source': 'knn_score', 'params': {'field': 'v', 'space_type': '%s', 'query_value': %s}}}}}"""
+              .formatted(10 * size, filter, space, vector);
+      List<String> expected = listKeys(searchGroup(exactSearch));
+      Hits actual = searchGroup(formatKnn(vector, filter, size));
+      assertThat(actual.totalCount()).isEqualTo((long) SHARD_COUNT * size);
+      assertThat(listKeys(actual)).hasSize(size);
+      assertThat(expected).containsSubsequence(listKeys(actual));
+      foundCount +=
+          (int) listKeys(actual).stream().filter(expected.subList(0, size)::contains).count();
+    }
+    return (double) foundCount / (QUERY_COUNT * size);
+  }
+
+  private static String formatKnn(String vector, String filter, int size) {
+    return "{'size': %d, 'query': {'knn': {'v': {'k': %d, 'vector': %s, 'filter': %s}}}}"
+        .formatted(size, size, vector, filter);
+  }
+
+  private Hits searchGroup(String search) throws IOException {
+    List<Shard> shards = group.acquireShards(group.listShardNumbers());
+    try {
+      return group
+          .getSearcher()
+          .searchShards(SearchedGroup.parseJob(search.replace('\'', '"')), shards, () -> {})
+          .hits();
+    } finally {
+      SearchedGroup.releaseShards(shards);
+    }
+  }
+
+  private static List<String> listKeys(Hits hits) {
+    return hits.hits().stream().map(KnnRecallTest::formatKey).toList();
+  }
+
+  private static String formatKey(Hit hit) {
+    return hit.shardOrdinal() + "/" + hit.seqNo() + "=" + hit.score();
+  }
+}
