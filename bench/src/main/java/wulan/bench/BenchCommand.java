@@ -41,7 +41,7 @@ import wulan.bench.workload.Traffic;
     sortOptions = false,
     sortSynopsis = false,
     abbreviateSynopsis = true,
-    subcommands = {MergeCommand.class, FeaturesCommand.class},
+    subcommands = {MergeCommand.class, FeaturesCommand.class, AlertsCommand.class},
     description =
         "Loads generated listings into Wulan Search or OpenSearch, sends open-loop edits and searches, and checks every answer.",
     exitCodeListHeading = "%nExit codes:%n",

@@ -369,4 +369,9 @@ public sealed interface Query {
           field, neighborCount, minScore, maxDistance, filter, minProbeCount, ignoreUnmapped);
     }
   }
+
+  /** Matches the saved searches in {@code field} that match one of {@code documents}. */
+  @TypeId(70)
+  @Since(4)
+  record Percolate(String field, String name, List<JsonNode> documents) implements Query {}
 }

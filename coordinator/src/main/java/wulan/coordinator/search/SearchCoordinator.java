@@ -512,5 +512,9 @@ public final class SearchCoordinator {
     if (!Feature.KNN_QUERIES.isEnabled(formatVersion) && Query.Knn.occursIn(body)) {
       Feature.KNN_QUERIES.checkEnabled(formatVersion, "a [knn] query");
     }
+    if (!Feature.PERCOLATE_QUERIES.isEnabled(formatVersion)
+        && RecordTrees.containsRecord(body, Query.Percolate.class::isInstance)) {
+      Feature.PERCOLATE_QUERIES.checkEnabled(formatVersion, "a [percolate] query");
+    }
   }
 }

@@ -29,7 +29,7 @@ import wulan.state.mapping.TypeVariant;
 import wulan.state.settings.Settings;
 
 /** One version of an index's mapping and settings, compiled for Lucene. Thread-safe. */
-public final class IndexSchema {
+public class IndexSchema {
   /** The field in which each nested document has the path of its nested object as a term. */
   public static final String NESTED_PATH_FIELD = "_nested_path";
 
@@ -58,7 +58,7 @@ public final class IndexSchema {
   /** The schema of the last older mapping version that an operation has needed. */
   private volatile @Nullable IndexSchema earlierSchema;
 
-  IndexSchema(Mapping mapping, Settings settings, IndexAnalyzers analyzers) {
+  protected IndexSchema(Mapping mapping, Settings settings, IndexAnalyzers analyzers) {
     this.mapping = mapping;
     this.settings = settings;
     this.analyzers = analyzers;
@@ -255,6 +255,11 @@ public final class IndexSchema {
   /** Returns the sort of {@code index.sort.*}, or null. */
   public @Nullable Sort getIndexSort() {
     return indexSort;
+  }
+
+  /** Throws a 400 if a write of {@code source} as a new document would be refused. */
+  public void checkNewSource(String id, byte[] source) {
+    new SourceValidator(this, id, source, () -> null).validateSource();
   }
 
   /**

@@ -21,7 +21,6 @@ import wulan.runtime.WulanException;
 import wulan.runtime.regex.StepBudget;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.FieldType;
-import wulan.state.mapping.TypeVariant;
 
 /** Serves {@code _termvectors} by analyzing the source, because no segment stores term vectors. */
 public record SchemaTermVectorAnalyzer(IndexSchemas schemas) implements TermVectorAnalyzer {
@@ -37,7 +36,7 @@ public record SchemaTermVectorAnalyzer(IndexSchemas schemas) implements TermVect
     for (String pattern : patterns.isEmpty() ? List.of("*") : patterns) {
       for (SchemaField field : schema.findFieldsByName(pattern).values()) {
         if (field.getType().isString()
-            && field.getMapping().findVariant() != TypeVariant.FLAT_OBJECT
+            && !field.getHandler().isStructured()
             && field.isIndexed()
             && field.getNestedPath() == null
             && !(patterns.isEmpty() && getVectorOption(field).equals("no"))) {

@@ -90,6 +90,7 @@ final class SourceParser {
     this.valueParser = valueParser;
     this.dynamicFields = dynamicFields;
     this.budgets = budgets;
+    valueParser.setSchema(schema);
   }
 
   /**

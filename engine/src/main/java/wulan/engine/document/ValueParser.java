@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.lucene.document.Document;
@@ -39,6 +40,8 @@ public final class ValueParser {
   private long positionCount;
 
   private boolean hasStructuredValue;
+  private @Nullable IndexSchema schema;
+
   private @Nullable Set<SchemaField> singleValuedFields;
 
   /** The number of Lucene documents that get the current value. */
@@ -108,6 +111,15 @@ public final class ValueParser {
       throw WulanException.createIllegalArgument("the field can have only one value in a document");
     }
     countValue(field, characterCount);
+  }
+
+  void setSchema(IndexSchema newSchema) {
+    schema = newSchema;
+  }
+
+  /** Returns the schema of the source that is parsed. */
+  public IndexSchema getSchema() {
+    return Objects.requireNonNull(schema);
   }
 
   void setBudgets(@Nullable FieldBudgets newBudgets) {

@@ -37,6 +37,7 @@ public abstract sealed class FieldHandler
         BinaryHandler,
         GeoPointHandler,
         VectorHandler,
+        PercolatorHandler,
         FieldHandler.WithoutValues {
   /** The handler of objects and aliases, and of vectors without a mapping. */
   static final class WithoutValues extends FieldHandler {
@@ -67,6 +68,7 @@ public abstract sealed class FieldHandler
       case SEARCH_AS_YOU_TYPE -> getHandler(field.type());
       case CONSTANT_KEYWORD -> new ConstantKeywordHandler();
       case FLAT_OBJECT -> new FlatObjectHandler();
+      case PERCOLATOR -> new PercolatorHandler();
       case RANK_FEATURE -> new RankFeatureHandler();
     };
   }

@@ -41,6 +41,7 @@ import wulan.api.query.Query.MoreLikeThis;
 import wulan.api.query.Query.MultiMatch;
 import wulan.api.query.Query.Named;
 import wulan.api.query.Query.Nested;
+import wulan.api.query.Query.Percolate;
 import wulan.api.query.Query.Prefix;
 import wulan.api.query.Query.QueryString;
 import wulan.api.query.Query.Range;
@@ -56,6 +57,7 @@ import wulan.api.query.Query.Wildcard;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
 import wulan.engine.index.Cancellation;
+import wulan.engine.percolate.PercolateQuery;
 import wulan.engine.store.MetaFields;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -86,6 +88,7 @@ final class Compilation {
 
   final Map<String, Query> namedQueries = new LinkedHashMap<>();
   final List<Nested> innerHitsQueries = new ArrayList<>();
+  final List<PercolateQuery> percolateQueries = new ArrayList<>(0);
   private final @Nullable String outermostPath;
   private @Nullable String nestedPath;
   private int leafCount;
@@ -201,6 +204,11 @@ final class Compilation {
       case RankFeature feature ->
           compileLeaf(feature.field(), field -> RankFeatureQuery.compileQuery(field, feature));
       case Knn knn -> KnnQuery.compileQuery(this, knn);
+      case Percolate percolate -> {
+        countLeaf();
+        percolateQueries.add(new PercolateQuery(percolate, schema, compiler.getNowMillis()));
+        yield percolateQueries.getLast();
+      }
       case MoreLikeThis like -> new SimilarTextQuery(this, like);
     };
   }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * each. As in OpenSearch, a field in which the term is rarer gets a frequency that is higher by
  * one, so that the field where the term is most usual wins a tie.
  */
-final class CrossFieldTermQuery extends Query {
+public final class CrossFieldTermQuery extends Query {
   record BoostedTerm(Term term, float boost) {}
 
   /** Identifies the query in the global statistics, also among indices with different fields. */

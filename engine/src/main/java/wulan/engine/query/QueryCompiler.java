@@ -13,6 +13,7 @@ import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import wulan.api.script.Script;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.percolate.PercolateQuery;
 import wulan.runtime.Limit;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -37,19 +38,27 @@ public final class QueryCompiler {
   /** Shared by all compilations, so that its limits apply to the search as a whole. */
   final PatternQueries patterns = new PatternQueries();
 
-  private final IndexMetadata index;
+  /** Null for a saved search, whose documents are in no index. */
+  private final @Nullable IndexMetadata index;
+
   private final IndexSchema schema;
   private final long nowMillis;
   private @Nullable Set<Script> scripts;
   private wulan.api.query.Query aliasFilter = wulan.api.query.Query.MATCH_ALL;
+  private volatile boolean readClock;
 
   /**
    * @param nowMillis the value of {@code now} in date math, the same on all nodes
    */
-  public QueryCompiler(IndexMetadata index, IndexSchema schema, long nowMillis) {
+  public QueryCompiler(@Nullable IndexMetadata index, IndexSchema schema, long nowMillis) {
     this.index = index;
     this.schema = schema;
     this.nowMillis = nowMillis;
+  }
+
+  /** Returns a compiler for one saved search, which cannot refer to {@code _index}. */
+  public static QueryCompiler createForSavedQuery(IndexSchema schema, long nowMillis) {
+    return new QueryCompiler(null, schema, nowMillis);
   }
 
   /** Returns a compiler whose limits start at what this one has used so far. */
@@ -114,14 +123,17 @@ public final class QueryCompiler {
    * @param innerHitsQueries the outermost {@code nested} queries that have {@code inner_hits}
    */
   public record FetchClauses(
-      Map<String, Query> namedQueries, List<wulan.api.query.Query.Nested> innerHitsQueries) {}
+      Map<String, Query> namedQueries,
+      List<wulan.api.query.Query.Nested> innerHitsQueries,
+      List<PercolateQuery> percolateQueries) {}
 
   /** Returns those clauses of a valid query on the documents of {@code nestedPath}. */
   public FetchClauses collectFetchClauses(
       wulan.api.query.Query query, @Nullable String nestedPath) {
     Compilation compilation = new Compilation(this, nestedPath);
     compilation.compileQuery(query);
-    return new FetchClauses(compilation.namedQueries, compilation.innerHitsQueries);
+    return new FetchClauses(
+        compilation.namedQueries, compilation.innerHitsQueries, compilation.percolateQueries);
   }
 
   /** Describes a part of a valid query that analysis versions before 3 read differently, if any. */
@@ -176,18 +188,33 @@ public final class QueryCompiler {
               ? Long.toString(number.longValue())
               : BigDecimal.valueOf(number).toPlainString();
     }
+    if (text.contains("now")) {
+      readClock = true;
+    }
     return DateMath.parseMillis(
         text, format, nowMillis, DateMath.parseZone(timeZone == null ? "Z" : timeZone), roundUp);
   }
 
+  /** Returns whether {@link #parseDate} has evaluated {@code now}. */
+  public boolean hasReadClock() {
+    return readClock;
+  }
+
   public String getIndexName() {
-    return index.name();
+    return getIndex().name();
+  }
+
+  private IndexMetadata getIndex() {
+    if (index == null) {
+      throw WulanException.createIllegalArgument("a saved search cannot refer to [_index]");
+    }
+    return index;
   }
 
   /** Returns whether {@code pattern} matches the name or an alias of the index. */
   boolean matchesIndex(String pattern) {
-    return Wildcards.matchesPattern(pattern, index.name())
-        || index.aliases().keySet().stream()
+    return Wildcards.matchesPattern(pattern, getIndexName())
+        || getIndex().aliases().keySet().stream()
             .anyMatch(alias -> Wildcards.matchesPattern(pattern, alias));
   }
 

@@ -4,21 +4,28 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
+import wulan.api.query.Highlight;
 import wulan.api.query.Query.Nested;
 import wulan.api.search.Hit;
+import wulan.engine.percolate.PercolateQuery;
+import wulan.engine.percolate.PercolationFetcher;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.WulanException;
 
 /**
- * Adds {@code matched_queries} and {@code inner_hits} to the hits of one level. Not thread-safe.
+ * Adds {@code matched_queries}, {@code inner_hits} and the slots of {@code percolate} to the hits
+ * of one level. Not thread-safe.
  */
 final class ClauseFetcher {
   private final QueryCompiler compiler;
@@ -26,6 +33,9 @@ final class ClauseFetcher {
   private final boolean includeScores;
   private final Map<String, Query> namedQueries = new LinkedHashMap<>();
   private final Map<String, InnerHitsFetcher> innerHitsFetchers = new LinkedHashMap<>();
+
+  private final List<PercolateQuery> percolateQueries = new ArrayList<>(0);
+  private @Nullable Highlight percolateHighlight;
 
   /** {@code nestedPath} is the level of the hits; null for top-level documents. */
   ClauseFetcher(QueryCompiler compiler, @Nullable String nestedPath, boolean includeScores) {
@@ -41,6 +51,7 @@ final class ClauseFetcher {
     }
     QueryCompiler.FetchClauses clauses = compiler.collectFetchClauses(query, nestedPath);
     namedQueries.putAll(clauses.namedQueries());
+    percolateQueries.addAll(clauses.percolateQueries());
     for (Nested nested : clauses.innerHitsQueries()) {
       String name = requireNonNull(nested.innerHits()).name();
       if (innerHitsFetchers.put(
@@ -52,13 +63,18 @@ final class ClauseFetcher {
     }
   }
 
+  /** Highlights the documents of {@code percolate} queries with {@code highlight}, unless null. */
+  void setPercolateHighlight(@Nullable Highlight highlight) {
+    percolateHighlight = highlight;
+  }
+
   /** Keeps only the named queries of the clauses that were added. */
   void removeInnerHits() {
     innerHitsFetchers.clear();
   }
 
   boolean isEmpty() {
-    return namedQueries.isEmpty() && innerHitsFetchers.isEmpty();
+    return namedQueries.isEmpty() && innerHitsFetchers.isEmpty() && percolateQueries.isEmpty();
   }
 
   /** {@code searcher} searches {@code snapshot}, in which {@code hit} was found. */
@@ -77,6 +93,9 @@ final class ClauseFetcher {
         extras.withArrayProperty("matched_queries").add(named.getKey());
       }
     }
+    LeafReaderContext leaf = HitFetcher.findLeaf(snapshot, hit.doc());
+    PercolationFetcher.addExtras(
+        percolateQueries, percolateHighlight, leaf, hit.doc() - leaf.docBase, extras);
     for (Map.Entry<String, InnerHitsFetcher> entry : innerHitsFetchers.entrySet()) {
       extras
           .withObjectProperty("inner_hits")

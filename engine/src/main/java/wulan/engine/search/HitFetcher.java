@@ -205,7 +205,7 @@ public final class HitFetcher {
     if (!options.storedFields().isEmpty() && nestedPath == null) {
       ObjectNode fields = storedFields.extractFields(requireNonNull(document.source()));
       if (!fields.isEmpty()) {
-        extras.set("fields", fields);
+        extras.withObjectProperty("fields").setAll(fields);
       }
     }
     for (Map.Entry<String, DocValueReader> entry : docValueReaders.entrySet()) {
@@ -310,7 +310,7 @@ public final class HitFetcher {
       }
     }
     if (!fragments.isEmpty()) {
-      extras.set("highlight", Json.MAPPER.valueToTree(fragments));
+      extras.withObjectProperty("highlight").setAll(Json.MAPPER.<ObjectNode>valueToTree(fragments));
     }
   }
 

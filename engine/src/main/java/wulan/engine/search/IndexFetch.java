@@ -56,6 +56,7 @@ final class IndexFetch {
             ? new IndexSearch(job, shard, schemas)::explainDocument
             : null;
     this.clauses = new ClauseFetcher(compiler, null, body.hits().fetch().includeNamedQueryScores());
+    clauses.setPercolateHighlight(body.hits().fetch().highlight());
     clauses.addClauses(body.query());
     clauses.addClauses(body.postFilter());
     if (body.rescore() != null) {

@@ -93,6 +93,7 @@ public final class QueryParser {
                       options.getString("pivot")));
       case "rank_feature" -> parseOptions(type, body, RankFeatureParser::parseRankFeature);
       case "knn" -> parseFieldQuery(type, body, null, KnnParser::parseKnn);
+      case "percolate" -> parseOptions(type, body, PercolateParser::parsePercolate);
       case "more_like_this" -> parseOptions(type, body, MoreLikeThisParser::parseMoreLikeThis);
       case "hybrid" ->
           throw WulanException.createIllegalArgument(

@@ -38,8 +38,8 @@ import wulan.state.index.Alias;
 import wulan.state.index.IndexMetadata;
 
 /**
- * Fills in the documents that {@code terms} and {@code more_like_this} queries refer to, before a
- * search is parsed.
+ * Fills in the documents that {@code terms}, {@code more_like_this} and {@code percolate} queries
+ * refer to, before a search is parsed.
  */
 record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator searchCoordinator) {
   /** Bounds the memory and the time that parsing takes on the data loop. */
@@ -50,7 +50,11 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
       Set.of("match", "match_phrase", "match_phrase_prefix", "match_bool_prefix", "doc", "meta");
 
   /** {@code filler} copies from the source into the body, and returns how many values it copied. */
-  private record Lookup(DocumentRead read, ToLongFunction<JsonNode> filler) {}
+  private record Lookup(DocumentRead read, ToLongFunction<JsonNode> filler, boolean required) {
+    Lookup(DocumentRead read, ToLongFunction<JsonNode> filler) {
+      this(read, filler, false);
+    }
+  }
 
   /** An item of {@code more_like_this} with an {@code _id}. */
   private record LikedItem(String id, @Nullable String routing, LikedDocument document) {
@@ -289,14 +293,22 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
         extractLikedDocument(item, search);
       }
     }
+    if (node.get("percolate") instanceof ObjectNode percolate
+        && percolate.has("field")
+        && percolate.has("id")) {
+      extractPercolatedDocument(percolate, search);
+    }
     if (node.isArray()) {
       for (JsonNode element : node) {
         extractLookups(element, search, decodesWrappers);
       }
     }
     for (Map.Entry<String, JsonNode> child : node.properties()) {
-      extractLookups(
-          child.getValue(), search, decodesWrappers && !DATA_KEYS.contains(child.getKey()));
+      // The documents of a percolate query are data, in which nothing is looked up.
+      if (!(child.getKey().equals("percolate") && child.getValue().has("field"))) {
+        extractLookups(
+            child.getValue(), search, decodesWrappers && !DATA_KEYS.contains(child.getKey()));
+      }
     }
     if (decodesWrappers
         && node.get("wrapper") instanceof ObjectNode wrapper
@@ -307,6 +319,23 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
         wrapper.putPOJO("query", query);
       }
     }
+  }
+
+  private static void extractPercolatedDocument(ObjectNode json, Search search) {
+    JsonOptions options = new JsonOptions("percolate", json);
+    if (json.has("document") || json.has("documents")) {
+      throw options.createFailure("cannot have both [id] and a document");
+    }
+    DocumentRead read =
+        new DocumentRead(
+            options.getString("index"),
+            options.getString("id"),
+            options.findString("routing"),
+            true);
+    json.remove(List.of("index", "id", "routing"));
+    ObjectNode document = json.putObject("document");
+    search.lookups.add(
+        new Lookup(read, source -> document.setAll((ObjectNode) source).size(), true));
   }
 
   private static void extractLikedDocument(ObjectNode json, Search search) {
@@ -327,7 +356,7 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
     }
   }
 
-  /** A missing document leaves no values; a failed read fails its search. */
+  /** A missing document leaves no values unless it is required; a failed read fails its search. */
   private static void fillValues(List<Search> searches, Iterator<ReadOutcome> outcomes) {
     long valueCount = 0;
     for (Search search : searches) {
@@ -335,6 +364,13 @@ record DocumentLookups(DocumentCoordinator coordinator, SearchCoordinator search
         ReadOutcome outcome = outcomes.next();
         if (search.failure == null && outcome.failure() != null) {
           search.failure = outcome.failure().toException();
+        } else if (search.failure == null && lookup.required() && outcome.document() == null) {
+          search.failure =
+              new WulanException(
+                  404,
+                  "resource_not_found_exception",
+                  "indexed document [%s/%s] couldn't be found"
+                      .formatted(lookup.read().index(), lookup.read().id()));
         }
         if (search.failure != null || outcome.document() == null) {
           continue;

@@ -62,6 +62,8 @@ public enum Feature {
   KNN_QUERIES(4),
   /** Searches can have a composed page, and the state can have search pipelines. */
   COMPOSED_PAGES(4),
+  /** A search can have a {@code percolate} query. */
+  PERCOLATE_QUERIES(4),
   ;
 
   private final int firstVersion;

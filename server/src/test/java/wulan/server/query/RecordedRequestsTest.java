@@ -32,6 +32,7 @@ class RecordedRequestsTest {
         "definitions",
         "diagnosis",
         "field-types",
+        "percolator",
         "scripts",
         "suggesters",
         "term-vectors",

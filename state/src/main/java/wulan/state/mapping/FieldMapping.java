@@ -79,7 +79,8 @@ public record FieldMapping(
         ? getBoolean("fielddata", false)
         : type.isIndexable()
             && getBoolean("doc_values", true)
-            && findVariant() != TypeVariant.FLAT_OBJECT;
+            && findVariant() != TypeVariant.FLAT_OBJECT
+            && findVariant() != TypeVariant.PERCOLATOR;
   }
 
   public boolean hasNorms() {

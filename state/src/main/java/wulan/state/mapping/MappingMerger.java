@@ -345,9 +345,12 @@ final class MappingMerger {
 
   private static void checkReferences(Mapping mapping, FieldMapping field) {
     String nestedPath = mapping.findNestedParent(field.path());
-    if (nestedPath != null && field.findVariant() == TypeVariant.CONSTANT_KEYWORD) {
+    TypeVariant variant = field.findVariant();
+    if (nestedPath != null
+        && (variant == TypeVariant.CONSTANT_KEYWORD || variant == TypeVariant.PERCOLATOR)) {
       throw createParsingError(
-          "Field [" + field.path() + "] of type [constant_keyword] cannot be in a nested object");
+          "Field [%s] of type [%s] cannot be in a nested object"
+              .formatted(field.path(), field.getTypeName()));
     }
     if (field.type() == FieldType.KNN_VECTOR) {
       VectorFormat.parseMapping(field);

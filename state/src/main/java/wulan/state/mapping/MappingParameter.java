@@ -126,7 +126,7 @@ record MappingParameter(String name, Update update, Parser parser) {
     return switch (variant) {
       case CONSTANT_KEYWORD ->
           List.of(new MappingParameter("value", Update.FIXED, MappingParameter::parseString));
-      case FLAT_OBJECT -> List.of();
+      case FLAT_OBJECT, PERCOLATOR -> List.of();
       case RANK_FEATURE ->
           List.of(new MappingParameter("positive_score_impact", Update.FIXED, parseFlag(true)));
       case SEARCH_AS_YOU_TYPE ->

@@ -12,6 +12,8 @@ public enum TypeVariant {
   CONSTANT_KEYWORD(FieldType.KEYWORD),
   /** The leaves of an object are keywords, and its keys add no fields to the mapping. */
   FLAT_OBJECT(FieldType.KEYWORD),
+  /** A saved search for the {@code percolate} query. */
+  PERCOLATOR(FieldType.KEYWORD),
   /** A positive number for the {@code rank_feature} query. */
   RANK_FEATURE(FieldType.FLOAT),
   /** A text with subfields that index its shingles. */

@@ -1,0 +1,277 @@
+package wulan.engine.percolate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.TwoPhaseIterator;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.BitSetIterator;
+import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query.Percolate;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.document.SchemaField;
+import wulan.engine.index.Cancellation;
+import wulan.engine.index.SegmentIndex;
+import wulan.engine.index.SegmentReader;
+import wulan.engine.query.QueryCompiler;
+import wulan.engine.search.HeapDocuments;
+import wulan.engine.store.MetaFields;
+import wulan.engineapi.store.Operation;
+import wulan.runtime.Json;
+import wulan.runtime.WulanException;
+import wulan.runtime.memory.TaskMemory;
+import wulan.state.mapping.TypeVariant;
+
+/**
+ * Matches the saved searches that match one of its documents, with the highest score that they give
+ * one. Each candidate is compiled by the {@link QueryCompiler} and run on the documents.
+ * Thread-safe; it equals only itself.
+ */
+public final class PercolateQuery extends Query {
+  /** Above the cost of every other clause, which can exclude a saved search that fails. */
+  private static final float MATCH_COST = 1e7f;
+
+  private static final String DOCUMENT_ID = "_id";
+
+  /** What one saved search has matched; {@code slots} are indices of the request's documents. */
+  record Matches(List<Integer> slots, float maxScore) {}
+
+  private final Percolate request;
+  private final IndexSchema schema;
+  private final long nowMillis;
+  private final SavedQueryFields fields;
+  private final HeapDocuments documents;
+  private final List<DocumentFeatures> features;
+
+  /** A search can ask for a segment's scorer once for each range of documents, or for each hit. */
+  private final Map<SegmentIndex, FixedBitSet> candidatesBySegment = new ConcurrentHashMap<>();
+
+  /** Throws a 400 if the field is no {@code percolator}, or if a document could not be indexed. */
+  public PercolateQuery(Percolate request, IndexSchema schema, long nowMillis) {
+    SchemaField field = schema.findField(request.field());
+    if (field == null) {
+      throw WulanException.createIllegalArgument("field [" + request.field() + "] does not exist");
+    } else if (field.getMapping().findVariant() != TypeVariant.PERCOLATOR) {
+      throw WulanException.createIllegalArgument(
+          "expected field [%s] to be of type [percolator], but is of type [%s]"
+              .formatted(request.field(), field.getMapping().getTypeName()));
+    }
+    this.request = request;
+    this.schema = schema;
+    this.nowMillis = nowMillis;
+    fields = new SavedQueryFields(field.getPath());
+    List<List<Document>> blocks = new ArrayList<>();
+    request.documents().forEach(source -> blocks.add(parseDocument(source)));
+    try {
+      documents = new HeapDocuments(schema, blocks);
+      features = DocumentFeatures.readFeatures(documents, schema);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private List<Document> parseDocument(JsonNode source) {
+    Cancellation.getCurrent().checkNow();
+    byte[] json = Json.toBytes(source);
+    schema.checkNewSource(DOCUMENT_ID, json);
+    Operation operation =
+        new Operation(
+            1,
+            0,
+            DOCUMENT_ID,
+            null,
+            1,
+            json,
+            schema.getMapping().version(),
+            Operation.NO_EXTERNAL_VERSION,
+            0);
+    TaskMemory.reserveBytes(schema.estimateIndexingBytes(operation));
+    List<Document> block = schema.parseDocument(operation);
+    MetaFields.addFields(block, operation);
+    return block;
+  }
+
+  Percolate getRequest() {
+    return request;
+  }
+
+  QueryCompiler createCompiler() {
+    return QueryCompiler.createForSavedQuery(schema, nowMillis);
+  }
+
+  /** Returns the saved search of {@code doc}, or null if it has none. */
+  @Nullable SavedQuery findSavedQuery(LeafReaderContext leaf, int doc) throws IOException {
+    SortedSetDocValues chunks = DocValues.getSortedSet(leaf.reader(), fields.getJson());
+    return chunks.advanceExact(doc) ? SavedQueryFields.readQuery(chunks) : null;
+  }
+
+  Matches findMatches(SavedQuery saved, boolean scored) throws IOException {
+    List<Integer> slots = new ArrayList<>(1);
+    float maxScore =
+        documents.findMatches(createCompiler().compileQuery(saved.getQuery()), scored, slots::add);
+    return new Matches(slots, maxScore);
+  }
+
+  /** A failure names the saved search, because it fails every percolation until it is removed. */
+  private Matches verifyCandidate(LeafReaderContext leaf, int doc, boolean scored)
+      throws IOException {
+    Cancellation.getCurrent().checkNow();
+    try {
+      SavedQuery saved = findSavedQuery(leaf, doc);
+      return saved == null ? new Matches(List.of(), 0) : findMatches(saved, scored);
+    } catch (WulanException failure) {
+      if (!failure.getKind().isRequestError()) {
+        throw failure;
+      }
+      throw WulanException.createIllegalArgument(
+              "the saved search [%s] failed; correct or delete it: %s"
+                  .formatted(findId(leaf, doc), failure.getFailure().reason()))
+          .getFailure()
+          .withCause(failure.getFailure())
+          .toException();
+    }
+  }
+
+  private static String findId(LeafReaderContext leaf, int doc) throws IOException {
+    TermsEnum ids = Terms.getTerms(leaf.reader(), MetaFields.ID).iterator();
+    for (BytesRef id = ids.next(); id != null; id = ids.next()) {
+      if (ids.postings(null, PostingsEnum.NONE).advance(doc) == doc) {
+        return id.utf8ToString();
+      }
+    }
+    throw new IllegalStateException("document " + doc + " has no ID");
+  }
+
+  private FixedBitSet getCandidates(LeafReaderContext leaf) throws IOException {
+    SegmentIndex segment = SegmentReader.getIndex(leaf);
+    FixedBitSet candidates = candidatesBySegment.get(segment);
+    if (candidates == null) {
+      candidates =
+          new CandidateSelector(fields, leaf)
+              .selectCandidates(features, MappingSignatures.getSignatures(schema));
+      candidatesBySegment.put(segment, candidates);
+    }
+    return candidates;
+  }
+
+  @Override
+  public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) {
+    return new Weight(this) {
+      @Override
+      public ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
+        return new DefaultScorerSupplier(new CandidateScorer(leaf, scoreMode.needsScores(), boost));
+      }
+
+      @Override
+      public Explanation explain(LeafReaderContext leaf, int doc) throws IOException {
+        Matches matches = verifyCandidate(leaf, doc, true);
+        return matches.slots.isEmpty()
+            ? Explanation.noMatch("the saved search matches no document")
+            : Explanation.match(
+                boost * matches.maxScore,
+                "the saved search matches the documents " + matches.slots);
+      }
+
+      @Override
+      public boolean isCacheable(LeafReaderContext leaf) {
+        return false;
+      }
+    };
+  }
+
+  private final class CandidateScorer extends Scorer {
+    private final TwoPhaseIterator matches;
+    private float score;
+
+    CandidateScorer(LeafReaderContext leaf, boolean scored, float boost) throws IOException {
+      FixedBitSet candidates = getCandidates(leaf);
+      Bits liveDocs = leaf.reader().getLiveDocs();
+      matches =
+          new TwoPhaseIterator(
+              new BitSetIterator(candidates, candidates.approximateCardinality())) {
+            @Override
+            public boolean matches() throws IOException {
+              int doc = approximation.docID();
+              if (liveDocs != null && !liveDocs.get(doc)) {
+                return false;
+              }
+              Matches found = verifyCandidate(leaf, doc, scored);
+              score = boost * found.maxScore;
+              return !found.slots.isEmpty();
+            }
+
+            @Override
+            public float matchCost() {
+              return MATCH_COST;
+            }
+          };
+    }
+
+    @Override
+    public TwoPhaseIterator twoPhaseIterator() {
+      return matches;
+    }
+
+    @Override
+    public DocIdSetIterator iterator() {
+      return TwoPhaseIterator.asDocIdSetIterator(matches);
+    }
+
+    @Override
+    public int docID() {
+      return matches.approximation().docID();
+    }
+
+    @Override
+    public float score() {
+      return score;
+    }
+
+    @Override
+    public float getMaxScore(int upTo) {
+      return Float.POSITIVE_INFINITY;
+    }
+  }
+
+  @Override
+  public void visit(QueryVisitor visitor) {
+    visitor.visitLeaf(this);
+  }
+
+  @Override
+  public String toString(String defaultField) {
+    return "percolate(" + fields.path() + ")";
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return this == other;
+  }
+
+  @Override
+  public int hashCode() {
+    return System.identityHashCode(this);
+  }
+}

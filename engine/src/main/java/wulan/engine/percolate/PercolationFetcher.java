@@ -1,0 +1,58 @@
+package wulan.engine.percolate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Highlight;
+import wulan.engine.highlight.Highlighter;
+import wulan.runtime.Json;
+
+/** Adds to a hit which documents its saved search has matched, and their highlighted fragments. */
+public final class PercolationFetcher {
+  private static final String SLOT_FIELD = "_percolator_document_slot";
+
+  private PercolationFetcher() {}
+
+  /** {@code doc} is relative to {@code leaf}. With several {@code queries}, each key has a name. */
+  public static void addExtras(
+      List<PercolateQuery> queries,
+      @Nullable Highlight highlight,
+      LeafReaderContext leaf,
+      int doc,
+      ObjectNode extras)
+      throws IOException {
+    for (PercolateQuery query : queries) {
+      SavedQuery saved = query.findSavedQuery(leaf, doc);
+      List<Integer> slots = saved == null ? List.of() : query.findMatches(saved, false).slots();
+      if (saved == null || slots.isEmpty()) {
+        continue;
+      }
+      String name = query.getRequest().name();
+      slots.forEach(
+          extras
+                  .withObjectProperty("fields")
+                  .putArray(queries.size() == 1 ? SLOT_FIELD : SLOT_FIELD + "_" + name)
+              ::add);
+      if (highlight == null) {
+        continue;
+      }
+      List<JsonNode> documents = query.getRequest().documents();
+      Highlighter highlighter =
+          new Highlighter(highlight, saved.getQuery(), query.createCompiler(), null);
+      for (int slot : slots) {
+        String prefix =
+            (queries.size() == 1 ? "" : name + "_") + (documents.size() == 1 ? "" : slot + "_");
+        highlighter
+            .highlightFields(documents.get(slot))
+            .forEach(
+                (field, fragments) ->
+                    extras
+                        .withObjectProperty("highlight")
+                        .set(prefix + field, Json.MAPPER.valueToTree(fragments)));
+      }
+    }
+  }
+}

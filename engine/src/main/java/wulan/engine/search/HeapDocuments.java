@@ -1,0 +1,81 @@
+package wulan.engine.search;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.apache.lucene.document.Document;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.index.SegmentReader;
+import wulan.engine.query.QueryCompiler;
+import wulan.engine.store.tail.TailIndex;
+
+/**
+ * An index on the heap of a few documents, each of which has its position as its <em>slot</em>.
+ * Thread-safe.
+ */
+public final class HeapDocuments {
+  private final SegmentReader reader;
+  private final IndexSearcher searcher;
+
+  /** The top-level document of each slot, which is the last of its block. */
+  private final int[] rootDocs;
+
+  public HeapDocuments(IndexSchema schema, List<List<Document>> blocks) throws IOException {
+    TailIndex index = new TailIndex();
+    rootDocs = new int[blocks.size()];
+    for (int slot = 0; slot < rootDocs.length; slot++) {
+      for (Document document : blocks.get(slot)) {
+        index.addDocument(document, schema.getIndexAnalyzer());
+      }
+      rootDocs[slot] = index.getDocCount() - 1;
+    }
+    reader = new SegmentReader(index.createView(), null, index.getDocCount());
+    searcher = new StatisticsSearcher(reader, null, schema.getSimilarities());
+  }
+
+  public int getCount() {
+    return rootDocs.length;
+  }
+
+  public LeafReader getReader() {
+    return reader;
+  }
+
+  /** Returns the slot of a top-level or nested {@code doc}. */
+  public int findSlot(int doc) {
+    int index = Arrays.binarySearch(rootDocs, doc);
+    return index >= 0 ? index : -index - 1;
+  }
+
+  /**
+   * Passes the slots that {@code query} matches to {@code consumer}, in order. Returns their
+   * highest score, or 0 unless {@code scored}.
+   */
+  public float findMatches(Query query, boolean scored, IntConsumer consumer) throws IOException {
+    try {
+      ScoreMode mode = scored ? ScoreMode.COMPLETE : ScoreMode.COMPLETE_NO_SCORES;
+      Scorer scorer =
+          searcher.createWeight(searcher.rewrite(query), mode, 1).scorer(reader.getContext());
+      DocIdSetIterator matches = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();
+      float maxScore = 0;
+      for (int slot = 0; slot < rootDocs.length; slot++) {
+        int doc =
+            matches.docID() < rootDocs[slot] ? matches.advance(rootDocs[slot]) : matches.docID();
+        if (scorer != null && doc == rootDocs[slot]) {
+          maxScore = scored ? Math.max(maxScore, scorer.score()) : 0;
+          consumer.accept(slot);
+        }
+      }
+      return maxScore;
+    } catch (RuntimeException exception) {
+      throw QueryCompiler.translateFailure(exception);
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package wulan.server.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import wulan.runtime.Json;
+import wulan.server.TestCluster;
+
+/** A saved search matches a document exactly if the same search finds it. */
+class PercolatorTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new TestCluster(directory, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void agreesWithRandomSearches(long seed) {
+    RandomRequests requests = new RandomRequests(seed);
+    String listings = "listings-" + seed;
+    String alerts = "alerts-" + seed;
+    List<ObjectNode> documents = IntStream.range(0, 40).mapToObj(requests::createDocument).toList();
+    sendJson("PUT", "/" + listings, RandomRequests.createIndexDefinition(1));
+    for (int slot = 0; slot < documents.size(); slot++) {
+      sendJson(
+          "PUT", "/" + listings + "/_doc/" + slot + "?refresh", documents.get(slot).toString());
+    }
+    sendJson("PUT", "/" + alerts, RandomRequests.createIndexDefinition(2));
+    sendOk("PUT", "/" + alerts + "/_mapping", "{'properties':{'query':{'type':'percolator'}}}");
+    Set<String> expectedPairs = new TreeSet<>();
+    for (int id = 0; id < 500; id++) {
+      ObjectNode body = Json.createObject().set("query", requests.createQuerySearch().get("query"));
+      TestCluster.Response search =
+          cluster.sendRequest("POST", "/" + listings + "/_search?size=100", body.toString());
+      // A min_score compares scores, which depend on the statistics of the index.
+      if (search.status() == 200 && !body.toString().matches(".*(min_score|\"ids\"|more_like).*")) {
+        sendJson("PUT", "/" + alerts + "/_doc/" + id, body.toString());
+        for (JsonNode hit : search.parseJson().at("/hits/hits")) {
+          expectedPairs.add(id + " matches " + hit.get("_id").asText());
+        }
+      }
+      if (id == 300) {
+        sendOk("POST", "/" + alerts + "/_flush", "");
+      }
+    }
+    sendOk("POST", "/" + alerts + "/_refresh", "");
+
+    Set<String> singlePairs = new TreeSet<>();
+    for (int slot = 0; slot < documents.size(); slot++) {
+      singlePairs.addAll(findPairs(alerts, documents.subList(slot, slot + 1), slot));
+    }
+
+    assertThat(expectedPairs).hasSizeGreaterThan(1000);
+    assertThat(singlePairs).containsExactlyElementsOf(expectedPairs);
+    assertThat(findPairs(alerts, documents, 0)).containsExactlyElementsOf(expectedPairs);
+  }
+
+  @Test
+  void followsAChangedSearchAnalyzer() {
+    createIndex("analyzer", "'title':{'type':'text'}", "{'match':{'title':'bikes'}}");
+    assertThat(percolate("analyzer", "{'title':'bike'}")).isEmpty();
+
+    putMapping(
+        "analyzer", "'title':{'type':'text','analyzer':'default','search_analyzer':'english'}");
+
+    assertThat(percolate("analyzer", "{'title':'bike'}")).containsExactly("0");
+    assertThat(percolate("analyzer", "{'title':'bikes'}")).isEmpty();
+  }
+
+  @Test
+  void followsChangedSynonyms() {
+    String analysis =
+        "'analysis':{'filter':{'same':{'type':'synonym_graph','synonyms':['hp, %s']}},"
+            + "'analyzer':{'query':{'tokenizer':'standard','filter':['same']}}}";
+    sendOk("PUT", "/synonyms", "{'settings':{" + analysis.formatted("phone") + "}}");
+    putMapping(
+        "synonyms",
+        "'query':{'type':'percolator'},'title':{'type':'text','analyzer':'standard','search_analyzer':'query'}");
+    sendOk("PUT", "/synonyms/_doc/0", "{'query':{'match':{'title':'hp'}}}");
+    sendOk("POST", "/synonyms/_flush", "");
+
+    sendOk("POST", "/synonyms/_close", "");
+    sendOk("PUT", "/synonyms/_settings", "{" + analysis.formatted("ponsel") + "}");
+    sendOk("POST", "/synonyms/_open", "");
+
+    assertThat(percolate("synonyms", "{'title':'ponsel'}")).containsExactly("0");
+    assertThat(percolate("synonyms", "{'title':'phone'}")).isEmpty();
+  }
+
+  @Test
+  void followsNewFieldsAliasesAndDefaultFields() {
+    createIndex(
+        "fields",
+        "'title':{'type':'text'},'body':{'type':'text'},'name':{'type':'alias','path':'title'}",
+        "{'multi_match':{'query':'red','fields':['*']}}",
+        "{'query_string':{'query':'color:red','default_field':'title'}}",
+        "{'exists':{'field':'color'}}",
+        "{'match':{'name':'blue'}}");
+    sendOk("PUT", "/fields/_settings", "{'index.query.default_field':'title'}");
+    sendOk("PUT", "/fields/_doc/4?refresh", "{'query':{'multi_match':{'query':'green'}}}");
+
+    sendOk("PUT", "/fields/_settings", "{'index.query.default_field':'body'}");
+    assertThat(percolate("fields", "{'body':'green'}")).containsExactly("4");
+    putMapping("fields", "'color':{'type':'keyword'},'name':{'type':'alias','path':'body'}");
+
+    assertThat(percolate("fields", "{'color':'red'}")).containsExactly("0", "1", "2");
+    assertThat(percolate("fields", "{'body':'blue'}")).containsExactly("3");
+    assertThat(percolate("fields", "{'title':'blue'}")).isEmpty();
+  }
+
+  @Test
+  void evaluatesNowAtTheTimeOfThePercolation() {
+    createIndex(
+        "recent",
+        "'posted':{'type':'date'}",
+        "{'range':{'posted':{'gte':'2020-01-01','lte':'now'}}}",
+        "{'range':{'posted':{'lt':'now-1d'}}}");
+
+    assertThat(percolate("recent", "{'posted':'2021-01-01'}")).containsExactly("0", "1");
+    assertThat(percolate("recent", "{'posted':'2999-01-01'}")).isEmpty();
+  }
+
+  @Test
+  void matchesTwoRangesByDifferentValues() {
+    createIndex(
+        "sizes",
+        "'size':{'type':'long'}",
+        "{'bool':{'filter':[{'range':{'size':{'gte':9}}},{'range':{'size':{'lte':2}}}]}}",
+        "{'range':{'size':{'gte':4,'lte':6}}}");
+
+    assertThat(percolate("sizes", "{'size':[1,10]}")).containsExactly("0");
+  }
+
+  @Test
+  void keepsALargeSavedSearchAcrossAnUpdate() {
+    String codes =
+        IntStream.range(0, 20_000)
+            .mapToObj(code -> "'c" + code + "'")
+            .collect(Collectors.joining(","));
+    createIndex("large", "'code':{'type':'keyword'}", "{'terms':{'code':[" + codes + "]}}");
+    sendOk("POST", "/large/_flush", "");
+    sendOk("POST", "/large/_update/0?refresh", "{'doc':{'notified':1}}");
+
+    assertThat(percolate("large", "{'code':'c19999'}")).containsExactly("0");
+    assertThat(percolate("large", "{'code':'c20000'}")).isEmpty();
+  }
+
+  @Test
+  void namesAFailingSavedSearchUntilItIsDeleted() {
+    createIndex(
+        "failing",
+        "'code':{'type':'keyword'}",
+        "{'term':{'code':'a'}}",
+        "{'terms':{'code':['a','b','c']}}");
+    sendOk("PUT", "/failing/_settings", "{'index.max_terms_count':2}");
+
+    assertThat(
+            cluster
+                .sendExpecting(400, "POST", "/failing/_search", createSearch("{'code':'a'}"))
+                .toString())
+        .contains("the saved search [1] failed", "index.max_terms_count");
+    sendOk("DELETE", "/failing/_doc/1?refresh", "");
+    assertThat(percolate("failing", "{'code':'a'}")).containsExactly("0");
+  }
+
+  @Test
+  void refusesSavedSearchesThatOneDocumentCannotDecide() {
+    createIndex("refused", "'title':{'type':'text'},'group.query':{'type':'percolator'}");
+
+    for (String source :
+        List.of(
+            "{'query':{'ids':{'values':['1']}}}",
+            "{'query':{'query_string':{'query':'_index:refused'}}}",
+            "{'query':{'more_like_this':{'like':'bike'}}}",
+            "{'query':{'percolate':{'field':'query','document':{}}}}",
+            "{'group':[{'query':{'match_all':{}}},{'query':{'match_all':{}}}]}")) {
+      cluster.sendExpecting(400, "PUT", "/refused/_doc/1", source);
+    }
+    cluster.sendExpecting(
+        400,
+        "PUT",
+        "/refused/_mapping",
+        "{'properties':{'parts':{'type':'nested','properties':{'query':{'type':'percolator'}}}}}");
+  }
+
+  @Test
+  void appliesABoostAndFindsEverySavedSearchWithExists() {
+    createIndex("boosted", "'price':{'type':'long'}", "{'range':{'price':{'gte':1}}}");
+    String search = "{'query':{'percolate':{'field':'query','boost':3,'document':{'price':2}}}}";
+
+    assertThat(sendOk("POST", "/boosted/_search", search).at("/hits/max_score").asDouble())
+        .isEqualTo(3);
+    assertThat(
+            sendOk("POST", "/boosted/_count", "{'query':{'exists':{'field':'query'}}}")
+                .get("count")
+                .asInt())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void looksUpNothingInAPercolatedDocument() {
+    createIndex("data", "'terms.a.path':{'type':'keyword'}", "{'term':{'terms.a.path':'p'}}");
+
+    assertThat(percolate("data", "{'terms':{'a':{'index':'absent','id':'1','path':'p'}}}"))
+        .containsExactly("0");
+  }
+
+  private static void createIndex(String index, String properties, String... queries) {
+    sendOk("PUT", "/" + index, "");
+    putMapping(index, "'query':{'type':'percolator'}," + properties);
+    for (int id = 0; id < queries.length; id++) {
+      sendOk("PUT", "/" + index + "/_doc/" + id + "?refresh", "{'query':" + queries[id] + "}");
+    }
+  }
+
+  private static void putMapping(String index, String properties) {
+    sendOk("PUT", "/" + index + "/_mapping", "{'properties':{" + properties + "}}");
+  }
+
+  private static String createSearch(String document) {
+    return "{'sort':'_id','query':{'percolate':{'field':'query','document':" + document + "}}}";
+  }
+
+  private static List<String> percolate(String index, String document) {
+    return sendOk("POST", "/" + index + "/_search", createSearch(document)).findValuesAsText("_id");
+  }
+
+  private static Set<String> findPairs(String index, List<ObjectNode> documents, int firstSlot) {
+    ObjectNode body = Json.createObject().put("size", 1000).put("_source", false);
+    body.withObject("/query/percolate")
+        .put("field", "query")
+        .putArray("documents")
+        .addAll(new ArrayList<>(documents));
+    Set<String> pairs = new TreeSet<>();
+    JsonNode response = sendJson("POST", "/" + index + "/_search", body.toString());
+    assertThat(response.at("/_shards/failed").asInt()).as("%s", response.get("_shards")).isZero();
+    for (JsonNode hit : response.at("/hits/hits")) {
+      for (JsonNode slot : hit.at("/fields/_percolator_document_slot")) {
+        pairs.add(hit.get("_id").asText() + " matches " + (firstSlot + slot.asInt()));
+      }
+    }
+    return pairs;
+  }
+
+  private static JsonNode sendOk(String method, String path, String body) {
+    return sendJson(method, path, body.replace('\'', '"'));
+  }
+
+  private static JsonNode sendJson(String method, String path, String json) {
+    TestCluster.Response response = cluster.sendRequest(method, path, json);
+    assertThat(response.status()).as("%s: %s", json, response.body()).isBetween(200, 201);
+    return response.parseJson();
+  }
+}
