@@ -143,7 +143,7 @@ final class FeaturesCommand implements Callable<Integer> {
       Histogram own = timing.latencies().getFirst();
       Histogram peer = timing.latencies().getLast();
       String failure =
-          timing.failure() == null && clients.size() > 1 && !skipsComparison
+          timing.failure() == null && timing.latencies().size() > 1 && !skipsComparison
               ? timer.compareAnswers(feature)
               : timing.failure();
       if (failure != null) {
@@ -152,7 +152,7 @@ final class FeaturesCommand implements Callable<Integer> {
       out.printf(
           "| %s | %s | %d | %s |",
           feature.area(), feature.name(), own.getTotalCount(), formatLatencies(own));
-      if (clients.size() > 1 && own.getTotalCount() > 0) {
+      if (timing.latencies().size() > 1 && own.getTotalCount() > 0) {
         ratios.add(getMillis(peer, 50) / getMillis(own, 50));
         out.printf(Locale.ROOT, " %s | %.1f |", formatLatencies(peer), ratios.getLast());
       }

@@ -318,6 +318,7 @@ class SecurityTest {
   private List<String> readScores(String credential) throws Exception {
     String query = "{\"query\":{\"match\":{\"title\":\"meja\"}}";
     String score = "/hits/hits/0/_score";
+    String promotion = "{\"promote\":" + query + ",\"positions\":[0]}}";
     JsonNode firstPage =
         sendRequest(credential, "POST", "/seller-1/_search?scroll=1m&size=1", query + "}").body();
     JsonNode pointInTimeId =
@@ -345,6 +346,9 @@ class SecurityTest {
                     "POST",
                     "/seller-1/_search?search_type=dfs_query_then_fetch",
                     query + "}")
+                .body()
+                .requiredAt(score),
+            sendRequest(credential, "POST", "/seller-1/_search", promotion)
                 .body()
                 .requiredAt(score),
             sendRequest(credential, "POST", "/seller-1/_count?min_score=0.08", query + "}")
@@ -607,6 +611,9 @@ class SecurityTest {
             "POST /_tasks/" + otherTask + "/_cancel",
             "POST /drafts/_close",
             "GET /payments/_stats",
+            "PUT /_search/pipeline/all {}",
+            "DELETE /_search/pipeline/all",
+            "GET /_search/pipeline",
             "PUT /_index_template/all {\"index_patterns\":[\"*\"]}",
             "POST /listings-a/_search {\"query\":{\"more_like_this\":{\"like\":{\"_index\":\"payments\",\"_id\":\"1\"}}}}",
             "POST /listings-a/_mget {\"docs\":[{\"_index\":\"payments\",\"_id\":\"1\"}]}",

@@ -61,6 +61,7 @@ class SnapshotApiTest {
     cluster.sendExpecting(200, "PUT", "/" + name + "/_alias/" + name + "-alias", null);
     cluster.sendExpecting(
         200, "PUT", "/_index_template/" + name, "{'index_patterns':['" + name + "-later*']}");
+    cluster.sendExpecting(200, "PUT", "/_search/pipeline/" + name, "{'version':7}");
     cluster.sendExpecting(
         200, "DELETE", "/" + name + "/_doc/0?version=10&version_type=external", null);
     Map<String, JsonNode> expected = readListings(cluster, name);
@@ -89,6 +90,7 @@ class SnapshotApiTest {
       assertThat(restored.at("/snapshot/shards/successful").asInt()).isEqualTo(2);
       assertThat(readListings(empty, name + "-alias")).isEqualTo(expected);
       empty.sendExpecting(200, "GET", "/_index_template/" + name, null);
+      empty.sendExpecting(200, "GET", "/_search/pipeline/" + name, null);
       empty.sendExpecting(409, "PUT", "/" + name + "/_doc/0?version=9&version_type=external", "{}");
       empty.sendExpecting(200, "POST", "/" + name + "/_update/1", "{'doc':{'price':5}}");
       empty.sendExpecting(200, "POST", "/" + name + "/_forcemerge?max_num_segments=1", null);

@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
  *     {@link #DEFAULT_TOLERANCE}, count as equal
  * @param exactShardSize the {@code shard_size} with which the peer's counts are exact
  * @param ignoredKeys the keys of the responses that are not compared
+ * @param runsOnPeer false if OpenSearch without plugins lacks the feature
  */
 public record Feature(
     String area,
@@ -26,7 +27,8 @@ public record Feature(
     List<Step> steps,
     double tolerance,
     int exactShardSize,
-    Set<String> ignoredKeys) {
+    Set<String> ignoredKeys,
+    boolean runsOnPeer) {
   static final double DEFAULT_TOLERANCE = 1e-5;
 
   /** One request, with placeholders in {@code path} and {@code body}. */
@@ -71,6 +73,7 @@ public record Feature(
     double tolerance = DEFAULT_TOLERANCE;
     int exactShardSize = DEFAULT_EXACT_SHARD_SIZE;
     Set<String> ignoredKeys = Set.of();
+    boolean runsOnPeer = true;
     List<Step> steps = new ArrayList<>();
     for (String line : lines.subList(1, lines.size())) {
       if (line.startsWith("tolerance ")) {
@@ -79,6 +82,8 @@ public record Feature(
         exactShardSize = Integer.parseInt(line.substring("shard_size ".length()));
       } else if (line.startsWith("ignore ")) {
         ignoredKeys = Set.of(line.substring("ignore ".length()).split(" ", -1));
+      } else if (line.equals("no_peer")) {
+        runsOnPeer = false;
       } else if (REQUEST_LINE.matcher(line).matches()) {
         steps.add(parseStep(line));
       } else {
@@ -86,7 +91,7 @@ public record Feature(
         steps.add(new Step(step.method(), step.path(), step.body() + line + "\n", step.isTimed()));
       }
     }
-    return new Feature(area, name, steps, tolerance, exactShardSize, ignoredKeys);
+    return new Feature(area, name, steps, tolerance, exactShardSize, ignoredKeys, runsOnPeer);
   }
 
   private static Step parseStep(String line) {

@@ -51,7 +51,12 @@ public final class FeatureTimer {
     clients.parallelStream()
         .forEach(
             client ->
-                new FeatureTimer(index, List.of(client), seed).timeFeatures(features, duration));
+                new FeatureTimer(index, List.of(client), seed)
+                    .timeFeatures(
+                        features.stream()
+                            .filter(feature -> feature.runsOnPeer() || client == clients.getFirst())
+                            .toList(),
+                        duration));
   }
 
   /**
@@ -61,7 +66,15 @@ public final class FeatureTimer {
   public List<Timing> timeFeatures(List<Feature> features, Duration duration) {
     List<Timing> timings = new ArrayList<>();
     for (Feature feature : features) {
-      timings.add(new Timing(feature, clients.stream().map(_ -> new Histogram(3)).toList(), null));
+      // A feature that the peer lacks has one histogram.
+      timings.add(
+          new Timing(
+              feature,
+              clients.stream()
+                  .limit(feature.runsOnPeer() ? clients.size() : 1)
+                  .map(_ -> new Histogram(3))
+                  .toList(),
+              null));
     }
     long endNanos = System.nanoTime() + duration.toNanos();
     do {
@@ -76,8 +89,8 @@ public final class FeatureTimer {
       do {
         long seed = seeds.nextLong();
         long roundCount = timing.latencies().getFirst().getTotalCount();
-        for (int step = 0; step < clients.size(); step++) {
-          int cluster = (int) ((roundCount + step) % clients.size());
+        for (int step = 0; step < timing.latencies().size(); step++) {
+          int cluster = (int) ((roundCount + step) % timing.latencies().size());
           Round round = runRound(clients.get(cluster), timing.feature(), seed, false);
           timing.latencies().get(cluster).recordValue(round.nanos());
         }

@@ -21,7 +21,9 @@ class FeatureTest {
   void everyBodyIsJsonAndNoSearchRepeats() throws IOException {
     FeatureIndex index = new FeatureIndex("listings", 2000);
     List<JsonNode> responses =
-        List.of(MAPPER.readTree("{\"_scroll_id\": \"s\", \"pit_id\": \"p\"}"));
+        List.of(
+            MAPPER.readTree(
+                "{\"_scroll_id\": \"s\", \"pit_id\": \"p\", \"next_cursor\": \"c\", \"hits\": {\"hits\": [{\"sort\": [1]}]}}"));
     List<Feature> features = Feature.readFeatures();
     assertThat(features).hasSizeGreaterThan(100).map(Feature::name).doesNotHaveDuplicates();
     for (Feature feature : features) {

@@ -39,7 +39,9 @@ record ValidateQueryHandler(SearchCoordinator coordinator, DocumentLookups looku
     ObjectNode searchBody = Json.createObject().put("size", 0).put("track_total_hits", false);
     ObjectNode bool = searchBody.putObject("query").putObject("bool");
     bool.putObject("filter").putObject("match_none");
-    if (body.has("query")) {
+    if (body.path("query").has("hybrid")) {
+      searchBody.set("query", body.get("query")); // No other query can contain it.
+    } else if (body.has("query")) {
       bool.set("must", body.get("query"));
     }
     SearchRequest search = QueryRequest.createSearch(request, searchBody);

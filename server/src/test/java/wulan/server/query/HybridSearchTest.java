@@ -66,7 +66,8 @@ class HybridSearchTest {
     for (JsonNode hit : hits.get("hits")) {
       assertThat(hit.get("_score").asDouble())
           .as("%s", hit)
-          .isCloseTo(Double.parseDouble(expected[hit.get("_id").asText().charAt(0) - 'a']), within(1e-6));
+          .isCloseTo(
+              Double.parseDouble(expected[hit.get("_id").asText().charAt(0) - 'a']), within(1e-6));
       assertThat(hit.at("/_explanation/value")).isEqualTo(hit.get("_score"));
     }
   }
@@ -76,21 +77,30 @@ class HybridSearchTest {
     loadIndex("defaults");
     String body = "{" + QUERY + "}";
     cluster.sendExpecting(200, "PUT", "/_search/pipeline/Ranks", RANK_PIPELINE);
-    assertThat(cluster.sendOk(1, "GET", "/_search/pipeline/Ra*", null).at("/Ranks/description").asText())
+    assertThat(
+            cluster
+                .sendOk(1, "GET", "/_search/pipeline/Ra*", null)
+                .at("/Ranks/description")
+                .asText())
         .isEqualTo("ranks");
     assertThat(cluster.sendOk("GET", "/_index_template", null).get("index_templates")).isEmpty();
 
     assertThat(readMaxScore("/defaults/_search", body)).isEqualTo(0.5005);
     assertThat(readMaxScore("/defaults/_search?search_pipeline=Ranks", body)).isEqualTo(0.75);
-    assertThat(readMaxScore("/defaults/_search", "{%s, 'search_pipeline': 'Ranks'}".formatted(QUERY)))
+    assertThat(
+            readMaxScore("/defaults/_search", "{%s, 'search_pipeline': 'Ranks'}".formatted(QUERY)))
         .isEqualTo(0.75);
     assertThat(sendSearch("/defaults/_search?search_pipeline=Ranks&from=1", "{}").at("/hits/hits"))
         .hasSize(4);
 
-    cluster.sendExpecting(200, "PUT", "/defaults/_settings", "{'index.search.default_pipeline': 'Ranks'}");
+    cluster.sendExpecting(
+        200, "PUT", "/defaults/_settings", "{'index.search.default_pipeline': 'Ranks'}");
     assertThat(readMaxScore("/defaults/_search", body)).isEqualTo(0.75);
     assertThat(readMaxScore("/defaults/_search?search_pipeline=_none", body)).isEqualTo(0.5005);
-    assertThat(sendSearch("/defaults/_msearch", "{}\n" + body + "\n").at("/responses/0/hits/max_score").asDouble())
+    assertThat(
+            sendSearch("/defaults/_msearch", "{}\n" + body + "\n")
+                .at("/responses/0/hits/max_score")
+                .asDouble())
         .isEqualTo(0.75);
     String pointInTime =
         sendSearch("/defaults/_search/point_in_time?keep_alive=1m", "").get("pit_id").asText();
@@ -124,13 +134,16 @@ class HybridSearchTest {
     JsonNode response = sendSearch("/listings/_search", "{%s, 'min_score': 0.2}".formatted(QUERY));
     assertThat(listIds(response)).containsExactlyInAnyOrder("a", "c", "d");
     assertThat(response.at("/hits/total/value").asInt()).isEqualTo(3);
-    assertThat(listIds(sendSearch("/listings/_search", "{%s, 'sort': {'price': 'desc'}, 'search_after': [4]}".formatted(QUERY))))
+    assertThat(
+            listIds(
+                sendSearch(
+                    "/listings/_search",
+                    "{%s, 'sort': {'price': 'desc'}, 'search_after': [4]}".formatted(QUERY))))
         .containsExactly("c", "b", "a");
     assertThat(sendSearch("/listings/_count", "{" + QUERY + "}").get("count").asInt()).isEqualTo(4);
     assertThat(sendSearch("/listings/_validate/query", "{" + QUERY + "}").get("valid").asBoolean())
         .isTrue();
-    assertThat(sendSearch("/listings/_explain/b", "{" + QUERY + "}").get("matched").asBoolean())
-        .isTrue();
+    checkRefusal("POST", "/listings/_explain/b", "{" + QUERY + "}", "top level query of a search");
   }
 
   @ParameterizedTest
@@ -171,11 +184,13 @@ class HybridSearchTest {
           """)
   void refusesInvalidPipelines(String definition, String expectedText) {
     checkRefusal("PUT", "/_search/pipeline/invalid", definition, expectedText);
-    checkRefusal("POST", "/listings/_search", "{'search_pipeline': " + definition + "}", expectedText);
+    checkRefusal(
+        "POST", "/listings/_search", "{'search_pipeline': " + definition + "}", expectedText);
   }
 
   private static void loadIndex(String index) {
-    cluster.sendExpecting(200, "PUT", "/" + index, "{'settings': {'number_of_shards': 3, 'number_of_replicas': 0}}");
+    cluster.sendExpecting(
+        200, "PUT", "/" + index, "{'settings': {'number_of_shards': 3, 'number_of_replicas': 0}}");
     sendSearch(
         "/" + index + "/_bulk",
         """

@@ -45,19 +45,23 @@ class ResultPageApiTest {
 
     cluster.sendExpecting(200, "DELETE", "/edited/_doc/20", null);
     for (int i = 0; i < 10; i++) {
-      cluster.sendExpecting(201, "PUT", "/edited/_doc/new" + i, "{'price': -1, 'seller': %d}".formatted(100 + i));
+      cluster.sendExpecting(
+          201, "PUT", "/edited/_doc/new" + i, "{'price': -1, 'seller': %d}".formatted(100 + i));
     }
     String secondBody = "{%s, 'cursor': '%s'}".formatted(PAGE, first.get("next_cursor").asText());
-    assertThat(listIds(sendSearch("/edited/_search", secondBody))).containsExactly("4", "15*", "6", "7");
+    assertThat(listIds(sendSearch("/edited/_search", secondBody)))
+        .containsExactly("4", "15*", "6", "7");
   }
 
   @Test
   void pagesAPointInTimeThroughAnyNode() {
     loadIndex(cluster, "pinned");
-    String id = sendSearch("/pinned/_search/point_in_time?keep_alive=1m", "").get("pit_id").asText();
+    String id =
+        sendSearch("/pinned/_search/point_in_time?keep_alive=1m", "").get("pit_id").asText();
     cluster.sendExpecting(200, "DELETE", "/pinned/_doc/20", null);
     String cursor = "*";
-    for (List<String> expected : List.of(List.of("0", "25*", "1", "3"), List.of("4", "20*", "6", "7"))) {
+    for (List<String> expected :
+        List.of(List.of("0", "25*", "1", "3"), List.of("4", "20*", "6", "7"))) {
       String body = "{%s, 'cursor': '%s', 'pit': {'id': '%s'}}".formatted(PAGE, cursor, id);
       JsonNode response = cluster.sendOk(1, "POST", "/_search", body.replace('\'', '"'));
       assertThat(listIds(response)).isEqualTo(expected);
@@ -67,8 +71,10 @@ class ResultPageApiTest {
 
   @Test
   void appliesTheAliasFilterToPromotedHits() {
-    cluster.sendExpecting(200, "PUT", "/listings/_alias/cheap", "{'filter': {'range': {'price': {'lt': 12}}}}");
-    assertThat(listIds(sendSearch("/cheap/_search", "{" + PAGE + "}"))).containsExactly("0", "10*", "1", "3");
+    cluster.sendExpecting(
+        200, "PUT", "/listings/_alias/cheap", "{'filter': {'range': {'price': {'lt': 12}}}}");
+    assertThat(listIds(sendSearch("/cheap/_search", "{" + PAGE + "}")))
+        .containsExactly("0", "10*", "1", "3");
   }
 
   @Test
@@ -106,9 +112,12 @@ class ResultPageApiTest {
   void refusesAPageBeyondTheResultWindow() {
     loadIndex(cluster, "shallow");
     cluster.sendExpecting(200, "PUT", "/shallow/_settings", "{'index.max_result_window': 6}");
-    String body = "{'size': 2, 'sort': 'price', 'collapse': {'field': 'seller'}, 'search_after': [%d]}";
-    assertThat(listIds(sendSearch("/shallow/_search", body.formatted(9)))).containsExactly("12", "15");
-    assertThat(cluster.sendExpecting(400, "POST", "/shallow/_search", body.formatted(12)).toString())
+    String body =
+        "{'size': 2, 'sort': 'price', 'collapse': {'field': 'seller'}, 'search_after': [%d]}";
+    assertThat(listIds(sendSearch("/shallow/_search", body.formatted(9))))
+        .containsExactly("12", "15");
+    assertThat(
+            cluster.sendExpecting(400, "POST", "/shallow/_search", body.formatted(12)).toString())
         .contains("index.max_result_window");
   }
 
@@ -120,11 +129,13 @@ class ResultPageApiTest {
       String body =
           "{'size': 30, 'promote': {'query': {'term': {'paid': true}}, 'positions': [0, 1]}}";
       JsonNode response = partial.sendExpecting(200, "POST", "/listings/_search?timeout=2s", body);
-      JsonNode plain = partial.sendExpecting(200, "POST", "/listings/_search?timeout=2s", "{'size': 30}");
+      JsonNode plain =
+          partial.sendExpecting(200, "POST", "/listings/_search?timeout=2s", "{'size': 30}");
       assertThat(response.at("/_shards/failed").asInt()).isEqualTo(2);
       assertThat(response.at("/hits/hits").findValuesAsText("_id"))
           .containsExactlyInAnyOrderElementsOf(listIds(plain));
-      partial.sendExpecting(503, "POST", "/listings/_search?timeout=2s&allow_partial_search_results=false", body);
+      partial.sendExpecting(
+          503, "POST", "/listings/_search?timeout=2s&allow_partial_search_results=false", body);
     }
   }
 
@@ -148,7 +159,8 @@ class ResultPageApiTest {
           ?scroll=1m | {'cursor': '*'} | scroll
           """)
   void refusesInvalidSearches(String parameters, String body, String expectedText) {
-    assertThat(cluster.sendExpecting(400, "POST", "/listings/_search" + parameters, body).toString())
+    assertThat(
+            cluster.sendExpecting(400, "POST", "/listings/_search" + parameters, body).toString())
         .contains(expectedText);
   }
 
@@ -161,7 +173,11 @@ class ResultPageApiTest {
   }
 
   private static void loadIndex(TestCluster target, String index) {
-    target.sendExpecting(200, "PUT", "/" + index, "{'settings': {'number_of_shards': 4, 'number_of_replicas': 0, 'routing.allocation.total_shards_per_node': 2}}");
+    target.sendExpecting(
+        200,
+        "PUT",
+        "/" + index,
+        "{'settings': {'number_of_shards': 4, 'number_of_replicas': 0, 'routing.allocation.total_shards_per_node': 2}}");
     String bulk =
         IntStream.range(0, LISTING_COUNT)
             .mapToObj(
@@ -169,7 +185,11 @@ class ResultPageApiTest {
                     "{'index': {'_id': '%d'}}\n{'price': %d, 'seller': %d, 'paid': %b, 'title': '%s'}\n"
                         .formatted(i, i, i / 3, i % 5 == 0, i % 5 == 0 ? "paid bike" : "bike"))
             .collect(Collectors.joining());
-    assertThat(target.sendExpecting(200, "POST", "/" + index + "/_bulk", bulk).get("errors").asBoolean())
+    assertThat(
+            target
+                .sendExpecting(200, "POST", "/" + index + "/_bulk", bulk)
+                .get("errors")
+                .asBoolean())
         .isFalse();
   }
 
