@@ -92,6 +92,9 @@ public abstract class FieldTerms extends Terms {
     return new AutomatonScan(skipToLiteral(literal), compiled, null);
   }
 
+  /** Returns a reader of all terms and postings, for a merge. */
+  public abstract TermScanner openScanner();
+
   /** Passes the postings of each term that starts with {@code prefix}, in any order. */
   public abstract void visitPrefix(BytesRef prefix, Consumer<Postings> consumer);
 

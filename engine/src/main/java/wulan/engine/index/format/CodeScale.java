@@ -18,10 +18,10 @@ record CodeScale(long base, int shift, int mantissaBits) {
   /** One value in this many, at each end, shares an extreme code, so outliers cost no precision. */
   private static final int OUTLIER_DIVISOR = 128;
 
-  /** Returns a scale that gives few of {@code values} the same code. */
-  static CodeScale selectScale(long[] values) {
-    long[] sample = new long[Math.min(values.length, MAX_SAMPLE_COUNT)];
-    Arrays.setAll(sample, i -> values[(int) ((long) i * values.length / sample.length)]);
+  /** Returns a scale that gives few of {@code values[0..count)} the same code. */
+  static CodeScale selectScale(long[] values, int count) {
+    long[] sample = new long[Math.min(count, MAX_SAMPLE_COUNT)];
+    Arrays.setAll(sample, i -> values[(int) ((long) i * count / sample.length)]);
     Arrays.sort(sample);
     int outlierCount = sample.length / OUTLIER_DIVISOR;
     long base = sample[outlierCount];

@@ -3,13 +3,13 @@ package wulan.engine.index.format;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.BytesRefIterator;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
@@ -20,20 +20,27 @@ import wulan.engine.index.TermTable;
  * Reads one field's columns from the inputs of a merge, and merges their terms if they have any.
  * Used once, by one thread.
  */
-final class ColumnMerger implements PostingBuffer.ValueReader {
-  /** Receives a live document of an input, and the index and number of its values. */
+final class ColumnMerger implements ColumnBuffer.ValueReader {
+  /** Receives the first {@code count} elements of {@link #batchDocs}. */
   @FunctionalInterface
-  private interface DocVisitor {
-    void visitDoc(int newDoc, int valueIndex, int valueCount) throws IOException;
+  private interface BatchVisitor {
+    void visitBatch(Column column, int count);
   }
+
+  private static final int BATCH_LENGTH = 256;
 
   private final int[][] docMaps;
   private final @Nullable Column[] columns;
 
-  /** For each input, its terms that a live document has. Empty if the values are numbers. */
-  private final List<LiveTerms> liveTerms = new ArrayList<>();
+  /** Ascending live documents of one input that have a value, and their first values. */
+  private final int[] batchDocs = new int[BATCH_LENGTH];
 
-  private TermMerger termMerger = new TermMerger(List.of());
+  private final long[] batchValues = new long[BATCH_LENGTH];
+
+  /** For each input, its terms that a live document has. Empty if the values are numbers. */
+  private LiveTerms[] liveTerms = {};
+
+  private TermMerger termMerger = new TermMerger();
   private int termCount;
 
   ColumnMerger(
@@ -48,75 +55,123 @@ final class ColumnMerger implements PostingBuffer.ValueReader {
     }
   }
 
-  /** Starts again at the first term. All terms must be visited before a value is read. */
-  void resetTerms() throws IOException {
-    liveTerms.clear();
+  /**
+   * Starts again at the first term, and returns an upper bound on the number of terms. All terms
+   * must be visited before a value is read.
+   */
+  int resetTerms() {
+    liveTerms = new LiveTerms[columns.length];
+    int maxTermCount = 0;
     for (int input = 0; input < columns.length; input++) {
-      Column column = columns[input];
-      LiveTerms terms = new LiveTerms(column == null ? null : column.getTerms());
-      visitDocs(
-          input,
-          (_, valueIndex, valueCount) -> {
-            for (int index = valueIndex; index < valueIndex + valueCount; index++) {
-              terms.liveOrdinals.set((int) requireNonNull(column).getValue(index));
-            }
-          });
-      liveTerms.add(terms);
+      LiveTerms terms = new LiveTerms(columns[input] == null ? null : columns[input].getTerms());
+      visitBatches(input, (column, count) -> markOrdinals(column, count, terms.liveOrdinals));
+      liveTerms[input] = terms;
+      maxTermCount = Math.addExact(maxTermCount, terms.newOrdinals.length);
     }
     termMerger = new TermMerger(liveTerms);
     termCount = 0;
+    return maxTermCount;
+  }
+
+  private void markOrdinals(Column column, int count, FixedBitSet ordinals) {
+    if (column.isSingleValued()) {
+      column.readValues(batchDocs, count, batchValues);
+      for (int i = 0; i < count; i++) {
+        ordinals.set((int) batchValues[i]);
+      }
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      int index = column.findValueIndex(batchDocs[i]);
+      for (int end = index + column.getValueCount(batchDocs[i]); index < end; index++) {
+        ordinals.set((int) column.getValue(index));
+      }
+    }
   }
 
   /** Returns the next term of a live document, which gets the next ordinal; null at the end. */
   @Nullable BytesRef advanceTerm() throws IOException {
     BytesRef term = termMerger.advanceTerm();
-    for (int input = 0; input < liveTerms.size(); input++) {
-      if (termMerger.hasTerm(input)) {
-        liveTerms.get(input).setNewOrdinal(termCount);
-      }
+    for (int match = 0; match < termMerger.getMatchCount(); match++) {
+      liveTerms[termMerger.getMatchingInput(match)].setNewOrdinal(termCount);
     }
     termCount++;
     return term;
   }
 
   /** Fills {@code buffer} with the live documents that have a value, in their new order. */
-  void readDocs(PostingBuffer buffer) throws IOException {
-    buffer.clearDocs();
+  void readDocs(ColumnBuffer buffer) throws IOException {
+    boolean isSingleValued =
+        Arrays.stream(columns).allMatch(column -> column == null || column.isSingleValued());
+    if (isSingleValued) {
+      buffer.startSingleValued();
+    } else {
+      buffer.startMultiValued(this);
+    }
     for (int i = 0; i < columns.length; i++) {
       int input = i;
-      visitDocs(
+      visitBatches(
           input,
-          (newDoc, valueIndex, valueCount) ->
-              buffer.addDoc(newDoc, valueCount, PostingBuffer.toAddress(input, valueIndex)));
+          isSingleValued
+              ? (column, count) -> addValues(input, column, count, buffer)
+              : (column, count) -> addAddresses(input, column, count, buffer));
     }
     buffer.sortByDoc();
   }
 
-  private void visitDocs(int input, DocVisitor visitor) throws IOException {
+  private void addValues(int input, Column column, int count, ColumnBuffer buffer) {
+    column.readValues(batchDocs, count, batchValues);
+    int[] docMap = docMaps[input];
+    int[] ordinals = liveTerms.length == 0 ? null : liveTerms[input].newOrdinals;
+    for (int i = 0; i < count; i++) {
+      buffer.addValue(
+          docMap[batchDocs[i]], ordinals == null ? batchValues[i] : ordinals[(int) batchValues[i]]);
+    }
+  }
+
+  /** An address has the input in its high half, and a value index in its low half. */
+  private void addAddresses(int input, Column column, int count, ColumnBuffer buffer) {
+    for (int i = 0; i < count; i++) {
+      int doc = batchDocs[i];
+      buffer.addValues(
+          docMaps[input][doc],
+          column.getValueCount(doc),
+          (long) input << Integer.SIZE | column.findValueIndex(doc));
+    }
+  }
+
+  private void visitBatches(int input, BatchVisitor visitor) {
     Column column = columns[input];
     if (column == null) {
       return;
     }
+    int[] docMap = docMaps[input];
+    boolean isDense = column.getDocCount() == docMap.length;
+    int count = 0;
     for (int doc = column.findNextDoc(0);
-        doc != DocIdSetIterator.NO_MORE_DOCS;
-        doc = column.findNextDoc(doc + 1)) {
-      if (docMaps[input][doc] != IndexMerger.DELETED) {
-        visitor.visitDoc(
-            docMaps[input][doc], column.findValueIndex(doc), column.getValueCount(doc));
+        doc < docMap.length;
+        doc = isDense ? doc + 1 : column.findNextDoc(doc + 1)) {
+      // The next document overwrites a deleted one, which saves a mispredicted branch.
+      batchDocs[count] = doc;
+      count += ~docMap[doc] >>> (Integer.SIZE - 1);
+      if (count == BATCH_LENGTH) {
+        visitor.visitBatch(column, count);
+        count = 0;
       }
     }
+    visitor.visitBatch(column, count);
   }
 
   @Override
   public long readValue(long address, int offset) {
-    int input = PostingBuffer.getInput(address);
+    int input = (int) (address >>> Integer.SIZE);
     long value = requireNonNull(columns[input]).getValue((int) address + offset);
-    return liveTerms.isEmpty() ? value : liveTerms.get(input).newOrdinals[(int) value];
+    return liveTerms.length == 0 ? value : liveTerms[input].newOrdinals[(int) value];
   }
 
   /** Iterates over the terms of one input's column that its live documents have. */
   private static final class LiveTerms implements BytesRefIterator {
-    final BitSet liveOrdinals = new BitSet();
+    final FixedBitSet liveOrdinals;
     final int[] newOrdinals;
     private final @Nullable TermTable terms;
     private final BytesRefBuilder term = new BytesRefBuilder();
@@ -125,12 +180,15 @@ final class ColumnMerger implements PostingBuffer.ValueReader {
     LiveTerms(@Nullable TermTable terms) {
       this.terms = terms;
       newOrdinals = new int[terms == null ? 0 : terms.getTermCount()];
+      liveOrdinals = new FixedBitSet(newOrdinals.length + 1);
     }
 
     @Override
     public @Nullable BytesRef next() {
       ordinal = liveOrdinals.nextSetBit(ordinal + 1);
-      return ordinal < 0 ? null : requireNonNull(terms).readTerm(ordinal, term);
+      return ordinal == DocIdSetIterator.NO_MORE_DOCS
+          ? null
+          : requireNonNull(terms).readTerm(ordinal, term);
     }
 
     void setNewOrdinal(int newOrdinal) {

@@ -1,10 +1,7 @@
 package wulan.engine.index.format;
 
 import java.io.IOException;
-import java.util.LongSummaryStatistics;
 import java.util.function.IntBinaryOperator;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 import org.apache.lucene.store.IndexOutput;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
@@ -40,57 +37,36 @@ final class ColumnWriter {
   private static final int MIN_ORDERED_DOC_COUNT = 2048;
 
   private final IndexOutput output;
-  private final PostingBuffer buffer;
-  private final PostingBuffer.ValueReader reader;
+  private final ColumnBuffer buffer;
   private final Usage usage;
-
-  /**
-   * The first value of each document, by its rank. Further values are read when they are needed.
-   */
   private final long[] firstValues;
-
   private final int blockCount;
   private final long minValue;
   private final long maxValue;
   private final int exactWidth;
   private final boolean direct;
 
-  ColumnWriter(
-      IndexOutput output,
-      PostingBuffer buffer,
-      PostingBuffer.ValueReader reader,
-      int maxDoc,
-      Usage usage)
-      throws IOException {
-    this.reader = reader;
+  ColumnWriter(IndexOutput output, ColumnBuffer buffer, Usage usage) {
     this.output = output;
     this.buffer = buffer;
     this.usage = usage;
+    int maxDoc = buffer.getMaxDoc();
     blockCount = DocSet.countBlocks(maxDoc);
-    firstValues = new long[buffer.docCount];
-    LongSummaryStatistics range = new LongSummaryStatistics();
-    for (int rank = 0; rank < firstValues.length; rank++) {
-      firstValues[rank] = reader.readValue(buffer.addresses[rank], 0);
-      range.accept(firstValues[rank]);
-      range.accept(readValue(rank, countValues(rank) - 1));
+    firstValues = buffer.firstValues;
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int rank = 0; rank < buffer.docCount; rank++) {
+      min = Math.min(min, firstValues[rank]);
+      max = Math.max(max, buffer.readValue(rank, buffer.countValues(rank) - 1));
     }
     // A box's corners are not between the lowest and the highest point.
-    minValue = usage == Usage.POINTS ? 0 : range.getMin();
-    maxValue = range.getMax();
-    exactWidth =
-        usage == Usage.POINTS ? Long.SIZE : PackedArray.computeWidth(range.getMax() - minValue);
+    minValue = usage == Usage.POINTS ? 0 : min;
+    maxValue = max;
+    exactWidth = usage == Usage.POINTS ? Long.SIZE : PackedArray.computeWidth(max - minValue);
     direct =
         buffer.getValueCount() == buffer.docCount
             && (long) (maxDoc - buffer.docCount) * getDirectWidth()
                 <= (long) buffer.docCount * MAX_UNUSED_BITS_PER_VALUE;
-  }
-
-  private int countValues(int rank) {
-    return buffer.starts[rank + 1] - buffer.starts[rank];
-  }
-
-  private long readValue(int rank, int offset) throws IOException {
-    return offset == 0 ? firstValues[rank] : reader.readValue(buffer.addresses[rank], offset);
   }
 
   /** Narrow values take one bit or whole bytes, so that a block of them can be read at once. */
@@ -104,25 +80,10 @@ final class ColumnWriter {
     int valueCount = buffer.getValueCount();
     DocIds docs =
         DocIds.writeDocs(output, output.getFilePointer(), buffer.docs, buffer.docCount, !direct);
-    PackedArray starts =
-        valueCount == buffer.docCount
-            ? null
-            : PackedArray.writeArray(
-                output,
-                PackedArray.computeWidth(valueCount),
-                buffer.docCount + 1,
-                rank -> buffer.starts[rank]);
+    PackedArray starts = valueCount == buffer.docCount ? null : writeStarts();
     PackedArray bounds =
         usage == Usage.NORMS || buffer.docCount < blockCount ? null : writeBounds();
-    PackedArray values =
-        direct
-            ? writeByDoc(getDirectWidth(), value -> value - minValue)
-            : PackedArray.writeArray(
-                output,
-                exactWidth,
-                valueCount,
-                buffer.concatenateValues(
-                    (address, offset) -> reader.readValue(address, offset) - minValue));
+    PackedArray values = direct ? writeByDoc(getDirectWidth(), null) : writeByRank();
     boolean hasCodes = direct && usage == Usage.NUMBERS && exactWidth > Byte.SIZE;
     return new ColumnParts(
         docs,
@@ -141,30 +102,52 @@ final class ColumnWriter {
         terms);
   }
 
+  private PackedArray writeStarts() throws IOException {
+    int[] start = {0};
+    return PackedArray.writeArray(
+        output,
+        PackedArray.computeWidth(buffer.getValueCount()),
+        buffer.docCount + 1,
+        rank -> start[0] += rank == 0 ? 0 : buffer.countValues(rank - 1));
+  }
+
+  private PackedArray writeByRank() throws IOException {
+    PackedArray array =
+        new PackedArray(output.getFilePointer(), exactWidth, buffer.getValueCount());
+    PackedWriter writer = new PackedWriter(output, exactWidth);
+    for (int rank = 0; rank < buffer.docCount; rank++) {
+      for (int offset = 0; offset < buffer.countValues(rank); offset++) {
+        writer.addElement(buffer.readValue(rank, offset) - minValue);
+      }
+    }
+    writer.finishArray();
+    return array;
+  }
+
   /** Returns null unless the runs have two blocks on average, as those of a sort field do. */
   private IndexLayout.@Nullable RunParts writeRuns() throws IOException {
-    int[] lastRanks =
-        IntStream.range(0, firstValues.length)
-            .filter(
-                rank ->
-                    rank + 1 == firstValues.length || firstValues[rank] != firstValues[rank + 1])
-            .limit(blockCount)
-            .toArray();
-    if (lastRanks.length > blockCount / 2) {
-      return null;
+    int[] lastRanks = new int[blockCount / 2];
+    int runCount = 0;
+    for (int rank = 0; rank < buffer.docCount; rank++) {
+      if (rank + 1 == buffer.docCount || firstValues[rank] != firstValues[rank + 1]) {
+        if (runCount == lastRanks.length) {
+          return null;
+        }
+        lastRanks[runCount++] = rank;
+      }
     }
     return new IndexLayout.RunParts(
         PackedArray.writeArray(
             output,
             PackedArray.computeWidth(buffer.docs[buffer.docCount - 1] + 1L),
-            lastRanks.length,
+            runCount,
             run -> buffer.docs[lastRanks[run]] + 1L),
         PackedArray.writeArray(
-            output, exactWidth, lastRanks.length, run -> firstValues[lastRanks[run]] - minValue));
+            output, exactWidth, runCount, run -> firstValues[lastRanks[run]] - minValue));
   }
 
   private IndexLayout.OrderParts writeOrder() throws IOException {
-    int[] ranks = Ranks.sortByRadix(firstValues);
+    int[] ranks = Ranks.sortByRadix(firstValues, buffer.docCount);
     return new IndexLayout.OrderParts(
         PackedArray.writeArray(
             output,
@@ -182,22 +165,29 @@ final class ColumnWriter {
     if (exactWidth <= CodeScale.CODE_BITS) {
       return new RangeCodes(new CodeScale(minValue, 0, CodeScale.CODE_BITS), values);
     }
-    CodeScale scale = CodeScale.selectScale(firstValues);
-    return new RangeCodes(scale, writeByDoc(Short.SIZE, scale::computeCode));
+    CodeScale scale = CodeScale.selectScale(firstValues, buffer.docCount);
+    return new RangeCodes(scale, writeByDoc(Short.SIZE, scale));
   }
 
-  /** Writes whole blocks with an element for each document, which is 0 for one without a value. */
-  private PackedArray writeByDoc(int width, LongUnaryOperator encoder) throws IOException {
+  /**
+   * Writes whole blocks with an element for each document: its code, or its distance from the
+   * lowest value if {@code scale} is null. It is 0 for a document without a value.
+   */
+  private PackedArray writeByDoc(int width, @Nullable CodeScale scale) throws IOException {
     output.alignFilePointer(width == 0 ? 1 : CACHE_LINE_BYTES);
-    int[] nextRank = {0};
-    return PackedArray.writeArray(
-        output,
-        width,
-        blockCount * DocSet.BLOCK_SIZE,
-        doc ->
-            nextRank[0] < buffer.docCount && buffer.docs[nextRank[0]] == doc
-                ? encoder.applyAsLong(firstValues[nextRank[0]++])
-                : 0);
+    PackedArray array =
+        new PackedArray(output.getFilePointer(), width, blockCount * DocSet.BLOCK_SIZE);
+    PackedWriter writer = new PackedWriter(output, width);
+    for (int doc = 0, rank = 0; doc < array.length() && width > 0; doc++) {
+      long element = 0;
+      if (rank < buffer.docCount && buffer.docs[rank] == doc) {
+        long value = firstValues[rank++];
+        element = scale == null ? value - minValue : scale.computeCode(value);
+      }
+      writer.addElement(element);
+    }
+    writer.finishArray();
+    return array;
   }
 
   private PackedArray writeBounds() throws IOException {
@@ -207,8 +197,8 @@ final class ColumnWriter {
       long min = firstValues[rank];
       long max = min;
       for (; rank < buffer.docCount && buffer.docs[rank] >> DocSet.BLOCK_SHIFT == block; rank++) {
-        for (int offset = 0; offset < countValues(rank); offset++) {
-          long value = readValue(rank, offset);
+        for (int offset = 0; offset < buffer.countValues(rank); offset++) {
+          long value = buffer.readValue(rank, offset);
           min = usage == Usage.POINTS ? combinePoints(min, value, Math::min) : Math.min(min, value);
           max = usage == Usage.POINTS ? combinePoints(max, value, Math::max) : Math.max(max, value);
         }

@@ -9,7 +9,6 @@ import wulan.engine.index.Cancellation;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
-import wulan.engine.index.SortedDocs;
 import wulan.engine.index.Workspace;
 import wulan.engine.store.file.Section;
 
@@ -87,13 +86,19 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
 
   private void writeList(DataOutput output, int[] docs) throws IOException {
     int lowWidth = encoding - LIST;
-    PackedArray.writeElements(
-        output,
-        getRanks().width(),
-        getRanks().length(),
-        i -> SortedDocs.findIndex(docs, 0, count, 1, firstDoc + ((i + 1) << lowWidth)));
-    PackedArray.writeElements(
-        output, lowWidth, count, i -> (docs[i] - firstDoc) & ((1L << lowWidth) - 1));
+    PackedWriter ranks = new PackedWriter(output, PackedArray.computeWidth(count));
+    for (int bucket = 1, rank = 0; bucket <= (lastDoc - firstDoc) >>> lowWidth; bucket++) {
+      while (docs[rank] - firstDoc < bucket << lowWidth) {
+        rank++;
+      }
+      ranks.addElement(rank);
+    }
+    ranks.finishArray();
+    PackedWriter lowBits = new PackedWriter(output, lowWidth);
+    for (int rank = 0; rank < count; rank++) {
+      lowBits.addElement((docs[rank] - firstDoc) & ((1L << lowWidth) - 1));
+    }
+    lowBits.finishArray();
   }
 
   private int getFirstBlock() {

@@ -48,8 +48,8 @@ public final class IndexMerger {
 
   private static final int TERMS_PER_ABORT_CHECK = 256;
 
-  private static final long HEAP_BYTES_PER_DOC = 64;
-  private static final long HEAP_BYTES_PER_TERM = 16;
+  private static final long HEAP_BYTES_PER_DOC = 56;
+  private static final long HEAP_BYTES_PER_TERM = 24;
 
   private final List<Input> inputs;
   private final OrderGoal goal;
@@ -57,6 +57,9 @@ public final class IndexMerger {
   private final IORunnable abortCheck;
   private final DocOrder order;
   private final PostingBuffer buffer;
+  private final ColumnBuffer columnBuffer;
+  private final ByteArrayBuffer entryChunk = new ByteArrayBuffer();
+  private final ByteArrayBuffer dataChunk = new ByteArrayBuffer();
   private final byte[] normByDoc;
   private long termCount;
 
@@ -67,7 +70,9 @@ public final class IndexMerger {
     this.output = output;
     this.abortCheck = abortCheck;
     order = DocSorter.sortDocs(inputs, goal);
-    buffer = new PostingBuffer(order.docCount());
+    MergeArrays arrays = MergeArrays.allocateArrays(order.docCount());
+    buffer = new PostingBuffer(arrays);
+    columnBuffer = new ColumnBuffer(arrays);
     normByDoc = new byte[order.docCount()];
   }
 
@@ -149,8 +154,10 @@ public final class IndexMerger {
       if (sharesTerms) {
         values.resetTerms();
       }
-      PostingsWriter writer = new PostingsWriter(output, info, normByDoc);
       PostingsMerger merger = new PostingsMerger(inputs, order.docMaps(), info, buffer);
+      DictionaryWriter dictionary =
+          new DictionaryWriter(output, entryChunk, merger.getMaxTermCount());
+      PostingsWriter writer = new PostingsWriter(output, info, normByDoc, dictionary, dataChunk);
       for (BytesRef term = merger.advanceTerm(); term != null; term = merger.advanceTerm()) {
         countTerm();
         if (buffer.docCount > 0) {
@@ -159,7 +166,8 @@ public final class IndexMerger {
         }
       }
       postings =
-          writer.finishField(buffer, Feature.STORED_FIELD_LENGTHS.isEnabled(goal.formatVersion()));
+          writer.finishField(
+              columnBuffer, Feature.STORED_FIELD_LENGTHS.isEnabled(goal.formatVersion()));
     }
     DictionaryParts valueTerms = null;
     if (sharesTerms && postings != null && values.advanceTerm() == null) {
@@ -178,8 +186,7 @@ public final class IndexMerger {
   }
 
   private @Nullable DictionaryParts writeValueTerms(ColumnMerger values) throws IOException {
-    DictionaryWriter dictionary = new DictionaryWriter(output);
-    values.resetTerms();
+    DictionaryWriter dictionary = new DictionaryWriter(output, entryChunk, values.resetTerms());
     for (BytesRef term = values.advanceTerm(); term != null; term = values.advanceTerm()) {
       countTerm();
       dictionary.addTerm(term);
@@ -194,8 +201,8 @@ public final class IndexMerger {
             inputs, order.docMaps(), index -> info.hasNorms() ? index.findNorms(info.name) : null);
     ColumnParts parts = writeColumn(norms, ColumnWriter.Usage.NORMS, null);
     Arrays.fill(normByDoc, (byte) Impacts.DEFAULT_NORM);
-    for (int rank = 0; rank < buffer.docCount; rank++) {
-      normByDoc[buffer.docs[rank]] = (byte) norms.readValue(buffer.addresses[rank], 0);
+    for (int rank = 0; rank < columnBuffer.docCount; rank++) {
+      normByDoc[columnBuffer.docs[rank]] = (byte) columnBuffer.firstValues[rank];
     }
     return parts;
   }
@@ -203,10 +210,10 @@ public final class IndexMerger {
   private @Nullable ColumnParts writeColumn(
       ColumnMerger values, ColumnWriter.Usage usage, @Nullable DictionaryParts terms)
       throws IOException {
-    values.readDocs(buffer);
-    return buffer.docCount == 0
+    values.readDocs(columnBuffer);
+    return columnBuffer.docCount == 0
         ? null
-        : new ColumnWriter(output, buffer, values, order.docCount(), usage).writeColumn(terms);
+        : new ColumnWriter(output, columnBuffer, usage).writeColumn(terms);
   }
 
   private ColumnWriter.Usage selectUsage(FieldInfo info) {

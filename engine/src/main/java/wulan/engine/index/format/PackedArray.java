@@ -53,21 +53,11 @@ record PackedArray(long offset, int width, int length) {
   /** Calls {@code elements} once for each index, in order, unless {@code width} is 0. */
   static void writeElements(DataOutput output, int width, int length, Elements elements)
       throws IOException {
-    long word = 0;
-    int bitCount = 0;
+    PackedWriter writer = new PackedWriter(output, width);
     for (int index = 0; index < length && width > 0; index++) {
-      long element = elements.getElement(index);
-      word |= element << bitCount;
-      bitCount += width;
-      if (bitCount >= Long.SIZE) {
-        output.writeLong(word);
-        bitCount -= Long.SIZE;
-        word = bitCount == 0 ? 0 : element >>> (width - bitCount);
-      }
+      writer.addElement(elements.getElement(index));
     }
-    for (; bitCount > 0; bitCount -= Byte.SIZE, word >>>= Byte.SIZE) {
-      output.writeByte((byte) word);
-    }
+    writer.finishArray();
   }
 
   long getEndOffset() {

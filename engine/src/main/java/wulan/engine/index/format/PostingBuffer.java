@@ -1,128 +1,151 @@
 package wulan.engine.index.format;
 
 import java.io.IOException;
-import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.FixedBitSet;
-import wulan.engine.index.DocSet;
+import wulan.engine.index.Prefetcher;
+import wulan.engine.index.TermScanner;
 
 /**
- * Collects the documents of one term or column in any order, and then sorts them. It holds the
- * number of each one's positions or values and an address of them, so its size depends only on the
- * number of documents. Reusable; used by one thread.
+ * Collects the live postings of one term from the inputs of a merge, and sorts them by their new
+ * doc IDs. Its size depends only on the number of documents. Reusable; used by one thread.
+ *
+ * <p>A posting is a long with the new doc ID in its high half. The low half is the only position,
+ * or the complement of an address in {@link #repeatLists}. The frequency is at that address, and
+ * after it the positions or, if they are not kept, the input and the doc ID in it.
  */
-final class PostingBuffer {
-  /** Returns the values of the buffer's documents. */
-  @FunctionalInterface
-  interface ValueReader {
-    /** Returns the value with the index {@code offset} among those at {@code address}. */
-    long readValue(long address, int offset) throws IOException;
+final class PostingBuffer implements TermScanner.PostingConsumer {
+  /** Reads the positions that the buffer has not kept. */
+  interface PositionCopier {
+    void copyPositions(int input, int doc, PackedWriter writer) throws IOException;
   }
 
-  /** The documents by their rank. The arrays can be longer than their content. */
-  int[] docs = new int[16];
+  /** The positions of a term with more repeats than this, and than documents, are not kept. */
+  private static final int MAX_KEPT_REPEAT_COUNT = 1 << 20;
 
-  /** At each rank, the number of values of the documents before it. */
-  int[] starts = new int[16];
+  /** The documents and their frequencies by rank, after {@link #sortByDoc}. */
+  final int[] docs;
 
-  long[] addresses = new long[16];
+  final int[] frequencies;
   int docCount;
 
-  private final int[] indexByDoc;
-  private final FixedBitSet docSet;
-  private int[] spareStarts = {};
-  private long[] spareAddresses = {};
-  private boolean sorted = true;
+  private final long[] postings;
+  private final PostingSorter sorter;
+  private final Prefetcher prefetcher = new Prefetcher();
+  private int[] repeatLists = {};
+  private int repeatListsLength;
+  private long repeatCount;
+  private int maxFrequency;
+  private int positionBits;
+  private TermEntry.Options options = TermEntry.Options.DOCS;
+  private boolean keepsPositions;
+  private int input;
+  private int[] docMap = {};
 
-  PostingBuffer(int maxDoc) {
-    indexByDoc = new int[maxDoc];
-    docSet = new FixedBitSet(maxDoc);
+  PostingBuffer(MergeArrays arrays) {
+    docs = arrays.docs();
+    frequencies = arrays.counts();
+    postings = arrays.values();
+    sorter = new PostingSorter(arrays.spareValues());
   }
 
-  /** Returns an address of the number {@code index} in the input with the index {@code input}. */
-  static long toAddress(int input, int index) {
-    return (long) input << Integer.SIZE | index;
-  }
-
-  static int getInput(long address) {
-    return (int) (address >>> Integer.SIZE);
-  }
-
-  void clearDocs() {
+  /** Empties the buffer for a term that has {@code inputRepeatCount} repeats in all inputs. */
+  void startTerm(TermEntry.Options fieldOptions, long inputRepeatCount) {
+    options = fieldOptions;
+    keepsPositions = inputRepeatCount <= Math.max(MAX_KEPT_REPEAT_COUNT, docs.length);
     docCount = 0;
-    sorted = true;
+    repeatListsLength = 0;
+    repeatCount = 0;
+    maxFrequency = 1;
+    positionBits = 0;
   }
 
-  /** Adds a document that is not in the buffer. */
-  void addDoc(int doc, int valueCount, long address) throws IOException {
-    if (valueCount > Integer.MAX_VALUE - getValueCount()) {
-      throw new IOException(
-          "a segment cannot hold over 2^31 occurrences of a term or values of a field");
+  /** Sets the input of the following postings, and the new IDs of its documents. */
+  void startInput(int inputIndex, int[] inputDocMap) {
+    input = inputIndex;
+    docMap = inputDocMap;
+  }
+
+  @Override
+  public void prefetchDocs(int[] inputDocs, int count) {
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += docMap[inputDocs[index]];
     }
-    // An unconditional assignment would run the garbage collector's write barrier three times.
-    if (docCount >= Math.min(Math.min(docs.length, addresses.length), starts.length - 1)) {
-      docs = ArrayUtil.grow(docs, docCount + 1);
-      starts = ArrayUtil.grow(starts, docCount + 2);
-      addresses = ArrayUtil.grow(addresses, docCount + 1);
+    prefetcher.consumeValue(sum);
+  }
+
+  @Override
+  public void addPosting(int doc, int position) {
+    int newDoc = docMap[doc];
+    // The next posting overwrites that of a deleted document, which saves a mispredicted branch.
+    int liveMask = ~newDoc >> (Integer.SIZE - 1);
+    postings[docCount] = (long) newDoc << Integer.SIZE | position;
+    positionBits |= position & liveMask;
+    docCount -= liveMask;
+  }
+
+  @Override
+  public void addRepeatedPosting(int doc, int frequency, int[] positions, int offset) {
+    if (!options.hasFrequencies() || docMap[doc] == IndexMerger.DELETED) {
+      addPosting(doc, 0);
+      return;
     }
-    sorted &= docCount == 0 || docs[docCount - 1] < doc;
-    docs[docCount] = doc;
-    addresses[docCount] = address;
-    starts[docCount + 1] = starts[docCount] + valueCount;
-    docCount++;
-  }
-
-  int getValueCount() {
-    return starts[docCount];
-  }
-
-  /** Returns the values of all documents in order. Each index is to be read once, ascending. */
-  PackedArray.Elements concatenateValues(ValueReader reader) {
-    int[] rank = {0};
-    return index -> {
-      while (index >= starts[rank[0] + 1]) {
-        rank[0]++;
+    boolean copiesPositions = keepsPositions && options == TermEntry.Options.POSITIONS;
+    int address = repeatListsLength;
+    repeatListsLength += 1 + (copiesPositions ? frequency : 2);
+    if (repeatListsLength > repeatLists.length) {
+      repeatLists = ArrayUtil.grow(repeatLists, repeatListsLength);
+    }
+    repeatLists[address] = frequency;
+    repeatLists[address + 1] = input;
+    repeatLists[address + 2] = doc;
+    for (int index = 0; index < frequency; index++) {
+      positionBits |= positions[offset + index];
+      if (copiesPositions) {
+        repeatLists[address + 1 + index] = positions[offset + index];
       }
-      return reader.readValue(addresses[rank[0]], index - starts[rank[0]]);
-    };
+    }
+    repeatCount += frequency - 1;
+    maxFrequency = Math.max(maxFrequency, frequency);
+    postings[docCount++] = (long) docMap[doc] << Integer.SIZE | Integer.toUnsignedLong(~address);
   }
 
-  void sortByDoc() {
-    if (sorted) {
-      return;
+  void sortByDoc() throws IOException {
+    if (docCount + repeatCount > Integer.MAX_VALUE) {
+      throw new IOException("a segment cannot hold over 2^31 occurrences of a term");
     }
-    for (int i = 0; i < docCount; i++) {
-      indexByDoc[docs[i]] = i;
-    }
-    sortDocs();
-    int[] sortedStarts = ArrayUtil.growNoCopy(spareStarts, docCount + 1);
-    long[] sortedAddresses = ArrayUtil.growNoCopy(spareAddresses, docCount);
+    sorter.sortPostings(postings, docCount);
     for (int rank = 0; rank < docCount; rank++) {
-      int index = indexByDoc[docs[rank]];
-      sortedStarts[rank + 1] = sortedStarts[rank] + starts[index + 1] - starts[index];
-      sortedAddresses[rank] = addresses[index];
+      int low = (int) postings[rank];
+      docs[rank] = (int) (postings[rank] >>> Integer.SIZE);
+      frequencies[rank] = low >= 0 ? 1 : repeatLists[~low];
     }
-    spareStarts = starts;
-    spareAddresses = addresses;
-    starts = sortedStarts;
-    addresses = sortedAddresses;
-    sorted = true;
   }
 
-  /** Dense documents are sorted in linear time, by a pass over their bits. */
-  private void sortDocs() {
-    long[] words = docSet.getBits();
-    if (docCount < words.length / 8) {
-      Arrays.sort(docs, 0, docCount);
-      return;
-    }
-    for (int i = 0; i < docCount; i++) {
-      docSet.set(docs[i]);
-    }
-    int count = 0;
-    for (int block = 0; block < words.length; block++) {
-      for (; words[block] != 0; words[block] &= words[block] - 1) {
-        docs[count++] = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(words[block]);
+  long getRepeatCount() {
+    return repeatCount;
+  }
+
+  int getMaxFrequency() {
+    return maxFrequency;
+  }
+
+  int getPositionWidth() {
+    return options == TermEntry.Options.POSITIONS ? PackedArray.computeWidth(positionBits) : 0;
+  }
+
+  /** Adds the positions of the sorted postings to {@code writer}. */
+  void writePositions(PackedWriter writer, PositionCopier copier) throws IOException {
+    for (int rank = 0; rank < docCount; rank++) {
+      int low = (int) postings[rank];
+      if (low >= 0) {
+        writer.addElement(low);
+      } else if (keepsPositions) {
+        for (int index = 1; index <= frequencies[rank]; index++) {
+          writer.addElement(repeatLists[~low + index]);
+        }
+      } else {
+        copier.copyPositions(repeatLists[~low + 1], repeatLists[~low + 2], writer);
       }
     }
   }

@@ -1,49 +1,58 @@
 package wulan.engine.index.format;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.TermScanner;
+import wulan.runtime.Invariants;
 
 /**
  * Reads one field's postings from the inputs of a merge, term after term, into a buffer in the new
  * order of the documents. Used once, by one thread.
  */
-final class PostingsMerger implements PostingBuffer.ValueReader {
-  /** The positions of a term with more occurrences are not kept, but read from the inputs again. */
-  private static final int MAX_KEPT_POSITION_COUNT = 1 << 20;
-
+final class PostingsMerger implements PostingBuffer.PositionCopier {
   private final int[][] docMaps;
   private final PostingBuffer buffer;
-  private final boolean hasFrequencies;
-  private final boolean hasPositions;
-  private final List<TermsEnum> terms = new ArrayList<>();
+  private final TermEntry.Options options;
+  private final @Nullable Terms[] inputTerms;
+  private final TermScanner[] scanners;
   private final TermMerger merger;
-  private final PostingsEnum[] postings;
-  private boolean keepsPositions;
-  private int[] positions = {};
-  private int positionBits;
+
+  /** The iterators that {@link #copyPositions} has opened for the current term, by input. */
+  private final @Nullable PostingsEnum[] iterators;
+
+  private boolean hasIterators;
+  private int maxTermCount;
 
   PostingsMerger(
       List<IndexMerger.Input> inputs, int[][] docMaps, FieldInfo info, PostingBuffer buffer)
       throws IOException {
     this.docMaps = docMaps;
     this.buffer = buffer;
-    hasFrequencies = TermEntry.Options.selectOptions(info).hasFrequencies();
-    hasPositions = TermEntry.Options.selectOptions(info) == TermEntry.Options.POSITIONS;
-    for (IndexMerger.Input input : inputs) {
-      Terms inputTerms = input.index().findTerms(info.name);
-      terms.add(inputTerms == null ? TermsEnum.EMPTY : inputTerms.iterator());
+    options = TermEntry.Options.selectOptions(info);
+    inputTerms = new Terms[inputs.size()];
+    scanners = new TermScanner[inputs.size()];
+    for (int input = 0; input < scanners.length; input++) {
+      Terms terms = inputs.get(input).index().findTerms(info.name);
+      inputTerms[input] = terms;
+      scanners[input] = TermScanner.openScanner(terms);
+      maxTermCount = Math.toIntExact(maxTermCount + (terms == null ? 0 : terms.size()));
     }
-    merger = new TermMerger(terms);
-    postings = new PostingsEnum[inputs.size()];
+    merger = new TermMerger(scanners);
+    iterators = new PostingsEnum[inputs.size()];
+  }
+
+  /** Returns an upper bound on the number of terms. */
+  int getMaxTermCount() {
+    return maxTermCount;
   }
 
   /**
@@ -51,73 +60,39 @@ final class PostingsMerger implements PostingBuffer.ValueReader {
    * term; null at the end.
    */
   @Nullable BytesRef advanceTerm() throws IOException {
+    if (hasIterators) {
+      Arrays.fill(iterators, null);
+      hasIterators = false;
+    }
     BytesRef term = merger.advanceTerm();
-    long occurrenceCount = 0;
-    for (int input = 0; input < postings.length; input++) {
-      occurrenceCount += merger.hasTerm(input) ? terms.get(input).totalTermFreq() : 0;
+    long repeatCount = 0;
+    for (int match = 0; match < merger.getMatchCount(); match++) {
+      repeatCount += scanners[merger.getMatchingInput(match)].countRepeats();
     }
-    keepsPositions = occurrenceCount <= MAX_KEPT_POSITION_COUNT;
-    if (hasPositions && keepsPositions) {
-      positions = ArrayUtil.growNoCopy(positions, (int) occurrenceCount);
-    }
-    positionBits = 0;
-    buffer.clearDocs();
-    for (int input = 0; input < postings.length; input++) {
-      if (merger.hasTerm(input)) {
-        readPostings(input);
-      }
+    buffer.startTerm(options, repeatCount);
+    for (int match = 0; match < merger.getMatchCount(); match++) {
+      int input = merger.getMatchingInput(match);
+      buffer.startInput(input, docMaps[input]);
+      scanners[input].readPostings(buffer);
     }
     buffer.sortByDoc();
     return term;
   }
 
-  /** Returns the width of the current term's positions. */
-  int getPositionWidth() {
-    return PackedArray.computeWidth(positionBits);
-  }
-
-  private void readPostings(int input) throws IOException {
-    PostingsEnum iterator = openPostings(input);
-    for (int doc = iterator.nextDoc();
-        doc != DocIdSetIterator.NO_MORE_DOCS;
-        doc = iterator.nextDoc()) {
-      if (docMaps[input][doc] != IndexMerger.DELETED) {
-        int frequency = hasFrequencies ? iterator.freq() : 1;
-        int start = buffer.getValueCount();
-        buffer.addDoc(
-            docMaps[input][doc],
-            frequency,
-            keepsPositions ? start : PostingBuffer.toAddress(input, doc));
-        for (int offset = 0; hasPositions && offset < frequency; offset++) {
-          int position = iterator.nextPosition();
-          positionBits |= position;
-          if (keepsPositions) {
-            positions[start + offset] = position;
-          }
-        }
-      }
-    }
-  }
-
-  private PostingsEnum openPostings(int input) throws IOException {
-    postings[input] =
-        terms
-            .get(input)
-            .postings(postings[input], hasPositions ? PostingsEnum.POSITIONS : PostingsEnum.FREQS);
-    return postings[input];
-  }
-
-  /** Returns a position of the current term. Those of one document are read in order. */
   @Override
-  public long readValue(long address, int offset) throws IOException {
-    if (keepsPositions) {
-      return positions[(int) address + offset];
+  public void copyPositions(int input, int doc, PackedWriter writer) throws IOException {
+    PostingsEnum postings = iterators[input];
+    if (postings == null || postings.docID() >= doc) {
+      TermsEnum terms = requireNonNull(inputTerms[input]).iterator();
+      Invariants.checkInvariant(
+          terms.seekExact(merger.getTerm()), "input %s must have the scanned term", input);
+      postings = terms.postings(null, PostingsEnum.POSITIONS);
+      iterators[input] = postings;
+      hasIterators = true;
     }
-    int input = PostingBuffer.getInput(address);
-    if (offset == 0) {
-      int doc = (int) address;
-      (postings[input].docID() < doc ? postings[input] : openPostings(input)).advance(doc);
+    postings.advance(doc);
+    for (int count = postings.freq(); count > 0; count--) {
+      writer.addElement(postings.nextPosition());
     }
-    return postings[input].nextPosition();
   }
 }

@@ -3,7 +3,6 @@ package wulan.engine.index.format;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.index.FieldInfo;
-import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +26,24 @@ final class PostingsWriter {
   private final Impacts impacts = new Impacts();
   private final int[] lengthByDoc;
   private final ByteArrayBuffer termData = new ByteArrayBuffer();
-  private final ByteArrayBuffer chunk = new ByteArrayBuffer();
+  private final ByteArrayBuffer chunk;
   private long[] chunkOffsets = {};
   private long sumDocFreq;
   private long sumTotalTermFreq;
 
-  /** {@code normByDoc} has the norm that each document of the segment is scored with. */
-  PostingsWriter(IndexOutput output, FieldInfo info, byte[] normByDoc) {
+  /**
+   * @param normByDoc the norm that each document of the segment is scored with
+   * @param chunk an empty buffer, which is empty again after {@link #finishField}
+   */
+  PostingsWriter(
+      IndexOutput output,
+      FieldInfo info,
+      byte[] normByDoc,
+      DictionaryWriter dictionary,
+      ByteArrayBuffer chunk) {
     this.output = output;
-    dictionary = new DictionaryWriter(output);
+    this.dictionary = dictionary;
+    this.chunk = chunk;
     options = TermEntry.Options.selectOptions(info);
     tierSelector = new TierSelector(normByDoc);
     this.normByDoc = normByDoc;
@@ -45,23 +53,18 @@ final class PostingsWriter {
   /** Adds the next higher term, whose {@code postings} {@code source} has read. There is one. */
   void addTerm(BytesRef term, PostingBuffer postings, PostingsMerger source) throws IOException {
     int docCount = postings.docCount;
-    int[] starts = postings.starts;
-    int maxFrequency = 1;
     for (int rank = 0; rank < docCount; rank++) {
-      int frequency = starts[rank + 1] - starts[rank];
-      maxFrequency = Math.max(maxFrequency, frequency);
-      impacts.addPosting(frequency, Byte.toUnsignedInt(normByDoc[postings.docs[rank]]));
-      lengthByDoc[postings.docs[rank]] += frequency;
+      lengthByDoc[postings.docs[rank]] += postings.frequencies[rank];
     }
     sumDocFreq += docCount;
-    sumTotalTermFreq += postings.getValueCount();
-    boolean hasPositions = options == TermEntry.Options.POSITIONS;
-    PackedArray positions =
-        PackedArray.writeArray(
-            output,
-            source.getPositionWidth(),
-            postings.getValueCount(),
-            postings.concatenateValues(source));
+    sumTotalTermFreq += docCount + postings.getRepeatCount();
+    long positionsOffset = output.getFilePointer();
+    int positionWidth = postings.getPositionWidth();
+    if (positionWidth > 0) {
+      PackedWriter positions = new PackedWriter(output, positionWidth);
+      postings.writePositions(positions, source);
+      positions.finishArray();
+    }
     termData.clearBytes();
     TermEntry entry =
         new TermEntry(
@@ -70,40 +73,21 @@ final class PostingsWriter {
                 chunk.getLength(),
                 postings.docs,
                 docCount,
-                hasPositions || maxFrequency > 1),
-            (long) postings.getValueCount() - docCount,
-            PackedArray.computeWidth(maxFrequency - 1),
+                options == TermEntry.Options.POSITIONS || postings.getRepeatCount() > 0),
+            postings.getRepeatCount(),
+            PackedArray.computeWidth(postings.getMaxFrequency() - 1),
             0,
             0,
-            positions.width(),
-            positions.offset());
-    PackedArray.writeElements(
-        termData,
-        entry.repeatWidth(),
-        docCount,
-        rank -> (long) starts[rank + 1] - starts[rank] - 1L);
-    if (hasPositions) {
-      PackedArray sums = entry.getRepeatSums();
-      PackedArray.writeElements(
-          termData,
-          sums.width(),
-          sums.length(),
-          index -> {
-            int rank = (index + 1) * TermEntry.DOCS_PER_REPEAT_SUM;
-            return (long) starts[rank] - rank;
-          });
+            positionWidth,
+            positionsOffset);
+    if (entry.repeatCount() > 0) {
+      writeRepeats(entry, postings.frequencies);
     }
-    impactData.clearBytes();
-    TermEntry.writeImpacts(impactData, impacts.removeBestImpacts());
-    int topCount =
-        options == TermEntry.Options.DOCS ? 0 : tierSelector.selectTopTier(postings, impacts);
-    if (topCount > 0) {
-      TermEntry.writeImpacts(impactData, impacts.removeBestImpacts());
-      TermEntry.writeDocIds(
-          impactData, DocIds.writeDocs(termData, 0, tierSelector.getTopDocs(), topCount, false));
+    if (options != TermEntry.Options.DOCS) {
+      writeImpacts(postings);
     }
     boolean inline = termData.getLength() <= MAX_INLINE_BYTES;
-    DataOutput entryOutput = dictionary.addTerm(term);
+    ByteArrayBuffer entryOutput = dictionary.addTerm(term);
     entry.writeEntry(
         entryOutput, options, impactData, inline ? TermEntry.INLINE : chunkOffsets.length);
     if (termData.getLength() > 0) {
@@ -111,6 +95,43 @@ final class PostingsWriter {
     }
     if (chunk.getLength() >= IndexLayout.MIN_CHUNK_BYTES) {
       writeChunk();
+    }
+  }
+
+  private void writeRepeats(TermEntry entry, int[] frequencies) throws IOException {
+    int docCount = entry.docs().count();
+    PackedWriter repeats = new PackedWriter(termData, entry.repeatWidth());
+    for (int rank = 0; rank < docCount; rank++) {
+      repeats.addElement(frequencies[rank] - 1L);
+    }
+    repeats.finishArray();
+    if (options == TermEntry.Options.POSITIONS && docCount > TermEntry.DOCS_PER_REPEAT_SUM) {
+      PackedArray sums = entry.getRepeatSums();
+      PackedWriter writer = new PackedWriter(termData, sums.width());
+      long sum = 0;
+      for (int index = 1, rank = 0; index <= sums.length(); index++) {
+        for (; rank < index * TermEntry.DOCS_PER_REPEAT_SUM; rank++) {
+          sum += frequencies[rank] - 1;
+        }
+        writer.addElement(sum);
+      }
+      writer.finishArray();
+    }
+  }
+
+  /** Fills {@link #impactData}, and appends the top tier to {@link #termData}. */
+  private void writeImpacts(PostingBuffer postings) throws IOException {
+    for (int rank = 0; rank < postings.docCount; rank++) {
+      impacts.addPosting(
+          postings.frequencies[rank], Byte.toUnsignedInt(normByDoc[postings.docs[rank]]));
+    }
+    impactData.clearBytes();
+    TermEntry.writeImpacts(impactData, impacts.removeBestImpacts());
+    int topCount = tierSelector.selectTopTier(postings, impacts);
+    if (topCount > 0) {
+      TermEntry.writeImpacts(impactData, impacts.removeBestImpacts());
+      TermEntry.writeDocIds(
+          impactData, DocIds.writeDocs(termData, 0, tierSelector.getTopDocs(), topCount, false));
     }
   }
 
@@ -122,28 +143,23 @@ final class PostingsWriter {
   }
 
   /** Writes the last chunk and the dictionary. Returns null if no term was added. */
-  @Nullable PostingsParts finishField(PostingBuffer buffer, boolean storesLengths)
+  @Nullable PostingsParts finishField(ColumnBuffer buffer, boolean storesLengths)
       throws IOException {
     writeChunk();
     IndexLayout.DictionaryParts terms = dictionary.finishDictionary(true);
     if (terms == null) {
       return null;
     }
-    buffer.clearDocs();
+    buffer.startSingleValued();
     for (int doc = 0; doc < lengthByDoc.length; doc++) {
       if (lengthByDoc[doc] > 0) {
-        buffer.addDoc(doc, 1, lengthByDoc[doc]);
+        buffer.addValue(doc, lengthByDoc[doc]);
       }
     }
+    buffer.sortByDoc();
     IndexLayout.ColumnParts lengths =
         storesLengths
-            ? new ColumnWriter(
-                    output,
-                    buffer,
-                    (length, _) -> length,
-                    lengthByDoc.length,
-                    ColumnWriter.Usage.NORMS)
-                .writeColumn(null)
+            ? new ColumnWriter(output, buffer, ColumnWriter.Usage.NORMS).writeColumn(null)
             : null;
     return new PostingsParts(
         terms, chunkOffsets, buffer.docCount, sumDocFreq, sumTotalTermFreq, lengths);

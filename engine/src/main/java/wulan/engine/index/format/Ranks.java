@@ -1,6 +1,6 @@
 package wulan.engine.index.format;
 
-import java.util.stream.IntStream;
+import java.util.Arrays;
 
 /**
  * For each of some keys, the number of distinct lower ones.
@@ -8,11 +8,13 @@ import java.util.stream.IntStream;
  * @param count the number of distinct keys
  */
 record Ranks(int[] values, int count) {
+  private static final int DIGIT_BITS = 11;
+
   static Ranks rankKeys(long[] keys) {
     int[] values = new int[keys.length];
     int count = 0;
     long previous = 0;
-    for (int index : sortByRadix(keys)) {
+    for (int index : sortByRadix(keys, keys.length)) {
       count += count == 0 || keys[index] != previous ? 1 : 0;
       previous = keys[index];
       values[index] = count - 1;
@@ -21,31 +23,33 @@ record Ranks(int[] values, int count) {
   }
 
   /**
-   * Returns the indexes of {@code keys} in their order, and ascending among equal ones. It takes
-   * one pass for each byte in which they differ.
+   * Returns the indexes of {@code keys[0..count)} in their order, and ascending among equal ones.
+   * It takes one pass for each digit in which they differ.
    */
-  static int[] sortByRadix(long[] keys) {
+  static int[] sortByRadix(long[] keys, int count) {
     long differingBits = 0;
-    for (long key : keys) {
-      differingBits |= key ^ keys[0];
+    int[] indexes = new int[count];
+    for (int index = 0; index < count; index++) {
+      differingBits |= keys[index] ^ keys[0];
+      indexes[index] = index;
     }
-    int[] indexes = IntStream.range(0, keys.length).toArray();
-    int[] sortedIndexes = new int[keys.length];
-    byte[] digits = new byte[keys.length];
-    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
-      if ((byte) (differingBits >>> shift) == 0) {
-        continue;
+    int[] sortedIndexes = new int[count];
+    short[] digits = new short[count];
+    int[] nextPositions = new int[(1 << DIGIT_BITS) + 1];
+    while (differingBits != 0) {
+      int shift = Long.numberOfTrailingZeros(differingBits);
+      int mask = (1 << Math.min(DIGIT_BITS, PackedArray.computeWidth(differingBits >>> shift))) - 1;
+      differingBits &= ~((long) mask << shift);
+      Arrays.fill(nextPositions, 0, mask + 2, 0);
+      for (int index = 0; index < count; index++) {
+        digits[index] = (short) (((keys[index] ^ Long.MIN_VALUE) >>> shift) & mask);
+        nextPositions[digits[index] + 1]++;
       }
-      int[] nextPositions = new int[(1 << Byte.SIZE) + 1];
-      for (int index = 0; index < keys.length; index++) {
-        digits[index] = (byte) ((keys[index] ^ Long.MIN_VALUE) >>> shift);
-        nextPositions[Byte.toUnsignedInt(digits[index]) + 1]++;
-      }
-      for (int digit = 1; digit < nextPositions.length; digit++) {
+      for (int digit = 1; digit <= mask; digit++) {
         nextPositions[digit] += nextPositions[digit - 1];
       }
       for (int index : indexes) {
-        sortedIndexes[nextPositions[Byte.toUnsignedInt(digits[index])]++] = index;
+        sortedIndexes[nextPositions[digits[index]]++] = index;
       }
       int[] previousIndexes = indexes;
       indexes = sortedIndexes;

@@ -20,6 +20,7 @@ import wulan.engine.index.Postings;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermLookup;
 import wulan.engine.index.TermPrefixes;
+import wulan.engine.index.TermScanner;
 import wulan.engine.index.TermSignatures;
 import wulan.engine.store.file.Section;
 
@@ -129,6 +130,11 @@ final class StoredTerms extends FieldTerms {
       signatures = new SoftReference<>(result);
     }
     return matcher.findMatches(result, dictionary.getTermCount(), terms);
+  }
+
+  @Override
+  public TermScanner openScanner() {
+    return new StoredTermScanner(section, dictionary, options, chunkOffsets);
   }
 
   @Override

@@ -86,7 +86,7 @@ final class TierSelector {
   }
 
   private static int getFrequency(PostingBuffer postings, int rank) {
-    return postings.starts[rank + 1] - postings.starts[rank];
+    return postings.frequencies[rank];
   }
 
   private int getNorm(PostingBuffer postings, int rank) {

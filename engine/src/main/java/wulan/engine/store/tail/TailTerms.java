@@ -21,6 +21,7 @@ import wulan.engine.index.Postings;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.SortedDocs;
 import wulan.engine.index.TermLookup;
+import wulan.engine.index.TermScanner;
 
 /** The terms, postings and exact statistics of one field, for doc IDs below a limit. Immutable. */
 final class TailTerms extends FieldTerms {
@@ -157,6 +158,69 @@ final class TailTerms extends FieldTerms {
     return pool[end - entryLength] < docLimit
         ? end
         : SortedDocs.findIndex(pool, start, end, entryLength, docLimit);
+  }
+
+  @Override
+  public TermScanner openScanner() {
+    return new Scanner();
+  }
+
+  private final class Scanner implements TermScanner {
+    /** Terms in sorted order lie anywhere in the arrays, so this many are loaded at a time. */
+    private static final int PREFETCHED_TERM_COUNT = 64;
+
+    private final int[] termIds = dictionary.getPermutation().getItems();
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final BytesRef term = new BytesRef();
+    private final int entryLength = lists.getEntryLength();
+    private int nextOrdinal;
+    private int[] pool = {};
+    private int start;
+    private int end;
+
+    @Override
+    public @Nullable BytesRef next() {
+      if (nextOrdinal == termIds.length) {
+        return null;
+      } else if (nextOrdinal % PREFETCHED_TERM_COUNT == 0) {
+        prefetchTerms(Math.min(termIds.length, nextOrdinal + PREFETCHED_TERM_COUNT));
+      }
+      int termId = termIds[nextOrdinal++];
+      long list = lists.getList(termId);
+      pool = lists.getPool();
+      start = PostingLists.getAddress(list);
+      end = findVisibleEnd(list, pool);
+      return dictionary.getTerm(termId, term);
+    }
+
+    private void prefetchTerms(int endOrdinal) {
+      for (int ordinal = nextOrdinal; ordinal < endOrdinal; ordinal++) {
+        int termId = termIds[ordinal];
+        prefetcher.consumeValue(dictionary.getFirstByte(termId) ^ lists.prefetchList(termId));
+      }
+    }
+
+    @Override
+    public long countRepeats() {
+      return hasFreqs() ? PostingLists.countRepeats(pool, start, end) : 0;
+    }
+
+    @Override
+    public void readPostings(PostingConsumer consumer) {
+      int[] entries = pool;
+      for (int address = start; address < end; address += entryLength) {
+        int position = entryLength == 1 ? 0 : entries[address + 1];
+        if (position >= 0) {
+          consumer.addPosting(entries[address], position);
+        } else {
+          consumer.addRepeatedPosting(
+              entries[address],
+              entries[~position],
+              entries,
+              ~position + PostingLists.POSITION_LIST_HEADER_LENGTH);
+        }
+      }
+    }
   }
 
   @Override
