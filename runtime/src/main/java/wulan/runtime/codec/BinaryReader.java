@@ -93,6 +93,18 @@ public final class BinaryReader {
     return Math.toIntExact(readLong());
   }
 
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  public float readFloat() {
+    return Float.intBitsToFloat(readFixedInt());
+  }
+
+  public double readDouble() {
+    return Double.longBitsToDouble(readFixedLong());
+  }
+
   /** Reads a count of elements that take at least one byte each. */
   public int readLength() {
     int length = readInt();

@@ -89,6 +89,22 @@ public final class BinaryWriter {
     bytes[size++] = (byte) remaining;
   }
 
+  public void writeInt(int value) {
+    writeLong(value);
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeFloat(float value) {
+    writeFixedInt(Float.floatToRawIntBits(value));
+  }
+
+  public void writeDouble(double value) {
+    writeFixedLong(Double.doubleToRawLongBits(value));
+  }
+
   /** Writes the length, then the bytes. */
   public void writeBytes(byte[] value) {
     writeLong(value.length);

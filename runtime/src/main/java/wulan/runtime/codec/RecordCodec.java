@@ -55,8 +55,12 @@ public final class RecordCodec {
   }
 
   @SuppressWarnings("unchecked")
-  static Codec<Object> ofDeclaredType(AnnotatedType declaredType) {
-    Codec<Object> codec = (Codec<Object>) createNonNullCodec(declaredType);
+  static Codec<Object> ofNonNullType(AnnotatedType declaredType) {
+    return (Codec<Object>) createNonNullCodec(declaredType);
+  }
+
+  private static Codec<Object> ofDeclaredType(AnnotatedType declaredType) {
+    Codec<Object> codec = ofNonNullType(declaredType);
     return declaredType.isAnnotationPresent(Nullable.class)
         ? ValueCodecs.createNullable(codec)
         : codec;

@@ -31,17 +31,11 @@ final class ValueCodecs {
   private static final Map<Class<?>, Codec<?>> BUILT_INS = new HashMap<>();
 
   static {
-    defineCodec(
-        Boolean.class,
-        (writer, value) -> writer.writeByte(value ? 1 : 0),
-        reader -> reader.readByte() != 0);
-    defineCodec(
-        Integer.class,
-        (writer, value) -> writer.writeLong(value.longValue()),
-        BinaryReader::readInt);
+    defineCodec(Boolean.class, BinaryWriter::writeBoolean, BinaryReader::readBoolean);
+    defineCodec(Integer.class, BinaryWriter::writeInt, BinaryReader::readInt);
     defineCodec(Long.class, BinaryWriter::writeLong, BinaryReader::readLong);
-    defineCodec(Float.class, ValueCodecs::writeFloat, ValueCodecs::readFloat);
-    defineCodec(Double.class, ValueCodecs::writeDouble, ValueCodecs::readDouble);
+    defineCodec(Float.class, BinaryWriter::writeFloat, BinaryReader::readFloat);
+    defineCodec(Double.class, BinaryWriter::writeDouble, BinaryReader::readDouble);
     defineCodec(String.class, BinaryWriter::writeString, BinaryReader::readString);
     defineCodec(byte[].class, BinaryWriter::writeBytes, BinaryReader::readBytes);
     defineCodec(
@@ -83,13 +77,13 @@ final class ValueCodecs {
         (writer, values) -> {
           writer.writeLong(values.length);
           for (float value : values) {
-            writeFloat(writer, value);
+            writer.writeFloat(value);
           }
         },
         reader -> {
           float[] values = new float[reader.readLength()];
           for (int i = 0; i < values.length; i++) {
-            values[i] = readFloat(reader);
+            values[i] = reader.readFloat();
           }
           return values;
         });
@@ -98,12 +92,12 @@ final class ValueCodecs {
         (writer, values) -> {
           writer.writeLong(values.length);
           for (double value : values) {
-            writeDouble(writer, value);
+            writer.writeDouble(value);
           }
         },
         reader -> {
           double[] values = new double[reader.readLength()];
-          Arrays.setAll(values, _ -> readDouble(reader));
+          Arrays.setAll(values, _ -> reader.readDouble());
           return values;
         });
     defineCodec(
@@ -136,12 +130,12 @@ final class ValueCodecs {
   static Codec<Object> createNullable(Codec<Object> codec) {
     return Codec.createCodec(
         (writer, value) -> {
-          writer.writeByte(value == null ? 0 : 1);
+          writer.writeBoolean(value != null);
           if (value != null) {
             codec.writeValue(writer, value);
           }
         },
-        reader -> reader.readByte() == 0 ? null : codec.readValue(reader));
+        reader -> reader.readBoolean() ? codec.readValue(reader) : null);
   }
 
   static Codec<Collection<Object>> createCollection(
@@ -188,21 +182,5 @@ final class ValueCodecs {
       BiConsumer<BinaryWriter, T> writeFunction,
       Function<BinaryReader, T> readFunction) {
     BUILT_INS.put(type, Codec.createCodec(writeFunction, readFunction));
-  }
-
-  private static void writeFloat(BinaryWriter writer, float value) {
-    writer.writeFixedInt(Float.floatToRawIntBits(value));
-  }
-
-  private static float readFloat(BinaryReader reader) {
-    return Float.intBitsToFloat(reader.readFixedInt());
-  }
-
-  private static void writeDouble(BinaryWriter writer, double value) {
-    writer.writeFixedLong(Double.doubleToRawLongBits(value));
-  }
-
-  private static double readDouble(BinaryReader reader) {
-    return Double.longBitsToDouble(reader.readFixedLong());
   }
 }
