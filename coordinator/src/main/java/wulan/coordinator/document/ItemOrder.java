@@ -3,7 +3,6 @@ package wulan.coordinator.document;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,8 +89,9 @@ final class ItemOrder {
   }
 
   /** Requires that {@link #takeRound} has returned no item. */
+  @SuppressWarnings("NullAway") // List.of checks each element.
   List<WriteOutcome> listOutcomes() {
-    return Arrays.stream(outcomes).map(outcome -> requireNonNull(outcome)).toList();
+    return List.of(outcomes);
   }
 
   /**

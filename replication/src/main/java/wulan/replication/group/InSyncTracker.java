@@ -59,6 +59,10 @@ public final class InSyncTracker {
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private boolean requestInFlight;
 
+  // Derived from the routing, because each write reads them several times.
+  private int inSyncCopyCount;
+  private boolean hasRetiringCopy;
+
   /**
    * Whether a request of this epoch can still make the primary the only in-sync copy. Its WAL
    * position does not cover later operations, so those need a mark.
@@ -115,11 +119,7 @@ public final class InSyncTracker {
 
   /** Returns the number of in-sync copies, including the primary. */
   public int countInSyncCopies() {
-    int count = 0;
-    for (ShardCopy copy : routing.copies()) {
-      count += copy.isInSync() ? 1 : 0;
-    }
-    return count;
+    return inSyncCopyCount;
   }
 
   /** Follows an applied state. */
@@ -167,6 +167,8 @@ public final class InSyncTracker {
     replicas = currentReplicas;
     lastRemovalPending &= newRouting.epoch() == routing.epoch();
     routing = newRouting;
+    inSyncCopyCount = (int) routing.copies().stream().filter(ShardCopy::isInSync).count();
+    hasRetiringCopy = routing.copies().stream().anyMatch(ShardCopy::retiring);
     unconfirmed = routing.copies().stream().anyMatch(ShardCopy::unconfirmed);
     checkInSyncCopiesRequired();
   }
@@ -177,7 +179,7 @@ public final class InSyncTracker {
    * every copy promotable.
    */
   void requestChanges(boolean hasBlockedRequests) {
-    if (requestInFlight) {
+    if (requestInFlight || isSettled()) {
       return;
     }
     List<Addition> additions = new ArrayList<>();
@@ -229,6 +231,18 @@ public final class InSyncTracker {
       reportSilentReplicas(unreportedReplicas);
     }
     checkInSyncCopiesRequired();
+  }
+
+  /** Returns whether every copy is in sync and responsive, and no request to the master is due. */
+  private boolean isSettled() {
+    for (ReplicaProgress replica : replicas) {
+      if (!replica.isHealthyMember()) {
+        return false;
+      }
+    }
+    return !(lastRemovalPending || unconfirmed || hasRetiringCopy)
+        && unverifiedCopies.isEmpty()
+        && removableCopies.isEmpty();
   }
 
   /** Asks for witnesses first if the primary needs them after {@code removals}. */

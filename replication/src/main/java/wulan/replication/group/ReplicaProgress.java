@@ -470,6 +470,14 @@ public final class ReplicaProgress {
         || stalledStoreTicks >= STALLED_STORE_TICKS;
   }
 
+  /** Returns whether the copy is in sync, and no timeout that leads to its removal has begun. */
+  boolean isHealthyMember() {
+    return membership == Membership.IN_SYNC
+        && !needsProbe()
+        && !isFailing()
+        && !isSilenceReported();
+  }
+
   /** Returns whether requiring the copy would delay writes by about one round trip at most. */
   boolean isCaughtUp(long primaryDurableSeqNo, long commitPoint) {
     return isStreaming()

@@ -1,6 +1,7 @@
 package wulan.replication.shard;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,6 +34,9 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   private final ReplicationContext context;
   private final NavigableMap<ShardId, LocalCopy> copies = new TreeMap<>();
 
+  /** The same copies, for the lookup of each message. */
+  private final Map<ShardId, LocalCopy> copiesByHash = new HashMap<>();
+
   /** The stores of the copies that a search has found in sync in the current state. */
   private final Map<ShardId, StoreApplier> searchedAppliers = new ConcurrentHashMap<>();
 
@@ -54,7 +58,7 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   }
 
   public @Nullable LocalCopy findCopy(ShardId shardId) {
-    return copies.get(shardId);
+    return copiesByHash.get(shardId);
   }
 
   public List<LocalCopy> listCopies() {
@@ -125,13 +129,14 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   @Override
   public void removeCopy(ShardId shardId) {
     copies.remove(shardId);
+    copiesByHash.remove(shardId);
     searchedAppliers.remove(shardId);
     context.nodeLog.removeLog(shardId);
   }
 
   @Override
   public boolean isReadable(ShardId shardId) {
-    LocalCopy copy = copies.get(shardId);
+    LocalCopy copy = copiesByHash.get(shardId);
     if (copy == null) {
       return false;
     }
@@ -150,7 +155,7 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
 
   @Override
   public void awaitReadable(ShardId shardId, long timeoutNanos, Callback<Unit> callback) {
-    LocalCopy copy = copies.get(shardId);
+    LocalCopy copy = copiesByHash.get(shardId);
     if (copy == null) {
       callback.onFailure(SearchGate.createNoCopyFailure(shardId));
     } else {
@@ -162,7 +167,7 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   private void applyShardChange(ShardId shardId, ShardRouting routing, ClusterState state) {
     boolean tracked = copies.containsKey(shardId);
     addIfAssigned(shardId, routing);
-    LocalCopy copy = copies.get(shardId);
+    LocalCopy copy = copiesByHash.get(shardId);
     if (copy != null) {
       copy.removedCopies.applyRouting(routing, state, tracked);
     }
@@ -193,7 +198,8 @@ public final class LocalCopies implements LocalCopy.Owner, ReadableCopies {
   }
 
   private void addCopy(ShardId shardId) {
-    copies.computeIfAbsent(shardId, _ -> new LocalCopy(context, this, shardId));
+    copiesByHash.put(
+        shardId, copies.computeIfAbsent(shardId, _ -> new LocalCopy(context, this, shardId)));
   }
 
   /** The master forgets reports in an election, so they are repeated until they are acted on. */

@@ -74,6 +74,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
   private final Waiters waiters = new Waiters();
   private ShardRouting routing = ShardRouting.UNASSIGNED;
   private @Nullable ShardCopy assignment;
+  private boolean soleCopy;
   private @Nullable Primary primary;
   private @Nullable Replica replica;
   private boolean removed;
@@ -311,12 +312,7 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
 
   @Override
   public boolean isSoleCopy() {
-    for (ShardCopy copy : routing.copies()) {
-      if (copy.isInSync() && !copy.nodeId().equals(context.identity.id())) {
-        return false;
-      }
-    }
-    return assignment != null && assignment.isInSync();
+    return soleCopy;
   }
 
   @Override
@@ -363,6 +359,10 @@ public final class LocalCopy implements StoreLifecycle.Listener, SearchGate.Copy
     boolean termEnded = reallocated || newRouting.primaryTerm() != routing.primaryTerm();
     routing = newRouting;
     assignment = copy;
+    soleCopy =
+        copy != null
+            && copy.isInSync()
+            && routing.copies().stream().filter(ShardCopy::isInSync).count() == 1;
     if (reallocated && lifecycle.getState() instanceof Open(StoreDriver driver)) {
       driver.applier.stopServing();
     }

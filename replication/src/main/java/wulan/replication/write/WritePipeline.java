@@ -58,6 +58,10 @@ public final class WritePipeline {
   private final WriteScheduler scheduler;
   private final Set<PendingWrite> unansweredWrites = new LinkedHashSet<>();
 
+  // The last result of isLastActiveCopy, and the state version for which it holds.
+  private boolean lastActiveCopy;
+  private long lastCopyStateVersion = -1;
+
   /** {@code onBatchAppended} runs after each batch, and can pause the pipeline before the next. */
   public WritePipeline(
       ReplicationContext context,
@@ -244,8 +248,12 @@ public final class WritePipeline {
   }
 
   private boolean isLastActiveCopy(ClusterState state) {
-    ShardRouting routing = state.getShard(group.shardId);
-    return routing != null && routing.listActiveCopies(state).size() <= 1;
+    if (state.version() != lastCopyStateVersion) {
+      ShardRouting routing = state.getShard(group.shardId);
+      lastActiveCopy = routing != null && routing.listActiveCopies(state).size() <= 1;
+      lastCopyStateVersion = state.version();
+    }
+    return lastActiveCopy;
   }
 
   private void shedLoad(WriteQueue queue) {

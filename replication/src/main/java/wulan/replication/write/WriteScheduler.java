@@ -144,6 +144,9 @@ final class WriteScheduler {
   /** Removes the queued writes whose deadline is at or before {@code nowNanos}. */
   void removeExpired(long nowNanos, Consumer<PendingWrite> onExpired) {
     context.importWindow.releaseExpiredParts();
+    if (isIdle() && suspendedWrites.isEmpty()) {
+      return;
+    }
     for (WriteQueue queue : List.of(smallWrites, imports)) {
       queue.removeMatching(write -> write.call.deadlineNanos <= nowNanos).forEach(onExpired);
     }

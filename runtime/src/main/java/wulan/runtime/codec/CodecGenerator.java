@@ -14,7 +14,6 @@ import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
-import java.util.function.Consumer;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -213,7 +213,9 @@ final class CodecGenerator {
     code.return_();
   }
 
-  /** Each value is kept in a local variable, because a loop needs an empty stack to be optimized. */
+  /**
+   * Each value is kept in a local variable, because a loop needs an empty stack to be optimized.
+   */
   private void emitReadMethod(CodeBuilder code) {
     MethodTypeDesc depthMethodType = MethodTypeDesc.of(CD_void, CD_READER);
     code.aload(STREAM_SLOT).invokestatic(CD_SUPERCLASS, "enterRecord", depthMethodType);
@@ -224,7 +226,11 @@ final class CodecGenerator {
       int slot = code.allocateLocal(TypeKind.from(component.type));
       slots[i] = slot;
       parameterTypes[i] = describeClass(component.type);
-      emitByVersion(code, CD_READER, component, encoding -> {
+      emitByVersion(
+          code,
+          CD_READER,
+          component,
+          encoding -> {
             emitRead(code, encoding);
             emitCast(code, component.type);
             code.storeLocal(TypeKind.from(component.type), slot);

@@ -98,15 +98,26 @@ public final class Rpc {
     final @Nullable NodeAddress relay;
     final long timeoutNanos;
     final Callback<Message> callback;
-    final Cancellable timer;
+    final long deadlineNanos;
+    @Nullable Cancellable timer;
     boolean ended;
 
     PendingCall(NodeAddress destination, long timeoutNanos, Callback<Message> callback) {
       this.destination = destination;
       this.timeoutNanos = timeoutNanos;
       this.callback = callback;
-      timer = scheduler.scheduleTask(timeoutNanos, this);
+      // The difference to the current time is right even if this sum overflows.
+      deadlineNanos = scheduler.getNanos() + timeoutNanos;
       relay = router.selectRelay(destination);
+      if (timeoutNanos < MIN_DEFERRED_TIMEOUT_NANOS) {
+        startTimer();
+      }
+    }
+
+    void startTimer() {
+      if (timer == null) {
+        timer = scheduler.scheduleTask(Math.max(0, deadlineNanos - scheduler.getNanos()), this);
+      }
     }
 
     NodeAddress getNextHop() {
@@ -165,6 +176,9 @@ public final class Rpc {
 
   private static final long TICK_NANOS = Nanos.ofMillis(100);
   private static final int OVERDUE_TICKS = 2;
+
+  /** A call with such a timeout gets its timer only once it is overdue, which most never are. */
+  private static final long MIN_DEFERRED_TIMEOUT_NANOS = 2 * OVERDUE_TICKS * TICK_NANOS;
 
   /** A probe lists only calls of this age, so that it overtakes none that is merely delayed. */
   private static final int MIN_LOST_CALL_TICKS = 5;
@@ -377,6 +391,7 @@ public final class Rpc {
       if (tick - call.startTick < OVERDUE_TICKS) {
         break;
       }
+      call.startTimer();
       overdueCalls.computeIfAbsent(call.destination, _ -> new ArrayList<>()).add(call);
     }
     overdueCalls.keySet().forEach(router::addSuspect);
@@ -434,7 +449,9 @@ public final class Rpc {
       return null;
     }
     call.ended = true;
-    call.timer.cancelTask();
+    if (call.timer != null) {
+      call.timer.cancelTask();
+    }
     return call.callback;
   }
 }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Units;
 import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
@@ -17,7 +18,7 @@ import wulan.state.index.IndexValidator;
  * @param key the full key; one that ends with a dot defines every key under that prefix
  * @param defaultText the default, in the form that a client would send
  * @param dynamic whether the value can change after the index is created
- * @param parser converts a value, and throws a 400 if it is invalid
+ * @param parser converts a value to an immutable result, and throws a 400 if it is invalid
  * @param duration whether it is a time value, so that a new value must pass {@link
  *     Units#parseNanos}
  */
@@ -27,11 +28,37 @@ public record Setting<T>(
     boolean dynamic,
     Function<JsonNode, T> parser,
     boolean duration) {
+  public Setting {
+    parser = parser instanceof CachingParser ? parser : new CachingParser<>(parser);
+  }
+
   public Setting(String key, String defaultText, boolean dynamic, Function<JsonNode, T> parser) {
     this(key, defaultText, dynamic, parser, false);
   }
 
-  /** Parses the value in {@code settings}, or the default. Hot paths cache the result. */
+  /** Keeps its last result, so that a request can read a setting without parsing it. */
+  private static final class CachingParser<T> implements Function<JsonNode, T> {
+    private record Entry<T>(JsonNode value, T result) {}
+
+    private final Function<JsonNode, T> delegate;
+    private volatile @Nullable Entry<T> lastEntry;
+
+    CachingParser(Function<JsonNode, T> delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public T apply(JsonNode value) {
+      Entry<T> entry = lastEntry;
+      if (entry == null || !entry.value.equals(value)) {
+        entry = new Entry<>(value, delegate.apply(value));
+        lastEntry = entry;
+      }
+      return entry.result;
+    }
+  }
+
+  /** Returns the parsed value in {@code settings}, or the default. */
   public T getValue(Settings settings) {
     JsonNode value = settings.values().get(key);
     return parser.apply(value != null ? value : TextNode.valueOf(defaultText));
