@@ -11,7 +11,7 @@ each went to a pool and back. Running searches on the loop had [saved 10 to 15%]
 | Several threads wait on the loop's `epoll` descriptor | It needs no polling, but Netty's handler supports one waiting thread. Not built. |
 | **The thread gives up the loop for the task, and a standby thread takes the loop if the task is late** | Chosen. It needs nothing from the task. |
 
-The standby thread checks every 10 ms, which costs a wake-up, so a loop with under 60 tasks a second uses the pools. Only one task of an iteration is detached, and none that would overtake a queued one.
+The standby thread first checked every 10 ms, which costs a wake-up, so a loop with under 60 tasks a second uses the pools. Only one task of an iteration is detached, and none that would overtake a queued one.
 
 ## Measured
 
@@ -32,8 +32,30 @@ of bulks, goodput was 65 and 74% instead of 86 and 95%. So a task of over 1 ms n
 With that rule, 10 nodes in one JVM on a busy machine alternated every 0.6 s for 80 s, at 1,400 operations a second. Wake-ups fell from 15.4 to 12.7 for each operation, but the loops and pools
 took about 1% less CPU time, and the whole process 3% more. That is one noisy run, and the rule was not measured on a quiet machine or under overload.
 
-**Decision.** The mechanism is off unless `-Dwulan.detach_tasks=true` is set. Two process fault tests also failed with it at a load average of 400, with latencies of 10 s, and passed on quiet cores;
-I did not run them without it at that load. Before it becomes the default, repeat the table above, the overload and the fault tests.
+It therefore stayed off at first.
+
+## The default
+
+The backoff reacted after the damage, and then disabled the mechanism for the short tasks that followed. Three rules replace it.
+
+- **Prediction.** A search is detached only if its shape has averaged up to 2 ms on the node; longer shapes are those that an idle pool splits. A task of the data loop is detached only while its executor's
+  mean is up to 0.5 ms, which keeps the batches of bulks in the pools.
+- **A time share.** Detached tasks take at most half of the loop's time, so a node with many processors is not limited by one thread. A pool without an idle thread gets the task, since it needs no wake-up.
+- **Up to 4 pending tasks.** They run one after the other on warm caches. A takeover, or the end of the time share, moves them to their pools.
+
+Ten nodes in one JVM on 4 cores of their own, with 100 shards of 17,000 listings and no replica, so each search asks 10 nodes. The variants alternated in random order every 0.33 s, 30 to 35 times.
+The figures are for the loops and pools, for each search; the standard error of a ratio is 0.012 to 0.016.
+
+| | pools | one pending task | **4 pending** | and on the data loop |
+|---|---|---|---|---|
+| 300 searches a second: CPU time | 5,198 µs | 0.956 | **0.903** | |
+| the same: wake-ups of `client` and `search` | 36.1 | 22.3 | **19.0** | |
+| 250 searches and 600 single writes a second: CPU time | 7,828 µs | | 0.985 | **0.938** |
+
+The standby threads' checks were 3.3 of those wake-ups, so their interval is now 20 ms, which was not measured by itself.
+
+The review found two faults of the first version. A detached search counted as active in the pool, but its end woke no thread, so a queued search could wait for another one to end. And the pools' statistics
+omitted detached tasks.
 
 ## What gained nothing
 

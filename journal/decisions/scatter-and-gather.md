@@ -75,6 +75,10 @@ ran out of its 2 GB heap within a minute. I have no heap dump. Two things in the
 stalled search in the cluster asked the refusing copy again every 50 ms, and requests that waited for a read
 lease counted toward no queue limit. The retry now backs off with the search's age, and lease waits are limited.
 
+Hedging on silence still fed an overload. On 16 cold nodes with one core each, latencies of 8 s passed both the longest allowed silence and the age limit of 5 s, and the
+fan-out rose from 8 to 13.5. Hedges now have a budget of 200, which each response refills by a tenth. The burst covers what is in flight to a stopped node, after which searches
+avoid that node without hedging. Its effect on that cluster was not measured by itself.
+
 ## Overload
 
 The first version only bounded each data node's queue. Past capacity that gave 499 partial responses

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.runtime.Nanos;
 
 /**
- * An event loop whose thread can run a blocking task between two iterations, which saves the two
+ * An event loop whose thread can run blocking tasks between two iterations, which saves the two
  * wake-ups of a hand-off to a pool. During such a <em>detached task</em>, no thread owns the loop.
  * If the task takes long, a standby thread runs the loop until the task ends, so a read from a slow
  * disk stalls the loop for about {@link #WATCH_INTERVAL_NANOS} at most. See
@@ -24,7 +26,7 @@ import wulan.runtime.Nanos;
  */
 final class DetachableEventLoop extends SingleThreadIoEventLoop {
   /** How often the standby thread checks the running task. */
-  private static final long WATCH_INTERVAL_NANOS = Nanos.ofMillis(10);
+  private static final long WATCH_INTERVAL_NANOS = Nanos.ofMillis(20);
 
   /** The standby thread takes the loop over from a task that has run this long. */
   private static final long MAX_DETACHED_NANOS = Nanos.ofMillis(3);
@@ -35,15 +37,21 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
   /** With fewer, the standby thread's checks would cost more wake-ups than the tasks save. */
   private static final int MIN_WINDOW_TASK_COUNT = 12;
 
-  /** A longer task gains little from a saved hand-off, and delays the loop's other work. */
-  private static final long MAX_SHORT_TASK_NANOS = Nanos.ofMillis(1);
+  /** Detached tasks take at most the inverse of this of the loop's time. */
+  private static final int TIME_SHARE_DIVISOR = 2;
 
-  /** After a longer task, none is detached for this many times its duration, up to the maximum. */
-  private static final int BACKOFF_FACTOR = 8;
+  /** The unused time that counts toward that share, which permits a burst of tasks. */
+  private static final long MAX_CREDIT_NANOS = Nanos.ofMillis(8);
 
-  private static final long MAX_BACKOFF_NANOS = Nanos.ofSeconds(1);
+  /** Bounds how long one long task keeps the loop from detaching after its end. */
+  private static final long MAX_DEBT_NANOS = Nanos.ofSeconds(1);
+
+  /** Further tasks of a burst run in their pools, in parallel. */
+  private static final int MAX_PENDING_COUNT = 4;
 
   private static final long STANDBY_TASK_QUANTUM_NANOS = Nanos.ofMillis(10);
+
+  private record PendingTask(Runnable task, Runnable fallback) {}
 
   private final ThreadFactory threadFactory;
 
@@ -58,13 +66,15 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
 
   // The owner only.
   private @Nullable Thread standbyThread;
-  private @Nullable Runnable pendingTask;
+  private final Queue<PendingTask> pendingTasks = new ArrayDeque<>();
   private boolean hasPolled;
   private boolean mainThreadWaits;
   private long windowStartNanos = System.nanoTime();
   private int windowTaskCount;
   private boolean hasFrequentTasks;
-  private long backoffEndNanos = windowStartNanos;
+
+  /** Before this time, detached tasks have exceeded their share of the loop's time. */
+  private long debtEndNanos = windowStartNanos;
 
   DetachableEventLoop(
       IoEventLoopGroup parent,
@@ -76,10 +86,11 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
   }
 
   /**
-   * Accepts {@code task}, which must not throw, to run after the current iteration. Returns false
-   * if the caller has to use a pool: off the loop, and for all but one task of an iteration.
+   * Accepts {@code task} to run after the current iteration. If earlier tasks take too long, the
+   * loop runs {@code fallback} instead, which submits the task to a pool. Neither may throw.
+   * Returns false if the caller has to use a pool, as it always does off the loop.
    */
-  boolean tryDetachTask(Runnable task) {
+  boolean tryDetachTask(Runnable task, Runnable fallback) {
     if (!inEventLoop() || !super.inEventLoop(Thread.currentThread())) {
       return false;
     }
@@ -91,10 +102,12 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
       windowTaskCount = 0;
     }
     windowTaskCount++;
-    if (pendingTask != null || !hasFrequentTasks || nowNanos - backoffEndNanos < 0) {
+    if (pendingTasks.size() >= MAX_PENDING_COUNT
+        || !hasFrequentTasks
+        || nowNanos - debtEndNanos < 0) {
       return false;
     }
-    pendingTask = task;
+    pendingTasks.add(new PendingTask(task, fallback));
     return true;
   }
 
@@ -106,20 +119,18 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
   /** Keeps a poll from blocking while a task waits to be detached. */
   @Override
   protected boolean hasTasks() {
-    return pendingTask != null || super.hasTasks();
+    return !pendingTasks.isEmpty() || super.hasTasks();
   }
 
   /** Netty calls this before it runs the queued tasks. A poll follows each detached task. */
   @Override
   protected int runIo() {
-    Runnable task = pendingTask;
-    if (task == null || !hasPolled) {
+    if (pendingTasks.isEmpty() || !hasPolled) {
       hasPolled = true;
       return super.runIo();
     }
-    pendingTask = null;
     hasPolled = false;
-    runDetached(task);
+    runDetached(pendingTasks.remove().task());
     return 0;
   }
 
@@ -142,10 +153,21 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
         LockSupport.park(this);
       }
     }
-    long durationNanos = System.nanoTime() - startNanos;
-    if (durationNanos > MAX_SHORT_TASK_NANOS) {
-      backoffEndNanos =
-          startNanos + durationNanos + Math.min(MAX_BACKOFF_NANOS, BACKOFF_FACTOR * durationNanos);
+    chargeTime(startNanos, System.nanoTime());
+  }
+
+  private void chargeTime(long startNanos, long endNanos) {
+    long priorDebtNanos = Math.max(debtEndNanos - startNanos, -MAX_CREDIT_NANOS);
+    long debtNanos = priorDebtNanos + (TIME_SHARE_DIVISOR - 1) * (endNanos - startNanos);
+    debtEndNanos = endNanos + Math.min(debtNanos, MAX_DEBT_NANOS);
+    if (debtNanos > 0) {
+      submitPendingTasks();
+    }
+  }
+
+  private void submitPendingTasks() {
+    while (!pendingTasks.isEmpty()) {
+      pendingTasks.remove().fallback().run();
     }
   }
 
@@ -176,6 +198,7 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
   }
 
   private void runLoopUntilTaskEnds() {
+    submitPendingTasks();
     while (!mainThreadWaits) {
       var _ = super.runIo();
       runAllTasks(STANDBY_TASK_QUANTUM_NANOS);

@@ -58,9 +58,9 @@ public final class LoopScheduler implements Scheduler {
 
   /**
    * Runs {@code task}, which can block, on the loop's thread but not as a part of the loop, or
-   * returns false. See {@link DetachableEventLoop}.
+   * returns false. The loop can run {@code fallback} instead; see {@link DetachableEventLoop}.
    */
-  public boolean tryDetachTask(Runnable task) {
+  public boolean tryDetachTask(Runnable task, Runnable fallback) {
     return loop.tryDetachTask(
         () -> {
           try {
@@ -68,7 +68,8 @@ public final class LoopScheduler implements Scheduler {
           } catch (Throwable defect) {
             defectHandler.accept(defect);
           }
-        });
+        },
+        () -> runTask(fallback));
   }
 
   @Override

@@ -2,12 +2,14 @@ package wulan.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -38,7 +40,7 @@ class DetachableEventLoopTest {
         () -> observed.complete(List.of(Thread.currentThread(), loop.getLoop().inEventLoop())));
 
     assertThat(observed.join()).containsExactly(loopThread, false);
-    assertThat(loop.tryDetachTask(() -> {})).as("accepted off the loop").isFalse();
+    assertThat(loop.tryDetachTask(() -> {}, () -> {})).as("accepted off the loop").isFalse();
   }
 
   @Test
@@ -60,7 +62,7 @@ class DetachableEventLoopTest {
               loop.scheduleTask(
                   Nanos.ofMillis(5), () -> timerInLoop.complete(loop.getLoop().inEventLoop())));
       assertThat(timerInLoop.orTimeout(60, TimeUnit.SECONDS).join()).isTrue();
-      assertThat(callOnLoop(() -> loop.tryDetachTask(() -> {}))).isFalse();
+      assertThat(callOnLoop(() -> loop.tryDetachTask(() -> {}, () -> {}))).isFalse();
     } finally {
       released.complete(null);
     }
@@ -68,6 +70,56 @@ class DetachableEventLoopTest {
     CompletableFuture<Thread> nextThread = new CompletableFuture<>();
     detachTask(() -> nextThread.complete(Thread.currentThread()));
     assertThat(nextThread.join()).isSameAs(loopThread);
+  }
+
+  @Test
+  void runsTheFallbackOfATaskThatWaitsBehindABlockedOne() {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    CompletableFuture<String> outcome = new CompletableFuture<>();
+    Supplier<Boolean> offerTasks =
+        () ->
+            loop.tryDetachTask(released::join, () -> outcome.complete("first fallback"))
+                && loop.tryDetachTask(
+                    () -> outcome.complete("task"), () -> outcome.complete("fallback"));
+    try {
+      while (!callOnLoop(offerTasks)) {
+        LockSupport.parkNanos(10_000);
+      }
+
+      assertThat(outcome.orTimeout(60, TimeUnit.SECONDS).join()).isEqualTo("fallback");
+    } finally {
+      released.complete(null);
+    }
+  }
+
+  @Test
+  void runsEachAcceptedTaskOrItsFallbackOnce() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<AtomicInteger> runCounts = new ArrayList<>();
+    while (runCounts.size() < 300) {
+      callOnLoop(
+          () -> {
+            for (int i = 0; i < 6; i++) {
+              AtomicInteger runCount = new AtomicInteger();
+              long durationNanos = random.nextInt(20) == 0 ? Nanos.ofMillis(25) : 1_000;
+              Runnable task =
+                  () -> {
+                    LockSupport.parkNanos(durationNanos);
+                    runCount.incrementAndGet();
+                  };
+              if (loop.tryDetachTask(task, runCount::incrementAndGet)) {
+                runCounts.add(runCount);
+              }
+            }
+            return true;
+          });
+      LockSupport.parkNanos(100_000);
+    }
+    while (runCounts.stream().anyMatch(runCount -> runCount.get() == 0)) {
+      LockSupport.parkNanos(100_000);
+    }
+
+    assertThat(runCounts).allSatisfy(runCount -> assertThat(runCount).hasValue(1));
   }
 
   @Test
@@ -87,7 +139,7 @@ class DetachableEventLoopTest {
     SplittableRandom random = new SplittableRandom(1);
 
     for (int i = 0; i < 60; i++) {
-      long durationNanos = random.nextLong(Nanos.ofMillis(12));
+      long durationNanos = random.nextLong(Nanos.ofMillis(24));
       detachTask(() -> LockSupport.parkNanos(durationNanos));
     }
     stopped.set(true);
@@ -119,7 +171,7 @@ class DetachableEventLoopTest {
 
   /** Offers {@code task} until the loop accepts it, which it does once offers are frequent. */
   private void detachTask(Runnable task) {
-    while (!callOnLoop(() -> loop.tryDetachTask(task))) {
+    while (!callOnLoop(() -> loop.tryDetachTask(task, () -> Thread.ofPlatform().start(task)))) {
       LockSupport.parkNanos(10_000);
     }
   }

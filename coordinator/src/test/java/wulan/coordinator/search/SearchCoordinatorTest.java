@@ -2,6 +2,7 @@ package wulan.coordinator.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.tuple;
 import static wulan.coordinator.search.SimulatedSearchCluster.DOCUMENTS_PER_SHARD;
 import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
@@ -35,6 +36,7 @@ import wulan.coordinator.search.protocol.SearchMessages;
 import wulan.coordinator.search.routing.Preference;
 import wulan.runtime.Callback;
 import wulan.runtime.Cancellable;
+import wulan.runtime.Failure;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.WulanException;
@@ -270,7 +272,7 @@ class SearchCoordinatorTest {
     SearchRequest request =
         new SearchRequest(
             base.scope(), base.body(), Nanos.ofMillis(999), base.allowPartialResults(), false);
-    List<Integer> statuses = new ArrayList<>();
+    List<Failure> failures = new ArrayList<>();
     for (Node node : cluster.nodes) {
       IntStream.range(0, SHARD_COUNT).forEach(node.unreadableShards::add);
       cluster.simulation.scheduleEvent(Nanos.ofSeconds(1), node.unreadableShards::clear);
@@ -283,13 +285,19 @@ class SearchCoordinatorTest {
                     node.coordinator.executeSearch(
                         request,
                         Callback.createCallback(
-                            _ -> statuses.add(200),
-                            failure -> statuses.add(failure.getFailure().status()))));
+                            _ -> fail("no copy is readable"),
+                            failure -> failures.add(failure.getFailure()))));
       }
     }
 
-    cluster.simulation.runFor(Nanos.ofMillis(900));
-    assertThat(statuses).isNotEmpty().containsOnly(429);
+    // A search that is not rejected waits for a copy for 750 ms, and then fails with a 503.
+    cluster.simulation.runFor(Nanos.ofMillis(700));
+    assertThat(failures).extracting(Failure::status).containsOnly(429);
+    cluster.simulation.runFor(Nanos.ofMillis(200));
+    assertThat(failures)
+        .filteredOn(failure -> failure.toString().contains("already wait for a copy"))
+        .hasSizeGreaterThan(SearchCoordinator.MAX_RUNNING_COUNT)
+        .allMatch(failure -> failure.status() == 429);
 
     cluster.simulation.runFor(Nanos.ofSeconds(20));
     assertThat(searchAndCheck().failures()).isEmpty();

@@ -17,6 +17,14 @@ public interface PriorityExecutor {
   <T> void submitTask(long rank, BlockingExecutor.Task<T> task, Callback<T> callback);
 
   /**
+   * As {@link #submitTask}, for a task that is expected to take a few milliseconds at most. The
+   * thread of the callback's loop may run it between two iterations of that loop.
+   */
+  default <T> void submitShortTask(long rank, BlockingExecutor.Task<T> task, Callback<T> callback) {
+    submitTask(rank, task, callback);
+  }
+
+  /**
    * Called by a running task every few milliseconds. Once the task has run long, the call can block
    * while other long tasks run, or throw a 429 if there are too many of them.
    *

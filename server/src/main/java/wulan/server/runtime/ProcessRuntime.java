@@ -21,7 +21,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import wulan.engine.store.file.SectionReader;
 import wulan.engine.store.file.SectionReaderPool;
 import wulan.runtime.Callback;
 import wulan.runtime.Ids;
@@ -50,14 +49,6 @@ import wulan.transport.Transport;
 public final class ProcessRuntime implements NodeRuntime {
   private static final Logger LOG = LoggerFactory.getLogger(ProcessRuntime.class);
 
-  /**
-   * Whether loops run short pool tasks on their own threads. That saves a fifth of the wake-ups and
-   * 1 to 10% of the CPU time of searches and single writes. It is off because it gains nothing for
-   * bulks and has had few fault tests. Turn it on for a wide fan-out with single writes. See
-   * journal/decisions/detached-tasks.md.
-   */
-  private static final boolean DETACHES_TASKS = Boolean.getBoolean("wulan.detach_tasks");
-
   private static final int SYNC_THREAD_COUNT = 4;
   private static final int COPY_THREAD_COUNT = 4;
   private static final int MIN_LONG_SEARCH_LIMIT = 64;
@@ -72,7 +63,7 @@ public final class ProcessRuntime implements NodeRuntime {
   private final CompletableFuture<Unit> started = new CompletableFuture<>();
   private final Map<Lane.Kind, LoopScheduler> schedulers = new EnumMap<>(Lane.Kind.class);
   private final Map<Lane.Kind, Lane> lanes = new EnumMap<>(Lane.Kind.class);
-  private final Map<Pool, ThreadPoolExecutor> pools = new EnumMap<>(Pool.class);
+  private final Map<Pool, SectionReaderPool> pools = new EnumMap<>(Pool.class);
   private final BackgroundBudget backgroundBudget = new BackgroundBudget(System::nanoTime);
   private final Transport transport;
   private final SearchPool searchPool;
@@ -229,18 +220,9 @@ public final class ProcessRuntime implements NodeRuntime {
 
   @Override
   public BlockingExecutor getShortTaskExecutor(Pool pool, Scheduler callbackLoop) {
-    ThreadPoolExecutor threads = getPool(pool);
     return createBlockingExecutor(
-        task -> executeShortTask((LoopScheduler) callbackLoop, threads, task), callbackLoop);
-  }
-
-  /** Runs {@code task} on the thread of {@code loop} if that overtakes no task of {@code pool}. */
-  static void executeShortTask(LoopScheduler loop, ThreadPoolExecutor pool, Runnable task) {
-    if (!DETACHES_TASKS
-        || !pool.getQueue().isEmpty()
-        || !loop.tryDetachTask(() -> SectionReader.runTask(task))) {
-      pool.execute(task);
-    }
+        new ShortTaskExecutor((LoopScheduler) callbackLoop, requireNonNull(pools.get(pool))),
+        callbackLoop);
   }
 
   private static BlockingExecutor createBlockingExecutor(

@@ -32,6 +32,11 @@ final class RecentThreadQueue extends PriorityBlockingQueue<Runnable> {
     activeCount.decrementAndGet();
   }
 
+  /** Returns whether a further task would start at once. */
+  boolean hasIdleCapacity() {
+    return activeCount.get() < maxActiveCount && isEmpty();
+  }
+
   /** Wakes an idle thread if a task can start. */
   void wakeThread() {
     if (canStartTask()) {

@@ -4,7 +4,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.store.file.SectionReaderPool;
@@ -46,7 +45,7 @@ final class SearchPool implements PriorityExecutor {
   private static final ThreadLocal<@Nullable Job> CURRENT_JOB = new ThreadLocal<>();
 
   private final RecentThreadQueue queue;
-  private final ThreadPoolExecutor threads;
+  private final SectionReaderPool threads;
   private final LoopScheduler callbackLoop;
   private final int threadCount;
   private final int maxLongTaskCount;
@@ -66,7 +65,7 @@ final class SearchPool implements PriorityExecutor {
   }
 
   /** Returns the threads, for their statistics and their shutdown only. */
-  ThreadPoolExecutor getThreads() {
+  SectionReaderPool getThreads() {
     return threads;
   }
 
@@ -77,10 +76,28 @@ final class SearchPool implements PriorityExecutor {
 
   @Override
   public <T> void submitTask(long rank, BlockingExecutor.Task<T> task, Callback<T> callback) {
-    ProcessRuntime.executeShortTask(
-        callbackLoop,
-        threads,
-        new Job(rank, () -> callbackLoop.executeTask(new BlockingJob<>(task, callback).runJob())));
+    threads.execute(createJob(rank, task, callback));
+  }
+
+  /** A busy pool gets the task, because none of its threads needs a wake-up. */
+  @Override
+  public <T> void submitShortTask(long rank, BlockingExecutor.Task<T> task, Callback<T> callback) {
+    Job job = createJob(rank, task, callback);
+    if (!queue.hasIdleCapacity()
+        || !callbackLoop.tryDetachTask(() -> runDetached(job), () -> threads.execute(job))) {
+      threads.execute(job);
+    }
+  }
+
+  private <T> Job createJob(long rank, BlockingExecutor.Task<T> task, Callback<T> callback) {
+    return new Job(
+        rank, () -> callbackLoop.executeTask(new BlockingJob<>(task, callback).runJob()));
+  }
+
+  private void runDetached(Job job) {
+    threads.runOnCaller(job);
+    // The job has counted as active, and the loop's thread takes no task from the queue.
+    queue.wakeThread();
   }
 
   void executeTask(long rank, Runnable task) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -71,6 +72,34 @@ class SearchPoolTest {
     submitTask(1, () -> "short").join();
     assertThat(pool.getThreads().getLargestPoolSize()).isEqualTo(1 + MAX_LONG_TASK_COUNT);
     assertThat(createdThreadCount).hasValue(1 + MAX_LONG_TASK_COUNT);
+  }
+
+  @Test
+  void startsAQueuedTaskAfterATaskOnTheLoopsThreadAndCountsBoth() {
+    Thread loopThread =
+        CompletableFuture.supplyAsync(Thread::currentThread, loop::executeTask).join();
+    CompletableFuture<CompletableFuture<String>> queuedTask = new CompletableFuture<>();
+    int taskCount = 1;
+    // The loop runs tasks on its thread once they are frequent. The pool has one permit.
+    for (; !queuedTask.isDone(); taskCount++) {
+      CompletableFuture<Boolean> result = new CompletableFuture<>();
+      loop.executeTask(
+          () ->
+              pool.submitShortTask(
+                  0,
+                  () ->
+                      Thread.currentThread() == loopThread
+                          && queuedTask.complete(submitTask(1, () -> "queued")),
+                  Callback.createCallback(result::complete, result::completeExceptionally)));
+      result.join();
+      LockSupport.parkNanos(100_000);
+    }
+
+    assertThat(queuedTask.join().join()).isEqualTo("queued");
+    while (pool.getThreads().getCompletedTaskCount() < taskCount) {
+      LockSupport.parkNanos(100_000);
+    }
+    assertThat(pool.getThreads().getCompletedTaskCount()).isEqualTo(taskCount);
   }
 
   @Test

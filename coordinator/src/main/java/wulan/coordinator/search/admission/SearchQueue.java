@@ -38,8 +38,11 @@ public final class SearchQueue {
   /** A long task leaves the pool's fixed threads, so it counts as no more than this. */
   private static final long MAX_COUNTED_RUN_NANOS = Nanos.ofMillis(20);
 
-  /** While searches of one shape take longer than this, one that finds the pool idle is split. */
-  private static final long MIN_SPLIT_NANOS = Nanos.ofMillis(1);
+  /**
+   * Searches of a shape with up to this mean run time are short. A longer one is split if it finds
+   * the pool idle.
+   */
+  private static final long MAX_SHORT_NANOS = Nanos.ofMillis(2);
 
   /** Shapes with the same slot share a mean, which can only make a decision to split worse. */
   private static final int SHAPE_SLOT_BITS = 10;
@@ -127,9 +130,14 @@ public final class SearchQueue {
     }
   }
 
+  /** Returns whether searches with {@code shapeHash} have recently been short on this node. */
+  public synchronized boolean isShort(IndexUuid index, int shapeHash) {
+    return meanRunNanosByShape[findShapeSlot(index, shapeHash)] <= MAX_SHORT_NANOS;
+  }
+
   /** Returns the number of tasks among which a search of {@code shardCount} shards is split. */
   public synchronized int chooseTaskCount(IndexUuid index, int shapeHash, int shardCount) {
-    return length == 0 && meanRunNanosByShape[findShapeSlot(index, shapeHash)] > MIN_SPLIT_NANOS
+    return length == 0 && !isShort(index, shapeHash)
         ? Math.min(shardCount, Math.min(MAX_SPLIT_COUNT, executor.getThreadCount()))
         : 1;
   }
@@ -156,16 +164,25 @@ public final class SearchQueue {
     return executor.yieldThread();
   }
 
-  /** Runs {@code task} in the pool, and then {@code callback} on the search loop. */
-  public <T> void submitTask(IndexUuid index, BlockingExecutor.Task<T> task, Callback<T> callback) {
+  /**
+   * Runs {@code task} in the pool, and then {@code callback} on the search loop.
+   *
+   * @param isShort selects {@link PriorityExecutor#submitShortTask}
+   */
+  public <T> void submitTask(
+      IndexUuid index, boolean isShort, BlockingExecutor.Task<T> task, Callback<T> callback) {
     Entry entry = new Entry(scheduler.getNanos());
-    executor.submitTask(
-        addEntry(index, entry),
+    long rank = addEntry(index, entry);
+    BlockingExecutor.Task<T> markedTask =
         () -> {
           entry.started = true;
           return task.runTask();
-        },
-        callback.runBefore(this::completeTask));
+        };
+    if (isShort) {
+      executor.submitShortTask(rank, markedTask, callback.runBefore(this::completeTask));
+    } else {
+      executor.submitTask(rank, markedTask, callback.runBefore(this::completeTask));
+    }
   }
 
   /** Returns the rank: the time by which one thread would have run the index's waiting tasks. */

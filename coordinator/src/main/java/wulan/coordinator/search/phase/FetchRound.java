@@ -105,7 +105,8 @@ final class FetchRound {
     private void checkSilence() {
       long silenceNanos =
           Math.max(minSilenceNanos, attempt.services.hedgePolicy().getSilenceNanos());
-      if (result.peer.isSilent(attempt.getNanos(), silenceNanos)) {
+      if (result.peer.isSilent(attempt.getNanos(), silenceNanos)
+          && attempt.services.hedgePolicy().tryChargeHedge()) {
         onFailure(SearchFailures.createTimeout().toException());
       } else {
         watchSilence();

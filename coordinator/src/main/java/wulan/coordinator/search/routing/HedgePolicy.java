@@ -5,7 +5,8 @@ import wulan.runtime.Nanos;
 /**
  * Decides when a request counts as stalled, so that its shards are also sent to their other copies.
  * The silence that a node is allowed follows the mean latency of all nodes, so that expensive
- * searches and overload do not double the work. Performs no I/O. Search loop only.
+ * searches and overload do not double the work. Latency rises later than an overload begins, so
+ * hedges also have a budget. Performs no I/O. Search loop only.
  */
 public final class HedgePolicy {
   /** The interval at which requests in flight are checked, and the shortest allowed silence. */
@@ -15,7 +16,16 @@ public final class HedgePolicy {
   private static final long MAX_REQUEST_AGE_NANOS = Nanos.ofSeconds(5);
   private static final int LATENCY_MULTIPLE = 4;
 
+  /** Beyond {@link #MAX_BURST_COUNT}, each hedge needs this many responses. */
+  private static final int RESPONSES_PER_HEDGE = 10;
+
+  /** Covers the requests that are in flight to a node when it stops. */
+  private static final int MAX_BURST_COUNT = 200;
+
   private long meanLatencyNanos;
+
+  /** In responses, of which a hedge costs {@link #RESPONSES_PER_HEDGE}. */
+  private int credit = MAX_BURST_COUNT * RESPONSES_PER_HEDGE;
 
   /** Returns how long a node with requests in flight may send no response. */
   public long getSilenceNanos() {
@@ -26,14 +36,27 @@ public final class HedgePolicy {
   public void recordLatency(long latencyNanos) {
     long maxSampleNanos = Math.min(2 * getSilenceNanos(), MAX_SILENCE_NANOS / LATENCY_MULTIPLE);
     meanLatencyNanos += (Math.min(latencyNanos, maxSampleNanos) - meanLatencyNanos) / 16;
+    credit = Math.min(credit + 1, MAX_BURST_COUNT * RESPONSES_PER_HEDGE);
   }
 
   /**
-   * Returns whether a request to {@code peer} is stalled: the node is silent, or the request has
-   * used half of its time or 5 s, although the node responds to others.
+   * Returns whether a request to {@code peer} is to be hedged now. It is if it has used half of its
+   * time. Within the budget, it also is if the node is silent, or after 5 s although the node
+   * responds to others. The caller asks no more after true.
    */
-  public boolean isStalled(SearchPeer peer, long sendNanos, long deadlineNanos, long nowNanos) {
-    return nowNanos - sendNanos >= Math.min((deadlineNanos - sendNanos) / 2, MAX_REQUEST_AGE_NANOS)
-        || peer.isSilent(nowNanos, getSilenceNanos());
+  public boolean tryStartHedge(SearchPeer peer, long sendNanos, long deadlineNanos, long nowNanos) {
+    long ageNanos = nowNanos - sendNanos;
+    return ageNanos >= (deadlineNanos - sendNanos) / 2
+        || ((ageNanos >= MAX_REQUEST_AGE_NANOS || peer.isSilent(nowNanos, getSilenceNanos()))
+            && tryChargeHedge());
+  }
+
+  /** Charges one hedge to the budget, or returns false if that is exhausted. */
+  public boolean tryChargeHedge() {
+    if (credit < RESPONSES_PER_HEDGE) {
+      return false;
+    }
+    credit -= RESPONSES_PER_HEDGE;
+    return true;
   }
 }

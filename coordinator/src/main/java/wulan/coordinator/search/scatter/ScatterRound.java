@@ -360,9 +360,10 @@ public final class ScatterRound {
       task.getTrace().recordWait(attempt.peer.getNode(), nowNanos - attempt.sendNanos);
       if (!chooser.canRespond(attempt.peer)) {
         failAttempt(attempt, SearchFailures.createNoCopy("the node left the cluster"));
-      } else if (services
-          .hedgePolicy()
-          .isStalled(attempt.peer, attempt.sendNanos, plan.deadlineNanos(), nowNanos)) {
+      } else if (!attempt.isStalled()
+          && services
+              .hedgePolicy()
+              .tryStartHedge(attempt.peer, attempt.sendNanos, plan.deadlineNanos(), nowNanos)) {
         tracker.markStalled(attempt);
       }
     }

@@ -49,6 +49,10 @@ final class ShardAttemptTracker {
       this.operation = operation;
       this.sendNanos = sendNanos;
     }
+
+    boolean isStalled() {
+      return stalled;
+    }
   }
 
   /**

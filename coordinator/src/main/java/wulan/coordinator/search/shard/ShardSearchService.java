@@ -71,6 +71,9 @@ public final class ShardSearchService {
   /** A result of up to this size is encoded and decoded on the event loops, with its response. */
   private static final long MAX_SMALL_RESULT_BYTES = 32 << 10;
 
+  /** A fetch of up to this many hits is expected to be short. */
+  private static final int MAX_SHORT_FETCH_COUNT = 20;
+
   @FunctionalInterface
   private interface Fetcher {
     List<Hit> fetchHits(Runnable checkDeadline) throws IOException;
@@ -209,6 +212,7 @@ public final class ShardSearchService {
     runFetch(
         sender,
         entry,
+        hits.size(),
         request.timeoutNanos(),
         isAborted,
         reply,
@@ -224,6 +228,7 @@ public final class ShardSearchService {
     runFetch(
         sender,
         entry,
+        request.hits().size(),
         request.timeoutNanos(),
         isAborted,
         reply,
@@ -235,6 +240,7 @@ public final class ShardSearchService {
   private void runFetch(
       NodeIdentity sender,
       PendingFetches.Entry entry,
+      int hitCount,
       long timeoutNanos,
       BooleanSupplier isAborted,
       Callback<FetchResponse> reply,
@@ -248,6 +254,7 @@ public final class ShardSearchService {
             isAborted,
             scheduler.getNanos() + timeoutNanos);
     work.setLatestShards(entry.shards());
+    work.setShort(hitCount <= MAX_SHORT_FETCH_COUNT);
     ResponseBudget budget = work.getBudget();
     work.submitTask(
         () -> {
@@ -370,12 +377,7 @@ public final class ShardSearchService {
         work.setLatestShards(shards);
       }
       switch (request.operation()) {
-        case RunQuery query ->
-            new NodeQuery(searcher, query, shards, work, getMaxSmallResultBytes(), this::wrapResult)
-                .runQuery(
-                    queue.chooseTaskCount(firstIndex, query.request().shapeHash(), shards.size()),
-                    Callback.createCallback(
-                        outcome -> completeQuery(query, outcome), this::failExecution));
+        case RunQuery query -> runQuery(query);
         case CollectStatistics(EncodedShardRequest encoded) ->
             work.submitTask(
                 () -> {
@@ -398,6 +400,16 @@ public final class ShardSearchService {
                 this::switchToLongLivedReaders,
                 Callback.createCallback(_ -> openContext(open), this::failExecution));
       }
+    }
+
+    private void runQuery(RunQuery query) {
+      int shapeHash = query.request().shapeHash();
+      work.setShort(queue.isShort(firstIndex, shapeHash));
+      new NodeQuery(searcher, query, shards, work, getMaxSmallResultBytes(), this::wrapResult)
+          .runQuery(
+              queue.chooseTaskCount(firstIndex, shapeHash, shards.size()),
+              Callback.createCallback(
+                  outcome -> completeQuery(query, outcome), this::failExecution));
     }
 
     /** Encodes a result for another node on the pool thread, whose caches still hold it. */

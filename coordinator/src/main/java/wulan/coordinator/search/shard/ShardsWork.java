@@ -52,6 +52,7 @@ public final class ShardsWork {
   private final AtomicLong queueNanos = new AtomicLong();
   private final AtomicLong yieldNanos = new AtomicLong();
   private final long pinningEndNanos;
+  private volatile boolean isShort;
   private volatile boolean rejected;
   private volatile List<Shard> latestShards = List.of();
 
@@ -82,6 +83,11 @@ public final class ShardsWork {
   /** Sets the shards whose readers only this request keeps. */
   void setLatestShards(List<Shard> shards) {
     latestShards = shards;
+  }
+
+  /** Sets whether the tasks are expected to be short; see {@link SearchQueue#submitTask}. */
+  void setShort(boolean newIsShort) {
+    isShort = newIsShort;
   }
 
   MemoryBudgets getMemory() {
@@ -116,6 +122,7 @@ public final class ShardsWork {
     long submitNanos = scheduler.getNanos();
     queue.submitTask(
         index,
+        isShort,
         () -> {
           long startNanos = scheduler.getNanos();
           queueNanos.accumulateAndGet(startNanos - submitNanos, Math::max);

@@ -46,7 +46,7 @@ class SearchQueueTest {
 
   private void submitSearch(IndexUuid index) {
     queue.checkCapacity(index);
-    queue.submitTask(index, () -> Unit.INSTANCE, Callback.createCallback(_ -> {}, _ -> {}));
+    queue.submitTask(index, false, () -> Unit.INSTANCE, Callback.createCallback(_ -> {}, _ -> {}));
   }
 
   @Test

@@ -84,7 +84,7 @@ class CopySelectorTest {
     return (double) covers.stream().filter(cover -> cover.containsKey(peer)).count() / SEARCH_COUNT;
   }
 
-  private static SearchPeer createPeer(int index) {
+  static SearchPeer createPeer(int index) {
     NodeAddress address = new NodeAddress("10.0.0." + index, 9700);
     NodeIdentity identity = new NodeIdentity(new NodeId(1000L * (index + 1)), 1, address);
     return new SearchPeer(

@@ -5,6 +5,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * its shutdown, it discards new tasks.
  */
 public final class SectionReaderPool extends ThreadPoolExecutor {
+  private final LongAdder callerRunCount = new LongAdder();
+
   public SectionReaderPool(
       int coreThreadCount,
       int maxThreadCount,
@@ -35,6 +38,17 @@ public final class SectionReaderPool extends ThreadPoolExecutor {
             threadCount, threadCount, 60, new LinkedBlockingQueue<>(), threadFactory);
     pool.allowCoreThreadTimeOut(true);
     return pool;
+  }
+
+  /** Runs {@code task} on the calling thread, and counts it as a completed task of this pool. */
+  public void runOnCaller(Runnable task) {
+    SectionReader.runTask(task);
+    callerRunCount.increment();
+  }
+
+  @Override
+  public long getCompletedTaskCount() {
+    return super.getCompletedTaskCount() + callerRunCount.sum();
   }
 
   @Override
