@@ -140,6 +140,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
             new StoreFiles(sharedDirectory, cache, maintenance::executeCleanup),
             sharedLimits,
             maintenance.getBudget(),
+            maintenance.getFormatVersion(),
             maintenance::createThreadFactory);
     scrubber = new StoreScrubber(openStores.values(), SCRUB_PAUSE_MILLIS);
   }
@@ -305,6 +306,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public void deleteStore(ShardId shardId) throws IOException {
     resolveClosedShard(shardId).deleteAll();
+    sharedIndexes.deleteShard(shardId);
     lastDirectories.remove(shardId);
     receivedShards.remove(shardId);
     corruptShards.remove(shardId);

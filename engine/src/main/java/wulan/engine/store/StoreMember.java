@@ -22,6 +22,11 @@ record StoreMember(
   }
 
   @Override
+  public long getSeqNo() {
+    return state.getAppliedSeqNo();
+  }
+
+  @Override
   public OrderGoal createOrderGoal() {
     return orderSupplier.get();
   }

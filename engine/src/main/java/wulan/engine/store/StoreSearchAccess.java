@@ -57,9 +57,12 @@ final class StoreSearchAccess {
     }
   }
 
-  /** Loads the segments into the block cache, if a known order shows that they get searched. */
+  /**
+   * Loads the segments into the block cache, if a known order shows that they get searched. A shard
+   * that returns to its shared index loads only what its fetches need, after its first search.
+   */
   void preloadSearchedSegments() {
-    if (!filterStatistics.getShares().isEmpty()) {
+    if (!filterStatistics.getShares().isEmpty() && !state.getFeed().isCovered()) {
       preloadSegments();
     }
   }

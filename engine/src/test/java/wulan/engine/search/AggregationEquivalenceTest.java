@@ -30,7 +30,7 @@ import wulan.engineapi.search.ShardSearchRequest;
 class AggregationEquivalenceTest {
   private static final int SHARD_COUNT = 4;
   private static final SharedLimits LIMITS =
-      new SharedLimits(500_000, 256 << 20, 40, 1, Long.MAX_VALUE, 5, 0);
+      new SharedLimits(500_000, 256 << 20, 40, 1, Long.MAX_VALUE, 5, 0, 20);
   private static final String BODY =
       """
       {"query": {"term": {"kind": "k1"}}, "aggs": {

@@ -38,7 +38,7 @@ class GroupEquivalenceTest {
 
   /** An import takes about three shards, and tails are flushed and merged many times. */
   private static final SharedLimits LIMITS =
-      new SharedLimits(500_000, 256 << 20, 40, 1, Long.MAX_VALUE, 5, 0);
+      new SharedLimits(500_000, 256 << 20, 40, 1, Long.MAX_VALUE, 5, 0, 20);
 
   /** A subset of the shards is searched this many times in a row. */
   private static final int SEARCHES_PER_SUBSET = 25;

@@ -80,7 +80,7 @@ class KnnRecallTest {
     space = spaceType;
     mean = componentMean;
     IndexSchemas schemas = new IndexSchemas();
-    SharedLimits limits = new SharedLimits(64 << 20, 4 << 20, 20, 1, Integer.MAX_VALUE, 5, 0);
+    SharedLimits limits = new SharedLimits(64 << 20, 4 << 20, 20, 1, Integer.MAX_VALUE, 5, 0, 20);
     provider = TestIndices.createProvider(directory, schemas, limits, StoreDirectory::new);
     group = new SearchedGroup(provider, schemas, SHARD_COUNT);
     group.addFields(

@@ -88,7 +88,8 @@ class SharedIndexTest {
   private void openGroup(long writeBytesPerSearch) throws IOException {
     IndexSchemas schemas = new IndexSchemas();
     SharedLimits limits =
-        new SharedLimits(64 << 20, TAIL_BUDGET_BYTES, TAIL_DOC_COUNT, 1, writeBytesPerSearch, 5, 0);
+        new SharedLimits(
+            64 << 20, TAIL_BUDGET_BYTES, TAIL_DOC_COUNT, 1, writeBytesPerSearch, 5, 0, 200);
     sharedPath = directory.resolve("shared");
     provider =
         memory.callBound(
@@ -103,7 +104,6 @@ class SharedIndexTest {
   void closeProvider() throws IOException {
     createPermits.release();
     provider.close();
-    assertThat(sharedPath).doesNotExist();
   }
 
   private void editShard(int shard, int editCount) throws IOException {
@@ -476,7 +476,7 @@ class SharedIndexTest {
   }
 
   @Test
-  void deletesTheFilesOfAnEarlierProcess() throws IOException {
+  void deletesAFileWithAnUnknownKindOfName() throws IOException {
     Path file = Files.createDirectories(directory.resolve("shared")).resolve("segment-1");
     Files.writeString(file, "partial");
 

@@ -35,6 +35,7 @@ import wulan.engineapi.store.ShardStoreProvider;
 import wulan.engineapi.store.StoreFile;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
+import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.network.ByteChunk;
 import wulan.state.index.IndexMetadata;
 import wulan.state.mapping.Mapping;
@@ -112,6 +113,18 @@ public final class TestIndices {
         StoreDirectory::new,
         limits,
         sharedDirectoryFactory);
+  }
+
+  /** Returns a provider of a node whose cluster has {@code formatVersion}. */
+  public static LuceneStoreProvider createProvider(
+      Path root, IndexSchemas schemas, SharedLimits limits, int formatVersion) throws IOException {
+    StoreMaintenance maintenance =
+        new StoreMaintenance(
+            new StoreLimits(512 << 20, 64 << 20, 2048, 2048, 256 << 20, VALUE_FILE_BYTES),
+            () -> formatVersion,
+            new BackgroundBudget(System::nanoTime));
+    return new LuceneStoreProvider(
+        root, schemas, maintenance, StoreDirectory::new, limits, StoreDirectory::new);
   }
 
   /** Returns the IDs of the live top-level documents in sequence number order. */

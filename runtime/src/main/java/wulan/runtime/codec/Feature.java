@@ -10,6 +10,8 @@ public enum Feature {
 
   /** A segment stores the exact length of each field in each document. */
   STORED_FIELD_LENGTHS(4),
+  /** A node that stops keeps the files of its shared indexes. */
+  PERSISTENT_SHARED_INDEXES(4),
   /** A node sends a small result of a search as a part of its response. */
   SMALL_QUERY_RESULTS(4),
   /** A node ends an idle connection with a frame of length 0. */

@@ -263,6 +263,10 @@ public final class NodeMetrics implements RequestObserver {
         "Searches of a shared index that were repeated on the shards' own indexes",
         () -> (double) (stats.get().unsupportedSearchCount() + stats.get().failedSearchCount()));
     addCounter(
+        "shared_index_imported_documents",
+        "Documents that shared indexes have imported from the shards",
+        () -> (double) stats.get().importedDocCount());
+    addCounter(
         "shared_index_drops",
         "Shared indexes that were dropped",
         () -> (double) stats.get().dropCount());

@@ -37,6 +37,9 @@ public interface MemberStore {
   /** Returns the number of documents, deleted ones included. Never blocks. */
   int getMaxDoc();
 
+  /** Returns the last applied operation. Never blocks. */
+  long getSeqNo();
+
   OrderGoal createOrderGoal();
 
   /** Counts a search of the shard's own index, toward its merges and its order. Never blocks. */

@@ -38,6 +38,7 @@ public final class ShardFeed {
   private volatile @Nullable Member member;
   private volatile @Nullable MemberStore store;
   private volatile boolean covered;
+  private volatile boolean awaitsImport;
 
   /** Called once, by any thread, before the store is searched. */
   void bindIndex(SharedIndex newIndex, MemberStore newStore) {
@@ -54,15 +55,15 @@ public final class ShardFeed {
   }
 
   /**
-   * Returns whether the shard is covered, but its own index serves until it is imported. For any
-   * thread.
+   * Returns whether the shard is covered, but its own index serves until all of it is imported. For
+   * any thread.
    */
   public boolean isAwaitingImport() {
-    Member current = member;
-    return covered && (current == null || current.deferredDeletions != null);
+    return covered && awaitsImport;
   }
 
-  void setCovered(boolean newCovered) {
+  void setCovered(boolean newCovered, boolean newAwaitsImport) {
+    awaitsImport = newAwaitsImport;
     covered = newCovered;
   }
 
@@ -75,6 +76,12 @@ public final class ShardFeed {
   boolean isMember() {
     Member current = member;
     return current != null && !current.removed;
+  }
+
+  /** Returns whether the shared index has imported this shard. For any thread. */
+  boolean isImported() {
+    Member current = member;
+    return current != null && !current.removed && current.deferredDeletions == null;
   }
 
   /** Makes the shard a member of {@code state}, or returns null if that refuses it. */

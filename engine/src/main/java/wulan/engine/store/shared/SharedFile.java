@@ -7,13 +7,13 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
-import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
 import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.OrderGoal;
@@ -28,11 +28,14 @@ import wulan.engine.store.file.Section;
 import wulan.engine.store.file.StoreFiles;
 
 /**
- * A shared segment in a file that has only an index section. The file never outlives its process,
- * so it always has the latest format.
+ * A shared segment in a file that has only an index section, and always the latest format. The file
+ * is not synced and records no deletion, so a later process can use a document only after a {@link
+ * ShardComparison}.
  */
 final class SharedFile extends SharedSegment {
-  private static final FileFormat FORMAT = new FileFormat("WulanSharedSegment", 1);
+  /** A file of another version is discarded, so any change of its fields raises the version. */
+  private static final FileFormat FORMAT = new FileFormat("WulanSharedSegment", 2);
+
   private static final String SECTION = "index";
 
   /** {@code docMaps} has for each input the new doc ID of each of its documents. */
@@ -47,29 +50,44 @@ final class SharedFile extends SharedSegment {
   /** The lowest and the highest key of each slot, alternately. */
   private final long[] keyRanges = new long[2 * SharedFields.SLOT_COUNT];
 
-  private SharedFile(
-      StoreFiles files,
-      String name,
-      @Nullable FixedBitSet rootDocs,
-      Consumer<IOException> failureListener)
+  /**
+   * Opens a complete file. The caller holds its first reference.
+   *
+   * @param failureListener is called when a block is corrupt or unreadable, once this has returned
+   */
+  SharedFile(StoreFiles files, String name, Consumer<IOException> failureListener)
       throws IOException {
     ReadableFile file = new ReadableFile(files.getDirectory(), name);
     Closeable resource = file;
+    AtomicBoolean opened = new AtomicBoolean();
     try {
+      int version = FORMAT.readVersion(file);
+      if (version != FORMAT.version()) {
+        throw new IOException(
+            "the version of %s must be %d, but was %d".formatted(file, FORMAT.version(), version));
+      }
       BlockFile blocks =
           new BlockFile(
-              file, BlockFile.readContents(file).sections(), files.getCache(), failureListener);
+              file,
+              BlockFile.readContents(file).sections(),
+              files.getCache(),
+              failure -> {
+                if (opened.get()) {
+                  failureListener.accept(failure);
+                }
+              });
       resource = blocks;
       section = blocks.getSection(SECTION);
       section.preloadBlocks();
       index = new StoredIndex(section);
       keys = requireNonNull(index.findColumn(MetaFields.SHARED_KEY));
-      content = new Content(index, rootDocs, readKeyRanges());
+      content = readContent();
       computeFieldTotals();
     } catch (IOException | RuntimeException exception) {
       IOUtils.closeWhileHandlingException(resource);
       throw exception;
     }
+    opened.set(true);
     references = files.retainOpenFile(name, List.of(resource));
   }
 
@@ -82,57 +100,47 @@ final class SharedFile extends SharedSegment {
    */
   static WriteResult writeFile(
       StoreFiles files,
+      String name,
       List<IndexMerger.Input> inputs,
       OrderGoal goal,
       IORunnable abortCheck,
       Consumer<IOException> failureListener)
       throws IOException {
-    String name = StoreFiles.createFileName("segment");
     try (BlockFileWriter writer = new BlockFileWriter(files.getDirectory(), name, FORMAT)) {
       int[][] docMaps;
       try (IndexOutput output = writer.createSection(SECTION)) {
         docMaps = IndexMerger.writeIndex(inputs, goal, output, abortCheck);
       }
-      FixedBitSet rootDocs = mapRootDocs(inputs, docMaps);
       return writer.finishFile(
-          new byte[0],
-          _ -> new WriteResult(new SharedFile(files, name, rootDocs, failureListener), docMaps));
+          new byte[0], _ -> new WriteResult(new SharedFile(files, name, failureListener), docMaps));
     }
   }
 
-  private static @Nullable FixedBitSet mapRootDocs(
-      List<IndexMerger.Input> inputs, int[][] docMaps) {
-    if (inputs.stream().allMatch(input -> input.rootDocs() == null)) {
-      return null;
-    }
-    FixedBitSet rootDocs =
-        new FixedBitSet(
-            1 + Arrays.stream(docMaps).flatMapToInt(Arrays::stream).max().orElseThrow());
-    for (int input = 0; input < docMaps.length; input++) {
-      FixedBitSet inputRoots = inputs.get(input).rootDocs();
-      for (int doc = 0; doc < docMaps[input].length; doc++) {
-        if (docMaps[input][doc] != IndexMerger.DELETED
-            && (inputRoots == null || inputRoots.get(doc))) {
-          rootDocs.set(docMaps[input][doc]);
-        }
-      }
-    }
-    return rootDocs;
-  }
-
-  /** Fills {@link #keyRanges}, and returns the slots that have a document. */
-  private BitSet readKeyRanges() {
+  /** Also fills {@link #keyRanges}. A block is a run of one key, and ends with its top level. */
+  private Content readContent() throws IOException {
     Arrays.setAll(keyRanges, i -> i % 2 == 0 ? Long.MAX_VALUE : Long.MIN_VALUE);
     Column slots = requireNonNull(index.findColumn(SharedFields.SLOT));
-    BitSet slotSet = new BitSet();
+    FixedBitSet nestedDocs = new FixedBitSet(index.getMaxDoc());
+    long previousKey = -1;
     for (int doc = 0; doc < index.getMaxDoc(); doc++) {
       int slot = (int) slots.readValue(doc);
       long key = keys.readValue(doc);
-      slotSet.set(slot);
       keyRanges[2 * slot] = Math.min(keyRanges[2 * slot], key);
       keyRanges[2 * slot + 1] = Math.max(keyRanges[2 * slot + 1], key);
+      if (key == previousKey) {
+        nestedDocs.set(doc - 1);
+      }
+      previousKey = key;
     }
-    return slotSet;
+    BitSet slotSet = new BitSet();
+    for (int slot = 0; slot < SharedFields.SLOT_COUNT; slot++) {
+      slotSet.set(slot, getMaxKey(slot) != Long.MIN_VALUE);
+    }
+    if (nestedDocs.scanIsEmpty()) {
+      return new Content(index, null, slotSet);
+    }
+    nestedDocs.flip(0, nestedDocs.length());
+    return new Content(index, nestedDocs, slotSet);
   }
 
   /** Computes the totals of the text fields now, so that no search waits for them. */
@@ -143,6 +151,12 @@ final class SharedFile extends SharedSegment {
         statistics.addFieldTotals(createView(), info.name, totals);
       }
     }
+  }
+
+  /** Returns the highest key of {@code slot}, whose documents in one file are all of one shard. */
+  @Override
+  long getMaxKey(int slot) {
+    return keyRanges[2 * slot + 1];
   }
 
   StoredIndex getIndex() {

@@ -1,6 +1,9 @@
 package wulan.engine.store.shared;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -9,16 +12,22 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.OrderGoal;
+import wulan.engine.index.format.StoredIndex;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.budget.WorkClass;
 import wulan.runtime.codec.FormatVersions;
 
 /**
- * The shared index of one index's shards on this node. It exists while one of their stores is open,
- * and has a {@link SharedState} while its {@link BuildPolicy} says that it pays. Thread-safe.
+ * The shared index of one index's shards on this node. It has a {@link SharedState} while its
+ * {@link BuildPolicy} says that it pays, and restores the one of the node's previous process.
+ * Thread-safe.
  */
 public final class SharedIndex {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SharedIndex.class);
   private static final long MAX_TAIL_BYTES = 16 << 20;
 
   /** After so many ticks without a write, a tail is flushed at a fraction of its usual size. */
@@ -27,7 +36,7 @@ public final class SharedIndex {
   private static final int IDLE_TAIL_DIVISOR = 16;
 
   /** An open store of the index. */
-  private final class LocalShard {
+  private final class LocalShard implements SharedImport.Candidate {
     final int number;
     final ShardFeed feed;
     final MemberStore store;
@@ -36,18 +45,70 @@ public final class SharedIndex {
     /** Whether a search has named it together with another shard. */
     volatile boolean requested;
 
+    /** Whether the index has most of its documents as those of a dormant member. */
+    volatile boolean returning;
+
+    /** Whether a small import has had no room for the documents that the index lacks of it. */
+    volatile boolean oversized;
+
     LocalShard(int number, ShardFeed feed, MemberStore store) {
       this.number = number;
       this.feed = feed;
       this.store = store;
     }
 
-    boolean isImportDue() {
-      return requested && !feed.isMember() && importDelay.isOver(node.getTick());
+    /**
+     * A returning shard first replays its log: its older documents can have been merged away, and
+     * importing one of them reads a whole segment.
+     */
+    boolean isImportDue(SharedState target) {
+      if (feed.isMember() || !importDelay.isOver(node.getTick())) {
+        return false;
+      }
+      Member dormant = target.findDormantMember(number);
+      return requested || (dormant != null && store.getSeqNo() >= dormant.lastSeqNo);
+    }
+
+    void updateCoverage(SharedState target) {
+      if (feed.isImported()) {
+        oversized = false;
+      } else if (!feed.isMember()) {
+        returning = !oversized && target.findDormantMember(number) != null;
+      }
+      feed.setCovered(
+          feed.isMember() || ((requested || returning) && importDelay.isOver(node.getTick())),
+          !returning && !feed.isImported());
+    }
+
+    @Override
+    public int getNumber() {
+      return number;
+    }
+
+    @Override
+    public ShardFeed getFeed() {
+      return feed;
+    }
+
+    @Override
+    public MemberStore getStore() {
+      return store;
+    }
+
+    @Override
+    public void recordAttempt() {
+      importDelay.recordFailure(node.getTick());
+    }
+
+    @Override
+    public void recordOversize() {
+      oversized = true;
+      returning = false;
     }
   }
 
   private final SharedIndexes node;
+  private final IndexUuid uuid;
   private final SharedLimits limits;
   private final SharedMergePlanner planner;
   private final BuildPolicy policy;
@@ -57,15 +118,31 @@ public final class SharedIndex {
   private final Map<ShardFeed, LocalShard> shardsByFeed = new ConcurrentHashMap<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final AtomicBoolean smallMergeScheduled = new AtomicBoolean();
+  private final AtomicBoolean smallImportScheduled = new AtomicBoolean();
   private final AtomicBoolean largeTaskScheduled = new AtomicBoolean();
 
   /** Replaced under {@code this}. */
   private volatile @Nullable SharedState state;
 
-  private volatile long lastWriteTick;
+  /**
+   * The files of the previous process until they are restored; then empty. Set under the monitor.
+   */
+  private volatile List<String> restoredNames;
 
-  SharedIndex(SharedIndexes node) {
+  /** The shards that were deleted while the files were restored. Guarded by the monitor. */
+  private final List<Integer> deletedNumbers = new ArrayList<>();
+
+  /** The goal of an open store, or else of the last one. Null until a store has opened. */
+  private volatile @Nullable OrderGoal shardGoal;
+
+  private volatile long lastWriteTick;
+  private boolean closed;
+
+  /** {@code restoredNames} are the files for {@link #startRestore}, oldest first. */
+  SharedIndex(SharedIndexes node, IndexUuid uuid, List<String> restoredNames) {
     this.node = node;
+    this.uuid = uuid;
+    this.restoredNames = restoredNames;
     limits = node.getLimits();
     planner = new SharedMergePlanner(limits);
     policy = new BuildPolicy(limits);
@@ -115,17 +192,78 @@ public final class SharedIndex {
   }
 
   void addShard(int number, ShardFeed feed, MemberStore store) {
-    shardsByFeed.put(feed, new LocalShard(number, feed, store));
+    LocalShard shard = new LocalShard(number, feed, store);
+    shardGoal = store.createOrderGoal();
     feed.bindIndex(this, store);
+    // The next tick corrects this for a shard that the files turn out to lack.
+    feed.setCovered(!restoredNames.isEmpty(), false);
+    shardsByFeed.put(feed, shard);
+    SharedState current = state;
+    if (current != null) {
+      shard.updateCoverage(current);
+      scheduleSmallImport(current);
+    }
   }
 
   void removeShard(ShardFeed feed) {
     shardsByFeed.remove(feed);
-    node.removeIfEmpty(this);
   }
 
+  synchronized void deleteShard(int number) {
+    SharedState current = state;
+    if (current != null) {
+      current.expireMember(number);
+    } else if (!restoredNames.isEmpty()) {
+      deletedNumbers.add(number);
+    }
+  }
+
+  /** Returns whether the index has no open store and no file. */
   boolean isEmpty() {
-    return shardsByFeed.isEmpty();
+    return restoredNames.isEmpty() && state == null && shardsByFeed.isEmpty();
+  }
+
+  /** Opens the files of the previous process in the background, and deletes the unreadable ones. */
+  void startRestore() {
+    SharedState restored = createState();
+    node.smallImportPool.execute(
+        () -> {
+          List<SharedFile> files = new ArrayList<>();
+          for (String name : restoredNames) {
+            node.getFiles().retainFile(name);
+            try {
+              files.add(new SharedFile(node.getFiles(), name, restored::reportFailure));
+            } catch (IOException | RuntimeException exception) {
+              LOGGER.info("the shared file {} is discarded: {}", name, exception.toString());
+            } finally {
+              node.getFiles().releaseFile(name);
+            }
+          }
+          restored.restoreFiles(files);
+          files.stream()
+              .map(SharedFile::getIndex)
+              .max(Comparator.comparingInt(StoredIndex::getMaxDoc))
+              .ifPresent(largest -> filterStatistics.adoptShares(largest.getFilterShares()));
+          files.forEach(SharedFile::releaseReference);
+          finishRestore(restored);
+        });
+  }
+
+  private synchronized void finishRestore(SharedState restored) {
+    deletedNumbers.forEach(restored::expireMember);
+    if (closed) {
+      restored.close();
+    } else {
+      state = restored;
+      shardsByFeed.values().forEach(shard -> shard.updateCoverage(restored));
+      scheduleSmallImport(restored);
+    }
+    restoredNames = List.of();
+  }
+
+  private SharedState createState() {
+    return new SharedState(
+        node::addHeapBytes, this::recordTail, () -> node.getTick() + limits.dormantTickCount());
   }
 
   void recordWrite(long byteCount) {
@@ -156,22 +294,29 @@ public final class SharedIndex {
     SharedState current = state;
     long docCount =
         shardsByFeed.values().stream()
-            .mapToLong(shard -> shard.requested ? shard.store.getMaxDoc() : 0)
+            .mapToLong(
+                shard -> shard.requested || shard.feed.isCovered() ? shard.store.getMaxDoc() : 0)
             .sum();
     if (current == null) {
-      if (policy.shouldBuild(docCount) && buildDelay.isOver(node.getTick())) {
+      if (restoredNames.isEmpty()
+          && shardsByFeed.size() > 1
+          && policy.shouldBuild(docCount)
+          && buildDelay.isOver(node.getTick())) {
         policy.resetBalance();
-        current = new SharedState(node::addHeapBytes, this::recordTail);
+        current = createState();
         state = current;
       }
-    } else if (!current.isOpen() || policy.shouldDrop(docCount) || shardsByFeed.size() < 2) {
+    } else if (!current.isOpen()
+        || policy.shouldDrop(docCount)
+        || Math.max(shardsByFeed.size(), current.countMembers(node.getTick())) < 2) {
       dropState();
       return;
     }
     if (current != null) {
-      shardsByFeed
-          .values()
-          .forEach(shard -> shard.feed.setCovered(shard.feed.isMember() || shard.isImportDue()));
+      for (LocalShard shard : shardsByFeed.values()) {
+        shard.updateCoverage(current);
+      }
+      scheduleSmallImport(current);
       boolean isIdle = node.getTick() - lastWriteTick >= WRITE_IDLE_TICK_COUNT;
       scheduleDueFlush(
           current, Math.ceilDiv(limits.tailDocCount(), isIdle ? IDLE_TAIL_DIVISOR : 1));
@@ -189,10 +334,16 @@ public final class SharedIndex {
         node.lastFailure = current.findFailure();
       }
       node.dropCount.increment();
-      shardsByFeed.values().forEach(shard -> shard.feed.setCovered(false));
+      shardsByFeed.values().forEach(shard -> shard.feed.setCovered(false, false));
       policy.resetBalance();
       buildDelay.recordFailure(node.getTick());
     }
+  }
+
+  /** Like {@link #dropState}, and also ends a restore. */
+  synchronized void close() {
+    closed = true;
+    dropState();
   }
 
   private void recordTail(SharedState target) {
@@ -215,12 +366,53 @@ public final class SharedIndex {
   private boolean flushTail(SharedWriter writer) throws IOException {
     writer.state().sealTail();
     writer.mergeSegments(WorkClass.URGENT, planner::selectFlush);
+    scheduleSmallMerge(writer.state());
+    return false;
+  }
+
+  private void scheduleSmallMerge(SharedState target) {
     scheduleTask(
         node.smallMergePool,
         smallMergeScheduled,
-        writer.state(),
-        merger -> merger.mergeSegments(WorkClass.MERGE, planner::selectSmallMerge));
-    return false;
+        target,
+        writer -> writer.mergeSegments(WorkClass.MERGE, planner::selectSmallMerge));
+  }
+
+  private void scheduleSmallImport(SharedState target) {
+    if (!listSmallImports(target).isEmpty()) {
+      scheduleTask(node.smallImportPool, smallImportScheduled, target, this::runSmallImport);
+    }
+  }
+
+  private boolean runSmallImport(SharedWriter writer) {
+    boolean hasImported =
+        SharedImport.importShards(
+            writer, listSmallImports(writer.state()), planner.getMaxSmallDocCount());
+    scheduleSmallMerge(writer.state());
+    return hasImported;
+  }
+
+  /**
+   * Returns the due shards that do not wait for the node's large task: the returning ones, or else
+   * the others if they are small together, as a copy that has moved to the node is.
+   */
+  private List<LocalShard> listSmallImports(SharedState target) {
+    List<LocalShard> dueShards =
+        listDueShards(target).stream().filter(shard -> !shard.oversized).toList();
+    List<LocalShard> returningShards = dueShards.stream().filter(shard -> shard.returning).toList();
+    return returningShards.isEmpty()
+            && target.getServedCount() > 0
+            && dueShards.stream().mapToLong(shard -> shard.store.getMaxDoc()).sum()
+                <= planner.getMaxSmallDocCount()
+        ? dueShards
+        : returningShards;
+  }
+
+  private List<LocalShard> listDueShards(SharedState target) {
+    return shardsByFeed.values().stream()
+        .filter(shard -> shard.isImportDue(target))
+        .sorted(Comparator.comparingInt(shard -> shard.number))
+        .toList();
   }
 
   private void scheduleLargeTask(SharedState target) {
@@ -229,22 +421,12 @@ public final class SharedIndex {
 
   /** Purges, imports and large merges run one at a time on a node. Returns whether one has run. */
   private boolean runLargeTask(SharedWriter writer) throws IOException {
-    if (writer.state().purgeMember()) {
+    if (writer.state().purgeMember(node.getTick())) {
       return true;
     }
-    List<SharedWriter.Candidate> candidates =
-        shardsByFeed.values().stream()
-            .filter(LocalShard::isImportDue)
-            .sorted(Comparator.comparingInt(shard -> shard.number))
-            .map(
-                shard ->
-                    new SharedWriter.Candidate(
-                        shard.number,
-                        shard.feed,
-                        shard.store,
-                        () -> shard.importDelay.recordFailure(node.getTick())))
-            .toList();
-    if (!candidates.isEmpty() && writer.importShards(candidates)) {
+    List<LocalShard> candidates =
+        listDueShards(writer.state()).stream().filter(shard -> !shard.returning).toList();
+    if (SharedImport.importShards(writer, candidates, Integer.MAX_VALUE)) {
       return true;
     }
     if (!writer.state().preloadFiles()) {
@@ -269,7 +451,7 @@ public final class SharedIndex {
         () -> {
           boolean repeats = false;
           try {
-            repeats = task.apply(new SharedWriter(node, target, this::createOrderGoal));
+            repeats = task.apply(new SharedWriter(node, uuid, target, this::createOrderGoal));
           } catch (IOException | RuntimeException exception) {
             target.reportFailure(exception);
           } finally {
@@ -282,7 +464,10 @@ public final class SharedIndex {
   }
 
   private OrderGoal createOrderGoal() {
-    OrderGoal goal = shardsByFeed.values().iterator().next().store.createOrderGoal();
+    shardsByFeed.values().stream()
+        .findAny()
+        .ifPresent(shard -> shardGoal = shard.store.createOrderGoal());
+    OrderGoal goal = requireNonNull(shardGoal, "only a store's documents can be merged");
     return new OrderGoal(
         goal.indexSort(),
         filterStatistics.getShares().isEmpty() ? goal.filterShares() : filterStatistics.getShares(),

@@ -16,13 +16,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import wulan.engine.store.file.SectionReaderPool;
 import wulan.engine.store.file.StoreFiles;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.runtime.budget.BackgroundBudget;
+import wulan.runtime.codec.Feature;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.MemoryBudgets;
 
@@ -31,11 +35,16 @@ import wulan.runtime.memory.MemoryBudgets;
  * disk space. Thread-safe. Its threads are never interrupted.
  */
 public final class SharedIndexes implements Closeable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SharedIndexes.class);
+
   /** A file is written only if this many times the size of all files stays free. */
   private static final int FREE_SPACE_FACTOR_TO_WRITE = 3;
 
   /** An index is dropped once less than this many times their size is free. */
   private static final int FREE_SPACE_FACTOR_TO_KEEP = 2;
+
+  /** Bounds the heap of the restores and small imports that run at a time. */
+  private static final int MAX_SMALL_IMPORT_COUNT = 4;
 
   /** Derived data never takes the last so many bytes of a disk. */
   private static final long MIN_FREE_BYTES = 64 << 20;
@@ -46,6 +55,7 @@ public final class SharedIndexes implements Closeable {
    * @param shardCount the shard copies that shared indexes serve
    * @param unsupportedSearchCount the searches of such copies that needed their own indexes
    * @param failedSearchCount the searches that were repeated on the shards after an exception
+   * @param importedDocCount the documents that imports have copied from the shards
    * @param dropCount the builds that were dropped
    * @param lastFailure the last exception that has caused such a search or a drop
    */
@@ -56,17 +66,20 @@ public final class SharedIndexes implements Closeable {
       long servedSearchCount,
       long unsupportedSearchCount,
       long failedSearchCount,
+      long importedDocCount,
       long dropCount,
       @Nullable Exception lastFailure) {}
 
   final LongAdder servedSearchCount = new LongAdder();
   final LongAdder unsupportedSearchCount = new LongAdder();
   final LongAdder failedSearchCount = new LongAdder();
+  final LongAdder importedDocCount = new LongAdder();
   final LongAdder dropCount = new LongAdder();
 
   // An index has at most one task in the queue of each pool.
   final ExecutorService flushPool;
   final ExecutorService smallMergePool;
+  final ExecutorService smallImportPool;
   final ExecutorService largeTaskPool;
 
   volatile @Nullable Exception lastFailure;
@@ -74,6 +87,7 @@ public final class SharedIndexes implements Closeable {
   private final SharedLimits limits;
   private final StoreFiles files;
   private final BackgroundBudget budget;
+  private final IntSupplier formatVersion;
   private final MemoryBudget heap = MemoryBudgets.getCurrent().heap;
   private final AtomicLong heapBytes = new AtomicLong();
   private final ScheduledExecutorService timer;
@@ -85,20 +99,32 @@ public final class SharedIndexes implements Closeable {
   private volatile long tick;
   private volatile int builtIndexCount;
 
-  /** Deletes the directory of {@code files}, which an earlier process can have left. */
+  /** Starts to restore the indexes that an earlier process has left in {@code files}. */
   public SharedIndexes(
       StoreFiles files,
       SharedLimits limits,
       BackgroundBudget budget,
+      IntSupplier formatVersion,
       Function<String, ThreadFactory> threadFactories)
       throws IOException {
-    IOUtils.rm(files.getDirectory().getPath());
+    this.formatVersion = formatVersion;
     this.files = files;
     this.limits = limits;
     this.budget = budget;
     flushPool = SectionReaderPool.createFixed(1, threadFactories.apply("shared-flush-"));
     smallMergePool = SectionReaderPool.createFixed(1, threadFactories.apply("shared-merge-"));
     largeTaskPool = SectionReaderPool.createFixed(1, threadFactories.apply("shared-build-"));
+    smallImportPool =
+        SectionReaderPool.createFixed(
+            Math.min(MAX_SMALL_IMPORT_COUNT, Runtime.getRuntime().availableProcessors()),
+            threadFactories.apply("shared-join-"));
+    try {
+      SharedFileNames.scanDirectory(files.getDirectory())
+          .forEach((uuid, names) -> indexesByUuid.put(uuid, new SharedIndex(this, uuid, names)));
+    } catch (IOException exception) {
+      LOGGER.warn("the shared indexes cannot be listed, and are built again", exception);
+    }
+    indexesByUuid.values().forEach(SharedIndex::startRestore);
     timer = Executors.newSingleThreadScheduledExecutor(threadFactories.apply("shared-timer"));
     timer.scheduleWithFixedDelay(
         this::handleTick, limits.tickMillis(), limits.tickMillis(), TimeUnit.MILLISECONDS);
@@ -107,8 +133,16 @@ public final class SharedIndexes implements Closeable {
   /** Makes an open store a candidate for its shared index, until {@code feed} is closed. */
   public synchronized void addShard(ShardId shardId, ShardFeed feed, MemberStore store) {
     indexesByUuid
-        .computeIfAbsent(shardId.index(), _ -> new SharedIndex(this))
+        .computeIfAbsent(shardId.index(), uuid -> new SharedIndex(this, uuid, List.of()))
         .addShard(shardId.number(), feed, store);
+  }
+
+  /** Discards the documents of a closed store whose files are deleted. */
+  public void deleteShard(ShardId shardId) {
+    SharedIndex index = indexesByUuid.get(shardId.index());
+    if (index != null) {
+      index.deleteShard(shardId.number());
+    }
   }
 
   /** With false, all indexes are dropped at the next tick, and none is built. */
@@ -116,7 +150,7 @@ public final class SharedIndexes implements Closeable {
     enabled = newEnabled;
   }
 
-  /** Returns null if no store of {@code index} is open. Never blocks. */
+  /** Returns null if {@code index} has neither an open store nor a shared file. Never blocks. */
   public @Nullable SharedIndex findIndex(IndexUuid index) {
     return indexesByUuid.get(index);
   }
@@ -130,18 +164,29 @@ public final class SharedIndexes implements Closeable {
         servedSearchCount.sum(),
         unsupportedSearchCount.sum(),
         failedSearchCount.sum(),
+        importedDocCount.sum(),
         dropCount.sum(),
         lastFailure);
   }
 
-  /** Drops all indexes, waits for their tasks, and deletes their files. */
+  /**
+   * Closes all indexes and waits for their tasks. Their files stay for the next process, unless the
+   * node can still be rolled back to a release that would never delete them.
+   */
   @Override
   public void close() throws IOException {
     timer.close();
-    indexesByUuid.values().forEach(SharedIndex::dropState);
-    List.of(flushPool, smallMergePool, largeTaskPool).forEach(ExecutorService::close);
     files.close();
-    IOUtils.rm(files.getDirectory().getPath());
+    indexesByUuid.values().forEach(SharedIndex::close);
+    List.of(flushPool, smallMergePool, smallImportPool, largeTaskPool)
+        .forEach(ExecutorService::close);
+    if (!Feature.PERSISTENT_SHARED_INDEXES.isEnabled(formatVersion.getAsInt())) {
+      IOUtils.rm(files.getDirectory().getPath());
+    }
+  }
+
+  StoreFiles getFiles() {
+    return files;
   }
 
   SharedLimits getLimits() {
@@ -154,15 +199,6 @@ public final class SharedIndexes implements Closeable {
 
   long getTick() {
     return tick;
-  }
-
-  void removeIfEmpty(SharedIndex index) {
-    synchronized (this) {
-      if (!index.isEmpty() || !indexesByUuid.values().remove(index)) {
-        return;
-      }
-    }
-    index.dropState();
   }
 
   /** A committed operation cannot be refused, so tails leave less to requests instead. */
@@ -205,6 +241,9 @@ public final class SharedIndexes implements Closeable {
           .ifPresent(state -> state.reportFailure(new IOException("the disk has little room")));
     }
     indexesByUuid.values().forEach(enabled ? SharedIndex::handleTick : SharedIndex::dropState);
+    synchronized (this) {
+      indexesByUuid.values().removeIf(SharedIndex::isEmpty);
+    }
     builtIndexCount = listStates().size();
   }
 

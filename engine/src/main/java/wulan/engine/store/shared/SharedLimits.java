@@ -11,6 +11,8 @@ package wulan.engine.store.shared;
  *     search on one shard
  * @param tickMillis the interval at which builds are started and dropped
  * @param retryTickCount the first delay before a dropped index or a shard that left is tried again
+ * @param dormantTickCount how long the documents of a shard that left, or that has not opened since
+ *     the node's start, are kept for its return
  */
 public record SharedLimits(
     long mergeHeapBytes,
@@ -19,9 +21,10 @@ public record SharedLimits(
     long minSearchCount,
     long writeBytesPerSearch,
     long tickMillis,
-    int retryTickCount) {
+    int retryTickCount,
+    int dormantTickCount) {
   /** {@code tailBudgetBytes} is that of the shards' own tails. */
   public static SharedLimits createDefault(long heapBytes, long tailBudgetBytes) {
-    return new SharedLimits(heapBytes / 16, tailBudgetBytes / 2, 4096, 64, 1024, 500, 20);
+    return new SharedLimits(heapBytes / 16, tailBudgetBytes / 2, 4096, 64, 1024, 500, 20, 1200);
   }
 }

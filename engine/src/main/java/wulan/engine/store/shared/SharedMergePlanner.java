@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.index.format.IndexMerger;
 
@@ -23,6 +24,8 @@ record SharedMergePlanner(SharedLimits limits) {
   /** The same for a merge that must not wait for an import or a large merge. */
   private static final int SMALL_MERGE_TAIL_COUNT = 64;
 
+  private static final int MAX_SMALL_FILE_COUNT = 3;
+
   /** Keeps the occurrences of a term in a segment below 2^31. */
   static final long MAX_FILE_BYTES = 2L << 30;
 
@@ -36,8 +39,13 @@ record SharedMergePlanner(SharedLimits limits) {
         : extendInputs(tails, sortFiles(views), (long) FLUSH_TAIL_COUNT * limits.tailDocCount());
   }
 
+  /** Returns the size of a merge or an import that must not wait for a large one. */
+  long getMaxSmallDocCount() {
+    return (long) SMALL_MERGE_TAIL_COUNT * limits.tailDocCount();
+  }
+
   List<SharedView> selectSmallMerge(List<SharedView> views) throws IOException {
-    return selectMerge(views, (long) SMALL_MERGE_TAIL_COUNT * limits.tailDocCount());
+    return selectMerge(views, getMaxSmallDocCount());
   }
 
   /** Returns a due merge of any size, or else a segment that is ordered for other searches. */
@@ -62,10 +70,11 @@ record SharedMergePlanner(SharedLimits limits) {
       SharedView smallest = files.get(first);
       List<SharedView> inputs =
           extendInputs(List.of(smallest), files.subList(first + 1, files.size()), maxDocCount);
-      // Small files are the task of flushes, unless a larger one is due.
+      // Small files are the task of flushes, unless a larger one is due or imports have left many.
       boolean isDue =
           inputs.size() > 1
-              ? countLiveDocs(inputs) > (long) FLUSH_TAIL_COUNT * limits.tailDocCount()
+              ? inputs.size() > MAX_SMALL_FILE_COUNT
+                  || countLiveDocs(inputs) > (long) FLUSH_TAIL_COUNT * limits.tailDocCount()
               : hasTooManyDeletions(smallest) && smallest.getLiveDocCount() <= maxDocCount;
       if (isDue) {
         return inputs;
@@ -122,12 +131,14 @@ record SharedMergePlanner(SharedLimits limits) {
     return view.getLiveDocCount() < (1 - MAX_DELETED_FRACTION) * view.getMaxDoc();
   }
 
-  /** A deleted document takes only an element of the merge's map. */
   private static long estimateHeapBytes(SharedView view) throws IOException {
-    return IndexMerger.estimateHeapBytes(view.getContent().index())
-            / view.getMaxDoc()
-            * view.getLiveDocCount()
-        + (long) Integer.BYTES * view.getMaxDoc();
+    return estimateHeapBytes(view.getContent().index(), view.getLiveDocCount());
+  }
+
+  /** A deleted document takes only an element of the merge's map. */
+  static long estimateHeapBytes(SegmentIndex index, int liveDocCount) throws IOException {
+    return IndexMerger.estimateHeapBytes(index) / index.getMaxDoc() * liveDocCount
+        + (long) Integer.BYTES * index.getMaxDoc();
   }
 
   static long getFileBytes(SharedView view) {

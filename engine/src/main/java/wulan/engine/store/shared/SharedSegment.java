@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
+import wulan.engine.store.MetaFields;
 
 /**
  * Documents of several shards, without their records. {@link SharedState} guards the deletions and
@@ -54,6 +55,12 @@ abstract sealed class SharedSegment permits SharedTail, SharedFile {
   /** Whether a running merge has the segment as an input. */
   boolean merging;
 
+  /**
+   * The slots of a restored file that no {@link ShardComparison} has covered. Another file can have
+   * the same keys in them, so the segment is not merged.
+   */
+  final BitSet unverifiedSlots = new BitSet();
+
   private @Nullable SharedView view;
 
   abstract int getDocCount();
@@ -65,6 +72,11 @@ abstract sealed class SharedSegment permits SharedTail, SharedFile {
   abstract int findBlockStart(int slot, long key);
 
   abstract boolean isRootDoc(int doc);
+
+  /** Returns an upper bound of the keys of {@code slot}. */
+  long getMaxKey(int slot) {
+    return Long.MAX_VALUE;
+  }
 
   /** Keeps the segment readable until a matching {@link #releaseReference}. */
   abstract void retainReference();
@@ -87,10 +99,26 @@ abstract sealed class SharedSegment permits SharedTail, SharedFile {
     return true;
   }
 
+  /** Deletes the top-level document {@code rootDoc} and its nested ones. */
+  final void deleteBlock(int rootDoc) {
+    deletedDocs.addDoc(rootDoc);
+    for (int doc = rootDoc - 1; doc >= 0 && !isRootDoc(doc); doc--) {
+      deletedDocs.addDoc(doc);
+    }
+  }
+
   final void deleteSlot(int slot) throws IOException {
-    if (getDocCount() > 0 && getContent().slotSet().get(slot)) {
+    deleteKeysFrom(slot, Long.MIN_VALUE);
+    unverifiedSlots.clear(slot);
+  }
+
+  /** Deletes the documents of {@code slot} whose key is at least {@code minKey}. */
+  final void deleteKeysFrom(int slot, long minKey) throws IOException {
+    if (getDocCount() > 0 && getContent().slotSet().get(slot) && getMaxKey(slot) >= minKey) {
       DocSet docs = new DocSet();
       getContent().findDocs(slot, slot, docs);
+      requireNonNull(getContent().index().findColumn(MetaFields.SHARED_KEY))
+          .retainRange(docs, minKey, Long.MAX_VALUE);
       for (int doc = docs.findNextDoc(0);
           doc != DocIdSetIterator.NO_MORE_DOCS;
           doc = docs.findNextDoc(doc + 1)) {

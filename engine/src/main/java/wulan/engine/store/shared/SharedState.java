@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,9 @@ final class SharedState {
 
   /** Called after the open tail has grown. It must not block. */
   private final Consumer<SharedState> tailListener;
+
+  /** Returns the {@link Member#expiryTick} of a member that becomes dormant now. */
+  private final LongSupplier expirySupplier;
 
   private final List<Member> members = new ArrayList<>();
 
@@ -55,7 +60,9 @@ final class SharedState {
   private volatile int tailDocCount;
   private volatile long tailBytes;
 
-  SharedState(LongConsumer heapListener, Consumer<SharedState> tailListener) {
+  SharedState(
+      LongConsumer heapListener, Consumer<SharedState> tailListener, LongSupplier expirySupplier) {
+    this.expirySupplier = expirySupplier;
     this.heapListener = heapListener;
     this.tailListener = tailListener;
     tail = new SharedTail(heapListener);
@@ -129,26 +136,113 @@ final class SharedState {
   }
 
   /**
-   * Starts to receive the changes of a shard after {@code shard}, which the caller then imports.
-   * Returns null if no slot is free, or if an earlier member of that shard is not yet purged.
+   * Adds the {@code files} of an earlier process, oldest first, and a dormant member for each of
+   * their shards. Precedes every other change.
+   */
+  synchronized void restoreFiles(List<SharedFile> files) {
+    runChange(
+        () -> {
+          // If a shard has had several slots, or a slot several shards, the newest file decides.
+          for (SharedFile file : files.reversed()) {
+            insertSegment(0, file);
+            for (int slot : file.getContent().slotSet().stream().toArray()) {
+              restoreSlot(file, slot);
+            }
+          }
+        });
+  }
+
+  private void restoreSlot(SharedFile file, int slot) throws IOException {
+    reserveSlot(slot);
+    int shardNumber = SharedFields.getShardNumber(file.getMaxKey(slot));
+    long seqNo = SharedFields.getSeqNo(file.getMaxKey(slot));
+    Member known = findMember(shardNumber);
+    if (known == null ? listOccupiedSlots().get(slot) : known.slot != slot) {
+      file.deleteSlot(slot);
+      return;
+    }
+    file.unverifiedSlots.set(slot);
+    if (known == null) {
+      Member member = new Member(this, null, shardNumber, slot, seqNo);
+      member.deferredDeletions = null;
+      markDormant(member);
+      members.add(member);
+    } else {
+      known.lastSeqNo = Math.max(known.lastSeqNo, seqNo);
+    }
+  }
+
+  /** Returns a dormant member of {@code shardNumber} whose documents are kept, or null. */
+  synchronized @Nullable Member findDormantMember(int shardNumber) {
+    Member member = findMember(shardNumber);
+    return member != null && member.removed ? member : null;
+  }
+
+  /** Returns the number of members that are not dormant, or expire after {@code tick}. */
+  synchronized long countMembers(long tick) {
+    return members.stream().filter(member -> !member.removed || member.expiryTick > tick).count();
+  }
+
+  private @Nullable Member findMember(int shardNumber) {
+    return members.stream().filter(each -> each.shardNumber == shardNumber).findAny().orElse(null);
+  }
+
+  private BitSet listOccupiedSlots() {
+    BitSet slots = new BitSet();
+    members.forEach(member -> slots.set(member.slot));
+    return slots;
+  }
+
+  private void reserveSlot(int slot) {
+    snapshotsBySlot = Arrays.copyOf(snapshotsBySlot, Math.max(snapshotsBySlot.length, slot + 1));
+  }
+
+  /**
+   * Starts to receive the changes of a shard after {@code shard}. The member takes over the slot of
+   * the shard's dormant one. The caller calls {@link #deleteStaleDocs} and {@link #installImport},
+   * or {@link #abortImport}. Returns null if no slot is free, or an earlier import still runs.
    */
   synchronized @Nullable Member addMember(
       ShardFeed feed, int shardNumber, MemberStore.ShardState shard) {
-    BitSet occupiedSlots = new BitSet();
-    members.forEach(member -> occupiedSlots.set(member.slot));
-    int slot = occupiedSlots.nextClearBit(0);
+    Member previous = findMember(shardNumber);
+    int slot = previous != null ? previous.slot : listOccupiedSlots().nextClearBit(0);
     if (!isOpen()
         || slot == SharedFields.SLOT_COUNT
-        || members.stream().anyMatch(member -> member.shardNumber == shardNumber)) {
+        || (previous != null && !previous.isReplaceable())) {
       return null;
     }
-    Member member = new Member(this, feed, shardNumber, slot);
+    Member member = new Member(this, feed, shardNumber, slot, shard.seqNo());
     member.liveWriteCount = shard.countLiveWrites();
+    members.remove(previous);
     members.add(member);
-    snapshotsBySlot = Arrays.copyOf(snapshotsBySlot, Math.max(snapshotsBySlot.length, slot + 1));
+    reserveSlot(slot);
     membership = null;
-    runChange(() -> setVisibleState(member, shard.snapshot() == null ? null : shard));
+    runChange(
+        () -> {
+          // The shard has lost these operations, and its next ones get the same keys.
+          for (SharedSegment segment : segments) {
+            segment.deleteKeysFrom(slot, SharedFields.createKey(shardNumber, shard.seqNo() + 1));
+          }
+          setVisibleState(member, shard.snapshot() == null ? null : shard);
+        });
     return member;
+  }
+
+  /**
+   * Deletes the result of a {@link ShardComparison} of {@code member}. Returns false, and deletes
+   * nothing, if one of its segments has been replaced.
+   */
+  synchronized boolean deleteStaleDocs(Member member, Map<SharedSegment, int[]> docsBySegment) {
+    if (!segments.containsAll(docsBySegment.keySet())) {
+      return false;
+    }
+    runChange(
+        () -> {
+          docsBySegment.forEach(
+              (segment, docs) -> Arrays.stream(docs).forEach(segment::deleteBlock));
+          segments.forEach(segment -> segment.unverifiedSlots.clear(member.slot));
+        });
+    return true;
   }
 
   /**
@@ -185,12 +279,21 @@ final class SharedState {
       return;
     }
     member.liveWriteCount--;
+    List<Long> deferredDeletions = member.deferredDeletions;
+    if (deferredDeletions != null) {
+      deferredDeletions.add(key);
+    } else {
+      deleteKey(member, key);
+    }
+  }
+
+  private void deleteKey(Member member, long key) {
     for (SharedSegment segment : segments.reversed()) {
       if (segment.deleteKey(member.slot, key)) {
         return;
       }
     }
-    requireNonNull(member.deferredDeletions, "a deleted document is in no segment").add(key);
+    throw new IllegalStateException("no shared segment has the deleted key " + key);
   }
 
   private void setVisibleState(Member member, MemberStore.@Nullable ShardState shard) {
@@ -214,19 +317,41 @@ final class SharedState {
     snapshotsBySlot[member.slot] = shard == null ? null : shard.snapshot();
   }
 
-  /** Stops serving {@code member}. Its documents stay until {@link #purgeMember}. */
+  /** Makes {@code member} dormant. Its documents stay until it is replaced or purged. */
   synchronized void removeMember(Member member) {
+    if (!member.removed) {
+      markDormant(member);
+      runChange(() -> setVisibleState(member, null));
+    }
+  }
+
+  private void markDormant(Member member) {
+    if (member.visibleState != null) {
+      member.lastSeqNo = member.visibleState.seqNo();
+    }
     member.removed = true;
+    member.expiryTick = expirySupplier.getAsLong();
     membership = null;
-    runChange(() -> setVisibleState(member, null));
+  }
+
+  /** Makes a dormant member of {@code shardNumber} due for {@link #purgeMember}. */
+  synchronized void expireMember(int shardNumber) {
+    Member member = findDormantMember(shardNumber);
+    if (member != null) {
+      member.expiryTick = 0;
+    }
   }
 
   /**
-   * Deletes the documents of one removed member, and frees its slot. Returns false if there is
-   * none. No import runs meanwhile.
+   * Deletes the documents of one dormant member that has expired by {@code tick}, and frees its
+   * slot. Returns false if there is none.
    */
-  synchronized boolean purgeMember() {
-    Member member = members.stream().filter(each -> each.removed).findFirst().orElse(null);
+  synchronized boolean purgeMember(long tick) {
+    Member member =
+        members.stream()
+            .filter(each -> each.isReplaceable() && each.expiryTick <= tick)
+            .findFirst()
+            .orElse(null);
     if (member != null) {
       runChange(
           () -> {
@@ -240,21 +365,25 @@ final class SharedState {
     return member != null && isOpen();
   }
 
-  /** Serves {@code imported} from {@code file}, which is null if they had no document. */
+  /** Serves {@code imported}, with {@code file} if the segments lacked any of their documents. */
   synchronized void installImport(List<Member> imported, @Nullable SharedFile file) {
     runChange(
         () -> {
+          insertSegment(0, file);
           for (Member member : imported) {
             for (long key : requireNonNull(member.deferredDeletions)) {
-              Invariants.checkInvariant(
-                  member.removed || (file != null && file.deleteKey(member.slot, key)),
-                  "a deleted document must be in the import");
+              deleteKey(member, key);
             }
             member.deferredDeletions = null;
           }
           membership = null;
-          insertSegment(0, file);
         });
+  }
+
+  /** Ends the import of {@code member} without its missing documents, and makes it dormant. */
+  synchronized void abortImport(Member member) {
+    removeMember(member);
+    member.deferredDeletions = null;
   }
 
   /** Starts a new tail if the open one has a document. */
@@ -274,8 +403,8 @@ final class SharedState {
 
   /**
    * Removes the segments without a live document, and reserves the inputs that {@code selector}
-   * picks among the others that are neither open nor being merged. The caller has one reference to
-   * each, and calls {@link #installMerge} or reports a failure.
+   * picks among the others that are verified, and neither open nor being merged. The caller has one
+   * reference to each, and calls {@link #installMerge} or reports a failure.
    */
   synchronized List<SharedView> beginMerge(IOFunction<List<SharedView>, List<SharedView>> selector)
       throws IOException {
@@ -287,7 +416,7 @@ final class SharedState {
     }
     List<SharedView> candidates = new ArrayList<>();
     for (SharedSegment segment : segments) {
-      if (segment != tail && !segment.merging) {
+      if (segment != tail && !segment.merging && segment.unverifiedSlots.isEmpty()) {
         candidates.add(segment.createView());
       }
     }
