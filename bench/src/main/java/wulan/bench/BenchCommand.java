@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,9 +25,11 @@ import wulan.bench.http.ClientSettings;
 import wulan.bench.http.HttpCall;
 import wulan.bench.http.HttpClient;
 import wulan.bench.http.HttpResult;
+import wulan.bench.report.IntervalLog;
 import wulan.bench.report.Measurement;
 import wulan.bench.report.TextReport;
 import wulan.bench.run.Benchmark;
+import wulan.bench.run.ControlFile;
 import wulan.bench.run.Loader;
 import wulan.bench.run.MaxRateSearch;
 import wulan.bench.run.Schedule;
@@ -41,7 +44,7 @@ import wulan.bench.workload.Traffic;
     sortOptions = false,
     sortSynopsis = false,
     abbreviateSynopsis = true,
-    subcommands = {MergeCommand.class, FeaturesCommand.class, AlertsCommand.class},
+    subcommands = {MergeCommand.class, WindowsCommand.class, FeaturesCommand.class, AlertsCommand.class},
     description =
         "Loads generated listings into Wulan Search or OpenSearch, sends open-loop edits and searches, and checks every answer.",
     exitCodeListHeading = "%nExit codes:%n",
@@ -162,6 +165,19 @@ public final class BenchCommand implements Callable<Integer> {
           "Where the model is kept between runs on the same load. Default: the temporary directory.")
   Path stateDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(
+      names = "--control-file",
+      paramLabel = "FILE",
+      description =
+          "A JSON file that can change rate, excluded_nodes and stop while the run lasts.")
+  @Nullable Path controlPath;
+
+  @Option(
+      names = "--interval-log",
+      paramLabel = "FILE",
+      description = "Appends each second's results while the run lasts, for `bench windows`.")
+  @Nullable Path intervalLogPath;
+
   @Mixin OutputOptions outputOptions = new OutputOptions();
 
   /** The steps of {@code --find-max}, in order. */
@@ -200,6 +216,10 @@ public final class BenchCommand implements Callable<Integer> {
     if (findsMax && generatorCount > 1) {
       throw new IllegalArgumentException(
           "--find-max requires --generator-count 1, but it was " + generatorCount);
+    }
+    if (findsMax && (controlPath != null || intervalLogPath != null)) {
+      throw new IllegalArgumentException(
+          "--find-max cannot be combined with --control-file or --interval-log");
     }
     if (warmupRate != null && !(findsMax && warmupRate > 0)) {
       throw new IllegalArgumentException(
@@ -251,6 +271,10 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private int runPhases(Benchmark benchmark) throws IOException {
+    ControlFile controlFile =
+        controlPath == null
+            ? null
+            : new ControlFile(controlPath, warning -> printLine("WARNING " + warning));
     Loader loader = benchmark.getLoader();
     long loadedCount = 0;
     double loadSeconds = 0;
@@ -265,13 +289,13 @@ public final class BenchCommand implements Callable<Integer> {
       printLine("loaded %d listings in %d s".formatted(loadedCount, Math.round(loadSeconds)));
     }
     Measurement measurement =
-        phase.equals("load") ? new Measurement(visibilityBound) : runAndVerify(benchmark);
+        phase.equals("load") ? new Measurement(visibilityBound) : runAndVerify(benchmark, controlFile);
     measurement.setLoad(loadedCount, loadSeconds);
     outputOptions.writeReport(createResult(measurement), spec.commandLine().getOut());
     return measurement.isCorrect() ? 0 : EXIT_WRONG_ANSWER;
   }
 
-  private Measurement runAndVerify(Benchmark benchmark) throws IOException {
+  private Measurement runAndVerify(Benchmark benchmark, @Nullable ControlFile controlFile) throws IOException {
     Loader loader = benchmark.getLoader();
     String fileName =
         "wulan-bench-%s-%d-of-%d.model"
@@ -300,9 +324,24 @@ public final class BenchCommand implements Callable<Integer> {
               + ", but the generator was ready at "
               + Instant.now().getEpochSecond());
     }
-    Files.deleteIfExists(stateFile); // An interrupted run must not leave an outdated model.
-    Measurement measurement =
-        findsMax ? findMaxRate(benchmark, start) : runFixedRate(benchmark, start);
+    if (intervalLogPath != null) {
+      // The measured interval starts at a whole second, so that the logs of all generators align.
+      start = start.plus(warmup).plusNanos(999_999_999).truncatedTo(ChronoUnit.SECONDS).minus(warmup);
+    }
+    try (IntervalLog log =
+        intervalLogPath == null
+            ? null
+            : new IntervalLog(intervalLogPath, start.plus(warmup).getEpochSecond())) {
+      Files.deleteIfExists(stateFile); // An interrupted run must not leave an outdated model.
+      Measurement measurement =
+          findsMax ? findMaxRate(benchmark, start) : runFixedRate(benchmark, start, controlFile, log);
+      verifyAndSaveModel(benchmark, measurement, stateFile);
+      return measurement;
+    }
+  }
+
+  private void verifyAndSaveModel(Benchmark benchmark, Measurement measurement, Path stateFile)
+      throws IOException {
     try {
       benchmark.verifyResults(measurement);
     } catch (UncheckedIOException e) {
@@ -312,16 +351,15 @@ public final class BenchCommand implements Callable<Integer> {
     } finally {
       benchmark.getModel().saveState(stateFile);
     }
-    return measurement;
   }
 
-  private Measurement runFixedRate(Benchmark benchmark, Instant start) {
+  private Measurement runFixedRate(Benchmark benchmark, Instant start, @Nullable ControlFile controlFile, @Nullable IntervalLog log) {
     Duration measuredTime = Objects.requireNonNullElse(duration, Duration.ofSeconds(30));
     printLine(
         "warm-up starts at %d, measurement at %d"
             .formatted(start.getEpochSecond(), start.plus(warmup).getEpochSecond()));
     return benchmark.runSchedule(
-        new Schedule(rate / generatorCount, start, warmup, measuredTime, false));
+        new Schedule(rate / generatorCount, start, warmup, measuredTime, false), controlFile, log);
   }
 
   /**

@@ -72,6 +72,11 @@ final class ConnectionPool {
     return nowNanos - skipUntilNanos >= 0;
   }
 
+  /** Returns whether {@code nodes} contains this node's {@code HOST} or {@code HOST:PORT}. */
+  boolean isListedIn(Set<String> nodes) {
+    return nodes.contains(url.getHost()) || nodes.contains(url.getAuthority());
+  }
+
   void submitExchange(Exchange exchange) {
     Connection connection = idleConnections.pollLast();
     if (connection != null) {

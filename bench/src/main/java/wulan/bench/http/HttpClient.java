@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpClient implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 2048;
-  private static final int MIN_CONNECTIONS_PER_NODE = 16;
+  private static final int MIN_CONNECTIONS_PER_NODE = 24;
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final long TIMEOUT_CHECK_MILLIS = 100;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
@@ -50,6 +51,7 @@ public final class HttpClient implements AutoCloseable {
   private final EventLoop eventLoop;
   private final long timeoutNanos;
   private final List<ConnectionPool> pools = new ArrayList<>();
+  private volatile Set<String> excludedNodes = Set.of();
   private int nextPoolIndex;
   private boolean isClosed;
 
@@ -95,11 +97,17 @@ public final class HttpClient implements AutoCloseable {
     return eventLoop;
   }
 
+  /** Sends no new request to {@code nodes}, each given as {@code HOST} or {@code HOST:PORT}. */
+  public void excludeNodes(Set<String> nodes) {
+    excludedNodes = nodes;
+  }
+
   /** Sends a request and calls {@code callback} exactly once, possibly before returning. */
   public void sendRequest(HttpCall call, Consumer<HttpResult> callback) {
     Exchange exchange = new Exchange(call, System.nanoTime() + timeoutNanos, callback);
     if (eventLoop.inEventLoop()) {
-      dispatchToAvailableNode(exchange, "every node refused a connection in the last second");
+      dispatchToAvailableNode(
+          exchange, "every node is excluded or refused a connection in the last second");
     } else {
       eventLoop.execute(() -> sendRequest(call, callback));
     }
@@ -155,7 +163,7 @@ public final class HttpClient implements AutoCloseable {
     for (int attempt = 0; attempt < pools.size() && !isClosed; attempt++) {
       ConnectionPool pool = pools.get(nextPoolIndex);
       nextPoolIndex = (nextPoolIndex + 1) % pools.size();
-      if (pool.isAvailable(nowNanos)) {
+      if (pool.isAvailable(nowNanos) && !pool.isListedIn(excludedNodes)) {
         pool.submitExchange(exchange);
         return;
       }

@@ -11,8 +11,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 import wulan.bench.check.Violation;
 import wulan.bench.workload.OperationKind;
 
@@ -21,27 +24,23 @@ public final class Measurement {
   /** The limit on search p99 and write p99. */
   public static final double LATENCY_BOUND_MILLIS = 100;
 
+  /** The generator lag above which a request counts as late. */
+  static final int MAX_LAG_MILLIS = 10;
+
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_EXAMPLE_COUNT = 10;
   private static final List<Enum<?>> DISTRIBUTIONS =
       Stream.<Enum<?>>concat(Arrays.stream(Latency.values()), Arrays.stream(OperationKind.values()))
           .toList();
 
-  /** The operations that were scheduled in one second. */
-  private static final class Second {
-    final Histogram searches = Histograms.createHistogram();
-    final Histogram writes = Histograms.createHistogram();
-    long operationCount;
-    long failureCount;
-  }
-
   private final long[] counts = new long[Counter.values().length];
   private final Histogram[] histograms = new Histogram[DISTRIBUTIONS.size()];
-  private final List<Second> seconds = new ArrayList<>();
+  private final List<Interval> seconds = new ArrayList<>();
   private final Map<String, Double> cpuSecondsByNode = new TreeMap<>();
   private final List<String> violationExamples = new ArrayList<>();
   private final List<String> errorExamples = new ArrayList<>();
   private final double visibilityBoundMillis;
+  private final @Nullable IntervalLog log;
   private double targetRate;
   private double durationSeconds;
   private double startEpochSeconds;
@@ -49,6 +48,12 @@ public final class Measurement {
   private double generatorCpuSeconds;
 
   public Measurement(Duration visibilityBound) {
+    this(visibilityBound, null);
+  }
+
+  /** {@code log} also receives the operations, errors and wrong answers. */
+  public Measurement(Duration visibilityBound, @Nullable IntervalLog log) {
+    this.log = log;
     visibilityBoundMillis = (double) visibilityBound.toMillis();
     Arrays.setAll(histograms, _ -> Histograms.createHistogram());
   }
@@ -80,19 +85,24 @@ public final class Measurement {
       OperationKind kind, Counter outcome, int secondIndex, long latencyNanos) {
     addCount(Counter.OPERATIONS, 1);
     addCount(outcome, 1);
-    Second second = getSecond(secondIndex);
-    second.operationCount++;
+    updateSecond(secondIndex, second -> second.recordOperation(kind, outcome, latencyNanos));
     if (kind.isWrite()) {
       recordLatency(Latency.WRITE_WAIT, latencyNanos);
     }
     if (outcome != Counter.SUCCESSFUL) {
-      second.failureCount++;
       return;
     }
     Histograms.recordNanos(getHistogram(kind), latencyNanos);
     if (kind != OperationKind.GET) {
       recordLatency(kind.isWrite() ? Latency.WRITE : Latency.SEARCH, latencyNanos);
-      Histograms.recordNanos(kind.isWrite() ? second.writes : second.searches, latencyNanos);
+    }
+  }
+
+  /** Records the time from a request's scheduled time until the generator sent it. */
+  public synchronized void recordGeneratorLag(int secondIndex, long lagNanos) {
+    recordLatency(Latency.GENERATOR_LAG, lagNanos);
+    if (lagNanos > TimeUnit.MILLISECONDS.toNanos(MAX_LAG_MILLIS)) {
+      updateSecond(secondIndex, Interval::recordLateRequest);
     }
   }
 
@@ -112,8 +122,12 @@ public final class Measurement {
           default -> Counter.WRONG_ANSWERS;
         };
     addCount(counter, 1);
+    String message = violation.reason() + ": " + violation.description();
     if (getCount(counter) <= MAX_EXAMPLE_COUNT) {
-      violationExamples.add(violation.reason() + ": " + violation.description());
+      violationExamples.add(message);
+    }
+    if (log != null) {
+      log.recordViolation(message);
     }
   }
 
@@ -121,6 +135,9 @@ public final class Measurement {
   public synchronized void recordErrorExample(Object error) {
     if (errorExamples.size() < MAX_EXAMPLE_COUNT && !errorExamples.contains(error.toString())) {
       errorExamples.add(error.toString());
+    }
+    if (log != null) {
+      log.recordError(error);
     }
   }
 
@@ -236,14 +253,11 @@ public final class Measurement {
     ObjectNode latencies = json.putObject("latencies");
     DISTRIBUTIONS.forEach(
         distribution ->
-            describeHistogram(
+            Histograms.describeHistogram(
                 latencies.putObject(formatName(distribution)), getHistogram(distribution)));
     ArrayNode series = json.putArray("seconds");
-    for (Second second : seconds) {
-      ObjectNode entry = series.addObject().put("second", series.size() - 1);
-      entry.put("operations", second.operationCount).put("failures", second.failureCount);
-      describeHistogram(entry.putObject("search"), second.searches);
-      describeHistogram(entry.putObject("write"), second.writes);
+    for (Interval second : seconds) {
+      second.describeInto(series.addObject().put("second", series.size() - 1));
     }
     return json;
   }
@@ -276,31 +290,10 @@ public final class Measurement {
             counter -> addCount(counter, json.path("counts").path(formatName(counter)).asLong()));
     DISTRIBUTIONS.forEach(
         distribution ->
-            addHistogram(
+            Histograms.addDescription(
                 getHistogram(distribution), json.path("latencies").path(formatName(distribution))));
     for (JsonNode entry : json.path("seconds")) {
-      Second second = getSecond(entry.path("second").asInt());
-      second.operationCount += entry.path("operations").asLong();
-      second.failureCount += entry.path("failures").asLong();
-      addHistogram(second.searches, entry.path("search"));
-      addHistogram(second.writes, entry.path("write"));
-    }
-  }
-
-  private static void describeHistogram(ObjectNode json, Histogram histogram) {
-    json.put("count", histogram.getTotalCount());
-    json.put("p50_ms", Histograms.getPercentileMillis(histogram, 50));
-    json.put("p90_ms", Histograms.getPercentileMillis(histogram, 90));
-    json.put("p99_ms", Histograms.getPercentileMillis(histogram, 99));
-    json.put("p999_ms", Histograms.getPercentileMillis(histogram, 99.9));
-    json.put("max_ms", Histograms.getPercentileMillis(histogram, 100));
-    json.put("histogram", Histograms.encodeHistogram(histogram));
-  }
-
-  private static void addHistogram(Histogram target, JsonNode description) {
-    // The result of an older generator lacks the kinds of operation that it does not send.
-    if (!description.isMissingNode()) {
-      target.add(Histograms.decodeHistogram(description.path("histogram").asText()));
+      getSecond(entry.path("second").asInt()).addJson(entry);
     }
   }
 
@@ -309,9 +302,16 @@ public final class Measurement {
         distribution.ordinal() + (distribution instanceof Latency ? 0 : Latency.values().length)];
   }
 
-  private Second getSecond(int secondIndex) {
+  private void updateSecond(int secondIndex, Consumer<Interval> update) {
+    update.accept(getSecond(secondIndex));
+    if (log != null) {
+      log.updateSecond(secondIndex, update);
+    }
+  }
+
+  private Interval getSecond(int secondIndex) {
     while (seconds.size() <= secondIndex) {
-      seconds.add(new Second());
+      seconds.add(new Interval());
     }
     return seconds.get(secondIndex);
   }

@@ -2,13 +2,12 @@ package wulan.bench.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** Prints the JSON form of a {@link Measurement} as text. */
 public final class TextReport {
-  private static final double LAG_WARNING_MILLIS = 10;
-
   private TextReport() {}
 
   /** Formats an object as {@code key=value} pairs on one line. */
@@ -33,13 +32,38 @@ public final class TextReport {
         .path("violation_examples")
         .forEach(example -> output.println("VIOLATION " + example.asText()));
     double lagMillis = result.at("/summary/generator_lag_p99_ms").asDouble();
-    if (lagMillis > LAG_WARNING_MILLIS) {
+    if (lagMillis > Measurement.MAX_LAG_MILLIS) {
       output.println(
           "WARNING the generator's p99 lag of "
               + lagMillis
               + " ms is part of every latency; give it more cores or --threads");
     }
     output.println("RESULT " + formatPairs(result.path("summary")));
+    output.flush();
+  }
+
+  /** Prints one row for each result of {@link IntervalLog#mergeWindows}. */
+  public static void printWindows(List<? extends JsonNode> windows, PrintWriter output) {
+    output.println(
+        "   epoch_s operations failures rejected violations late_requests search_p50 search_p99"
+            + " search_max  write_p50  write_p99 write_wait");
+    for (JsonNode window : windows) {
+      output.printf(
+          Locale.ROOT,
+          "%10d %10d %8d %8d %10d %13d %10.1f %10.1f %10.1f %10.1f %10.1f %10.1f%n",
+          window.path("epoch_s").asLong(),
+          window.path("operations").asLong(),
+          window.path("failures").asLong(),
+          window.path("rejected").asLong(),
+          window.path("violations").asLong(),
+          window.path("late_requests").asLong(),
+          window.at("/search/p50_ms").asDouble(),
+          window.at("/search/p99_ms").asDouble(),
+          window.at("/search/max_ms").asDouble(),
+          window.at("/write/p50_ms").asDouble(),
+          window.at("/write/p99_ms").asDouble(),
+          window.path("longest_write_wait_ms").asDouble());
+    }
     output.flush();
   }
 

@@ -9,11 +9,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import wulan.bench.check.FinalVerifier;
 import wulan.bench.check.Model;
 import wulan.bench.http.ClientSettings;
 import wulan.bench.http.HttpClient;
 import wulan.bench.report.Counter;
+import wulan.bench.report.IntervalLog;
 import wulan.bench.report.Measurement;
 import wulan.bench.workload.Dataset;
 import wulan.bench.workload.Partition;
@@ -92,8 +94,19 @@ public final class Benchmark implements AutoCloseable {
 
   /** Sends the load, and returns when every request is answered or has timed out. */
   public Measurement runSchedule(Schedule schedule) {
-    Measurement measurement = new Measurement(settings.visibilityBound());
+    return runSchedule(schedule, null, null);
+  }
+
+  /** Also follows {@code controlFile} and writes to {@code log} during the run. */
+  public Measurement runSchedule(
+      Schedule schedule, @Nullable ControlFile controlFile, @Nullable IntervalLog log) {
+    Measurement measurement = new Measurement(settings.visibilityBound(), log);
     RunState run = new RunState(schedule, measurement);
+    Runnable controller =
+        controlFile == null
+            ? () -> {}
+            : () -> applyControl(controlFile.readContent(), run, schedule);
+    controller.run();
     startWorkers(run, schedule.rate());
     double requestRate = schedule.rate() * settings.traffic().getRequestsPerOperation();
     double maxBacklog =
@@ -101,20 +114,23 @@ public final class Benchmark implements AutoCloseable {
             ? Math.max(MIN_OVERLOAD_BACKLOG, OVERLOAD_BACKLOG_SECONDS * requestRate)
             : Double.POSITIVE_INFINITY;
 
-    waitUntil(run, run.measurementStartNanos, Double.POSITIVE_INFINITY);
+    waitUntil(run, run.measurementStartNanos, Double.POSITIVE_INFINITY, controller);
     CpuMeter cpuMeter = new CpuMeter(settings.pidFilesByNode());
     while (run.hasTimeLeft(System.nanoTime())) {
-      waitUntil(run, System.nanoTime() + CPU_SAMPLE_NANOS, maxBacklog);
+      waitUntil(run, System.nanoTime() + CPU_SAMPLE_NANOS, maxBacklog, controller);
       cpuMeter.sampleNodes();
     }
     measurement.setCpuSeconds(cpuMeter.getSecondsByNode(), cpuMeter.getGeneratorSeconds());
-    measurement.setInterval(
-        schedule.rate(),
-        schedule.start().plus(schedule.warmup()).toEpochMilli() / 1000.0,
-        (run.getEndNanos() - run.measurementStartNanos) / 1e9);
     while (run.outstandingCount.get() > 0) {
       LockSupport.parkNanos(POLL_NANOS);
     }
+    double durationSeconds = (run.getEndNanos() - run.measurementStartNanos) / 1e9;
+    measurement.setInterval(
+        controlFile == null
+            ? schedule.rate()
+            : (double) measurement.getCount(Counter.OPERATIONS) / durationSeconds,
+        schedule.start().plus(schedule.warmup()).toEpochMilli() / 1000.0,
+        durationSeconds);
     return measurement;
   }
 
@@ -187,13 +203,28 @@ public final class Benchmark implements AutoCloseable {
     }
   }
 
-  /** Waits for a time or the end of the run, and ends the run if its backlog is too large. */
-  private static void waitUntil(RunState run, long deadlineNanos, double maxBacklog) {
+  private void applyControl(ControlFile.Content content, RunState run, Schedule schedule) {
+    clients.forEach(client -> client.excludeNodes(content.excludedNodes()));
+    Double rate = content.rate();
+    run.rateFactor =
+        rate == null ? 1 : rate / settings.partition().generatorCount() / schedule.rate();
+    if (content.stop()) {
+      run.stopSending();
+    }
+  }
+
+  /**
+   * Waits for a time or the end of the run, and ends the run if its backlog is too large. Runs
+   * {@code controller} at each poll.
+   */
+  private static void waitUntil(
+      RunState run, long deadlineNanos, double maxBacklog, Runnable controller) {
     for (long nowNanos = System.nanoTime();
         run.hasTimeLeft(nowNanos) && nowNanos - deadlineNanos < 0;
         nowNanos = System.nanoTime()) {
       long remainingNanos = Math.min(deadlineNanos - nowNanos, run.getEndNanos() - nowNanos);
       LockSupport.parkNanos(Math.min(POLL_NANOS, remainingNanos));
+      controller.run();
       if (run.outstandingCount.get() > maxBacklog) {
         run.stopSending();
       }

@@ -52,8 +52,11 @@ final class BurstSender {
         return;
       }
       boolean isImport = sentBulkCount / bulksPerBurst % 2 == 0;
+      int writeCount = (int) Math.round(bulkSize * run.rateFactor);
       List<Write> writes =
-          isImport ? sampler.beginImport(bulkSize, random) : sampler.beginExpiry(bulkSize, random);
+          isImport
+              ? sampler.beginImport(writeCount, random)
+              : sampler.beginExpiry(writeCount, random);
       if (!writes.isEmpty()) {
         sender.sendWrites(writes, getScheduledNanos());
       }

@@ -14,6 +14,9 @@ final class RunState {
   /** Unanswered requests and unfinished probes, plus one for each worker that is still sending. */
   final AtomicInteger outstandingCount = new AtomicInteger();
 
+  /** The current rate as a multiple of the scheduled one. At 0, no operation is scheduled. */
+  volatile double rateFactor = 1;
+
   private volatile long endNanos;
 
   RunState(Schedule schedule, Measurement measurement) {

@@ -3,7 +3,6 @@ package wulan.bench.run;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import wulan.bench.report.Latency;
 import wulan.bench.workload.Traffic;
 
 /**
@@ -13,6 +12,8 @@ import wulan.bench.workload.Traffic;
 final class Worker {
   /** Bounds the time for which a late worker does not read responses. */
   private static final int MAX_REQUESTS_PER_TICK = 64;
+
+  private static final long PAUSE_POLL_MILLIS = 20;
 
   private final RunState run;
   private final OperationSender sender;
@@ -35,13 +36,31 @@ final class Worker {
     this.traffic = traffic;
     this.random = random;
     meanIntervalNanos = 1e9 / (rate * traffic.getRequestsPerOperation());
-    scheduledNanos = run.startNanos + sampleIntervalNanos();
+    scheduledNanos = run.startNanos;
   }
 
   /** May be called from any thread. */
   void startSending() {
     run.outstandingCount.incrementAndGet();
-    sender.getEventLoop().execute(this::sendDueRequests);
+    sender.getEventLoop().execute(this::scheduleFirstRequest);
+  }
+
+  /** Starts the Poisson process at {@code scheduledNanos}, or when the current pause ends. */
+  private void scheduleFirstRequest() {
+    double rateFactor = run.rateFactor;
+    if (rateFactor > 0) {
+      scheduledNanos += sampleIntervalNanos(rateFactor);
+      sendDueRequests();
+    } else if (run.hasTimeLeft(System.nanoTime())) {
+      scheduledNanos =
+          Math.max(
+              scheduledNanos, System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PAUSE_POLL_MILLIS));
+      sender
+          .getEventLoop()
+          .schedule(this::scheduleFirstRequest, PAUSE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+    } else {
+      run.outstandingCount.decrementAndGet();
+    }
   }
 
   private void sendDueRequests() {
@@ -54,10 +73,15 @@ final class Worker {
         return;
       }
       if (run.isMeasured(scheduledNanos)) {
-        run.measurement.recordLatency(Latency.GENERATOR_LAG, lagNanos);
+        run.measurement.recordGeneratorLag(run.getSecondIndex(scheduledNanos), lagNanos);
       }
       sendRequest();
-      scheduledNanos += sampleIntervalNanos();
+      double rateFactor = run.rateFactor;
+      if (rateFactor == 0) {
+        scheduleFirstRequest();
+        return;
+      }
+      scheduledNanos += sampleIntervalNanos(rateFactor);
     }
     run.outstandingCount.decrementAndGet();
   }
@@ -78,7 +102,7 @@ final class Worker {
     }
   }
 
-  private long sampleIntervalNanos() {
-    return Math.round(random.nextExponential() * meanIntervalNanos);
+  private long sampleIntervalNanos(double rateFactor) {
+    return Math.round(random.nextExponential() * meanIntervalNanos / rateFactor);
   }
 }
