@@ -74,3 +74,15 @@ about 220 to 165 ms and left search p99 at 230.
 **What to try next.** A write makes six network hops before its answer; a client that knew the primaries would
 save two. Shard searches are 22% of the JVMs' time, and most of that is cache misses in term lookups, repeated for
 each of 100 tiny shards. One term dictionary for a node's group would remove most of them.
+
+## Release 0.4.0: questions before the run
+
+Nothing that this release changed had run on more than one machine. The simulator counts messages at 400 nodes, but its tasks take no time, and 32 cores hold about 40 real nodes at
+their real rate. These questions need 400 cores:
+
+1. Does first traffic on 400 new processes still stall for minutes, now that admission does not multiply with the node count?
+2. What is the highest rate within the bound, and what do an operation's CPU time and packets consist of when two nodes rarely talk?
+3. Does a lease of 150 ms hold on machines whose threads wait for a core, and does the faster failure detection evict a healthy node there?
+4. How long does a write wait after the loss of a node, a machine, and a zone with the master, when the delta goes through relays?
+5. Does the pace of moves, which was tuned on a linear model, keep real clients within the bound, and does a drain keep the fan-out?
+6. Is any acknowledged write lost in a power loss of all nodes, and how long does the restart take under traffic?
