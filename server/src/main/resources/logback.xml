@@ -6,6 +6,15 @@
       <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %logger{0}: %replace(%msg){'[\p{Cc}\p{Zl}\p{Zp}]', ' '}%n%replace(%replace(%ex){'[\p{Cc}\p{Zl}\p{Zp}&amp;&amp;[^\n\t]]', ' '}){'(?m)^', '    '}%nopex</pattern>
     </encoder>
   </appender>
+  <!-- The loss of a zone logs two lines for each of its shards, while writes wait for the master's state thread. -->
+  <appender name="queued" class="ch.qos.logback.classic.AsyncAppender">
+    <queueSize>32768</queueSize>
+    <discardingThreshold>0</discardingThreshold>
+    <appender-ref ref="console"/>
+  </appender>
+  <logger name="wulan.master.shard" additivity="false">
+    <appender-ref ref="queued"/>
+  </logger>
   <logger name="io.netty" level="WARN"/>
   <!-- The thresholds of each index decide which of these lines exist. -->
   <logger name="wulan.coordinator.search.SlowQueryLog" level="TRACE"/>

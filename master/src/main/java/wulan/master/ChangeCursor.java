@@ -14,10 +14,13 @@ public final class ChangeCursor {
   private List<StateChange> changes = List.of();
   private @Nullable StateBuilder currentBuilder;
   private int position;
+  private List<StateChange> postponedChanges = new ArrayList<>();
 
   /** Returns the changes since the previous call, in order. */
   public List<StateChange> readChanges(StateBuilder builder) {
-    List<StateChange> unread = new ArrayList<>(changes.subList(position, changes.size()));
+    List<StateChange> unread = postponedChanges;
+    postponedChanges = new ArrayList<>();
+    unread.addAll(changes.subList(position, changes.size()));
     if (builder != currentBuilder) {
       currentBuilder = builder;
       changes = builder.getChanges();
@@ -25,5 +28,10 @@ public final class ChangeCursor {
     }
     position = changes.size();
     return unread;
+  }
+
+  /** Keeps the changes of {@code builder} for a {@link #readChanges} call with a later builder. */
+  public void postponeChanges(StateBuilder builder) {
+    postponedChanges = readChanges(builder);
   }
 }

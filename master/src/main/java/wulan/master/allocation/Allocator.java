@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
+import wulan.master.protocol.MasterCalls;
 import wulan.master.shard.ShardSupervisor;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
@@ -50,6 +51,7 @@ public final class Allocator implements MasterComponent {
   private final GroupReservations reservations;
   private final MovePacer pacer;
   private final ReplicaAdviser adviser;
+  private final FailoverGate gate;
   private long nextPeriodicCheckNanos;
   private long plannedVersion = -1;
   private long nextUnconditionalPlanNanos;
@@ -59,6 +61,7 @@ public final class Allocator implements MasterComponent {
     scheduler = context.getScheduler();
     searchLoads = new SearchLoads(scheduler.getNanos());
     tracker = new PlacementTracker(scheduler);
+    gate = new FailoverGate(tracker);
     rules = new PlacementRules(context, tracker);
     DemandAssessor assessor = new DemandAssessor(tracker, rules, scheduler);
     TargetSelector selector = new TargetSelector(rules, scheduler.getRandom());
@@ -85,6 +88,7 @@ public final class Allocator implements MasterComponent {
     context.registerQueryHandler(
         ReplicaAdviceRequest.class,
         (_, _, reply) -> {
+          checkGateOpen();
           reservations.updateModel();
           reply.onSuccess(
               new ReplicaAdviceRequest.Response(searchLoads.isMeasured(), model.listAdvice()));
@@ -101,7 +105,10 @@ public final class Allocator implements MasterComponent {
     AllocationExplainer explainer = new AllocationExplainer(context, tracker, rules, assessor);
     context.registerQueryHandler(
         ExplainAllocationRequest.class,
-        (_, request, reply) -> reply.onSuccess(explainer.explainAllocation(request)));
+        (_, request, reply) -> {
+checkGateOpen();
+reply.onSuccess(explainer.explainAllocation(request));
+});
   }
 
   @Override
@@ -124,6 +131,12 @@ public final class Allocator implements MasterComponent {
 
   @Override
   public void reconcileState(StateBuilder builder) {
+    gate.updateGate(builder, scheduler.getNanos());
+    if (gate.isClosed()) {
+      tracker.postponeChanges(builder);
+      replicaExpander.postponeChanges(builder);
+      return;
+    }
     boolean periodic = scheduler.getNanos() >= nextPeriodicCheckNanos;
     if (periodic) {
       nextPeriodicCheckNanos = scheduler.getNanos() + PERIODIC_CHECK_NANOS;
@@ -138,6 +151,13 @@ public final class Allocator implements MasterComponent {
     }
     if (!copyScheduler.hasQueuedRecoveries()) {
       rebalancer.startMoves(scheduler.getNanos());
+    }
+  }
+
+  /** The tracker is outdated while the gate is closed, so the sender repeats its query. */
+  private void checkGateOpen() {
+    if (gate.isClosed()) {
+      throw MasterCalls.createRetryFailure("the master is failing over shards");
     }
   }
 
@@ -184,7 +204,7 @@ public final class Allocator implements MasterComponent {
               }
             });
     return new CapacityReport.Response(
-        rebalancer.isEnabled() && !condition.isRed()
+        rebalancer.isEnabled() && !condition.isRed() && !gate.isClosed()
             ? primaryBalancer.planHandOvers(node)
             : Map.of());
   }

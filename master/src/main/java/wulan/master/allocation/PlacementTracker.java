@@ -92,6 +92,11 @@ final class PlacementTracker {
     initialized = true;
   }
 
+  /** Leaves the changes of {@code newBuilder} to a later {@link #synchronizeState}. */
+  void postponeChanges(StateBuilder newBuilder) {
+    cursor.postponeChanges(newBuilder);
+  }
+
   ClusterState getState() {
     return state;
   }
@@ -204,9 +209,13 @@ final class PlacementTracker {
   }
 
   private void updateNode(NodeId nodeId, Set<ShardId> changedShards) {
-    nodeChangeCount++;
     NodeInfo info = state.getNode(nodeId);
     TrackedNode node = nodes.get(nodeId);
+    if (node != null && info != null && info.equalsExceptOwnWitnesses(node.info)) {
+      node.info = info;
+      return;
+    }
+    nodeChangeCount++;
     if (node != null) {
       changedShards.addAll(node.shards);
     }

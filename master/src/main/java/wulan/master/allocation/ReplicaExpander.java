@@ -25,6 +25,10 @@ final class ReplicaExpander {
     this.tracker = tracker;
   }
 
+  void postponeChanges(StateBuilder builder) {
+    cursor.postponeChanges(builder);
+  }
+
   /** Updates the indices that have changed, or with {@code checkAll} every expanded index. */
   void updateReplicaCounts(StateBuilder builder, boolean checkAll, long nowNanos) {
     ClusterState state = builder.getState();

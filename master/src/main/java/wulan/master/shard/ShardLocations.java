@@ -1,22 +1,20 @@
 package wulan.master.shard;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
-import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
+import wulan.state.index.IndexState;
 import wulan.state.node.RetainedFiles;
 import wulan.state.shard.ShardCopy;
 import wulan.state.shard.ShardRouting;
 
-/** Finds the shards that have files on a node, without a scan of the routing table. */
+/** Finds the shards that have files on a node. */
 final class ShardLocations {
-  private final Map<NodeId, Set<ShardId>> shardsByNode = new TreeMap<>();
+  private ShardLocations() {}
 
   /** Returns the nodes that have a copy or an entry of retained files in {@code routing}. */
   static List<NodeId> listNodesWithFiles(ShardRouting routing) {
@@ -26,24 +24,36 @@ final class ShardLocations {
         .toList();
   }
 
-  void addShard(ShardId shardId, ShardRouting routing) {
-    for (NodeId nodeId : listNodesWithFiles(routing)) {
-      shardsByNode.computeIfAbsent(nodeId, _ -> new TreeSet<>()).add(shardId);
+  /**
+   * Returns the shards with files on any of {@code nodeIds}. It scans the routing table, because a
+   * new master would have to build an index by node before its first failover.
+   */
+  static List<ShardId> listShards(ClusterState state, Set<NodeId> nodeIds) {
+    List<ShardId> shardIds = new ArrayList<>();
+    if (nodeIds.isEmpty()) {
+      return shardIds;
     }
+    for (IndexState index : state.indices().values()) {
+      for (int number = 0; number < index.shards().size(); number++) {
+        if (hasFilesOn(index.shards().get(number), nodeIds)) {
+          shardIds.add(new ShardId(index.metadata().uuid(), number));
+        }
+      }
+    }
+    return shardIds;
   }
 
-  void removeIndex(IndexUuid index) {
-    shardsByNode.values().forEach(shards -> shards.removeIf(shard -> shard.index().equals(index)));
-  }
-
-  /** Returns the shards on a node, and forgets those that have left it. */
-  Set<ShardId> listShards(ClusterState state, NodeId nodeId) {
-    Set<ShardId> shards = shardsByNode.getOrDefault(nodeId, new TreeSet<>());
-    shards.removeIf(
-        shardId -> {
-          ShardRouting routing = state.getShard(shardId);
-          return routing == null || !listNodesWithFiles(routing).contains(nodeId);
-        });
-    return shards;
+  private static boolean hasFilesOn(ShardRouting routing, Set<NodeId> nodeIds) {
+    for (ShardCopy copy : routing.copies()) {
+      if (nodeIds.contains(copy.nodeId())) {
+        return true;
+      }
+    }
+    for (RetainedFiles files : routing.retainedFiles()) {
+      if (nodeIds.contains(files.nodeId())) {
+        return true;
+      }
+    }
+    return false;
   }
 }

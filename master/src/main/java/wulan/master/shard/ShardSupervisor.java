@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,7 +17,6 @@ import wulan.master.ChangeCursor;
 import wulan.master.DeferredRequestException;
 import wulan.master.MasterComponent;
 import wulan.master.MasterContext;
-import wulan.runtime.IndexUuid;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
@@ -46,11 +46,12 @@ public final class ShardSupervisor implements MasterComponent {
   private static final int MAX_NAMED_SHARD_COUNT = 20;
 
   private final MasterContext context;
-  private final ShardLocations locations = new ShardLocations();
   private final Map<ShardId, RestartElection> elections = new TreeMap<>();
   private final Set<ShardId> dirtyShards = new TreeSet<>();
   private final ChangeCursor changeCursor = new ChangeCursor();
-  private boolean scanned;
+
+  /** The nodes at the end of the previous {@link #collectChanges}; null before the first. */
+  private @Nullable Map<NodeId, NodeInfo> seenNodes;
 
   /** The nodes of the {@link ForgetNodeRequest}s that the current batch has deferred. */
   private final Set<NodeId> retiringNodeIds = new TreeSet<>();
@@ -173,7 +174,6 @@ public final class ShardSupervisor implements MasterComponent {
         elections.remove(shardId);
         continue;
       }
-      locations.addShard(shardId, routing);
       ShardRouting updated = dropForgottenNodes(state, routing);
       updated = retireObsoleteCopies(state, ensurePrimary(state, shardId, updated));
       updated = DataLossOverride.skipLostFirstTerm(builder, shardId, updated);
@@ -204,16 +204,20 @@ public final class ShardSupervisor implements MasterComponent {
 
   private void collectChanges(StateBuilder builder) {
     ClusterState state = builder.getState();
-    if (!scanned) {
-      scanned = true;
+    if (seenNodes == null) {
+      seenNodes = state.nodes();
       dirtyShards.addAll(state.listShardIds());
     }
+    Set<NodeId> changedNodeIds = new HashSet<>();
     for (StateChange change : changeCursor.readChanges(builder)) {
       switch (change) {
         case StateChange.PutShard putShard -> dirtyShards.add(putShard.shardId());
-        case StateChange.PutNode(NodeInfo node) -> markNodeChanged(state, node.getId());
-        case StateChange.RemoveNode(NodeId nodeId) -> markNodeChanged(state, nodeId);
-        case StateChange.RemoveIndex(IndexUuid index) -> locations.removeIndex(index);
+        case StateChange.PutNode(NodeInfo node) -> {
+          if (!node.equalsExceptOwnWitnesses(seenNodes.get(node.getId()))) {
+            changedNodeIds.add(node.getId());
+          }
+        }
+        case StateChange.RemoveNode(NodeId nodeId) -> changedNodeIds.add(nodeId);
         case StateChange.AcceptRollback(long generation) -> {
           skipLostTerms(builder, generation);
           DataLossOverride.skipLostMappingVersions(builder, generation);
@@ -221,12 +225,11 @@ public final class ShardSupervisor implements MasterComponent {
         default -> {}
       }
     }
-  }
-
-  private void markNodeChanged(ClusterState state, NodeId nodeId) {
-    dirtyShards.addAll(locations.listShards(state, nodeId));
-
-    emptyDisks.clear();
+    seenNodes = state.nodes();
+    dirtyShards.addAll(ShardLocations.listShards(state, changedNodeIds));
+    if (!changedNodeIds.isEmpty()) {
+      emptyDisks.clear();
+    }
   }
 
   private static void skipLostTerms(StateBuilder builder, long generation) {

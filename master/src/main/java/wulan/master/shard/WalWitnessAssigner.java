@@ -1,11 +1,12 @@
 package wulan.master.shard;
 
+import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import wulan.master.ChangeCursor;
 import wulan.master.MasterComponent;
-import wulan.runtime.IndexUuid;
+import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.ShardId;
 import wulan.state.ClusterState;
@@ -22,7 +23,6 @@ import wulan.state.witness.WalWitnesses;
  * of a shard. It must follow every component that changes a routing.
  */
 public final class WalWitnessAssigner implements MasterComponent {
-  private final ShardLocations locations = new ShardLocations();
   private final ChangeCursor changeCursor = new ChangeCursor();
   private boolean scanned;
 
@@ -36,21 +36,21 @@ public final class WalWitnessAssigner implements MasterComponent {
     ClusterState state = builder.getState();
     Set<ShardId> shardIds = new TreeSet<>(scanned ? Set.of() : state.listShardIds());
     scanned = true;
+    Set<NodeId> unwitnessedNodeIds = new HashSet<>();
     for (StateChange change : changeCursor.readChanges(builder)) {
-      switch (change) {
-        case StateChange.PutShard putShard -> shardIds.add(putShard.shardId());
-        case StateChange.PutNode(NodeInfo node) ->
-            shardIds.addAll(locations.listShards(state, node.getId()));
-        case StateChange.RemoveIndex(IndexUuid index) -> locations.removeIndex(index);
-        default -> {}
+      if (change instanceof StateChange.PutShard putShard) {
+        shardIds.add(putShard.shardId());
+      } else if (change instanceof StateChange.PutNode(NodeInfo node)
+          && node.findWalWitnesses(node.identity().bootId()) == null) {
+        unwitnessedNodeIds.add(node.getId());
       }
     }
+    shardIds.addAll(ShardLocations.listShards(state, unwitnessedNodeIds));
     for (ShardId shardId : shardIds) {
       ShardRouting routing = state.getShard(shardId);
       if (routing == null) {
         continue;
       }
-      locations.addShard(shardId, routing);
       ShardCopy copy = routing.findSoleInSyncCopy();
       NodeInfo node = copy == null ? null : builder.getState().getNode(copy.nodeId());
       if (copy != null && node != null && copy.isInSyncSince(node.identity().bootId())) {

@@ -218,6 +218,16 @@ public record NodeInfo(
         problems);
   }
 
+  /**
+   * Returns whether {@code other} differs at most in the {@link WalWitnesses} of the registered
+   * process. Those change with each removal of a last replica, and affect no other shard.
+   */
+  public boolean equalsExceptOwnWitnesses(@Nullable NodeInfo other) {
+    long bootId = identity.bootId();
+    return other != null
+        && withWalWitnesses(bootId, null).equals(other.withWalWitnesses(bootId, null));
+  }
+
   private NodeInfo withCondition(
       boolean newSlow,
       boolean newReplaying,

@@ -1,9 +1,12 @@
 package wulan.state.witness;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import wulan.runtime.NodeId;
 import wulan.state.ClusterState;
@@ -21,6 +24,16 @@ public record WalWitnesses(long bootId, long version, long walPosition, List<Nod
 
   private static final int MAX_NODE_COUNT = 3;
 
+  /** The smallest candidate is the best. */
+  private record Candidate(NodeId nodeId, int penalty, long rank) implements Comparable<Candidate> {
+    @Override
+    public int compareTo(Candidate other) {
+      return penalty != other.penalty
+          ? Integer.compare(penalty, other.penalty)
+          : Long.compare(rank, other.rank);
+    }
+  }
+
   public WalWitnesses {
     nodeIds = List.copyOf(nodeIds);
   }
@@ -37,26 +50,49 @@ public record WalWitnesses(long bootId, long version, long walPosition, List<Nod
    */
   public static List<NodeId> selectNodes(
       ClusterState state, NodeInfo owner, Predicate<NodeInfo> usable) {
-    List<NodeInfo> onlineNodes =
-        state.nodes().values().stream()
-            .filter(node -> node.online() && !node.getId().equals(owner.getId()))
-            .sorted(
-                Comparator.comparing((NodeInfo node) -> !node.dataNode())
-                    .thenComparing(node -> node.zone().equals(owner.zone()))
-                    .thenComparing(
-                        node -> node.getAddress().host().equals(owner.getAddress().host()))
-                    .thenComparingLong(node -> computeRank(owner, node)))
-            .toList();
+    List<NodeInfo> onlineNodes = new ArrayList<>();
+    for (NodeInfo node : state.nodes().values()) {
+      if (node.online() && !node.getId().equals(owner.getId())) {
+        onlineNodes.add(node);
+      }
+    }
     List<NodeInfo> usableNodes =
         onlineNodes.stream().filter(node -> !node.isAvoided() && usable.test(node)).toList();
     List<NodeInfo> candidates = usableNodes.isEmpty() ? onlineNodes : usableNodes;
-    List<NodeInfo> dataNodes = candidates.stream().filter(node -> !node.masterEligible()).toList();
-    Stream<NodeInfo> masters = candidates.stream().filter(NodeInfo::masterEligible);
-    return Stream.concat(dataNodes.stream(), masters)
-        .limit(dataNodes.size() == 1 ? 1 : MAX_NODE_COUNT)
-        .map(NodeInfo::getId)
-        .sorted()
-        .toList();
+    List<NodeId> nodeIds = selectBest(owner, candidates, false, MAX_NODE_COUNT);
+    if (nodeIds.size() != 1) {
+      nodeIds.addAll(selectBest(owner, candidates, true, MAX_NODE_COUNT - nodeIds.size()));
+    }
+    return nodeIds.stream().sorted().toList();
+  }
+
+  /**
+   * Returns up to {@code count} of the {@code candidates} whose role matches {@code
+   * masterEligible}. It avoids a sort, since the loss of a zone makes every other node an owner.
+   */
+  private static List<NodeId> selectBest(
+      NodeInfo owner, List<NodeInfo> candidates, boolean masterEligible, int count) {
+    PriorityQueue<Candidate> best = new PriorityQueue<>(Comparator.reverseOrder());
+    for (NodeInfo node : candidates) {
+      if (node.masterEligible() == masterEligible && count > 0) {
+        Candidate candidate =
+            new Candidate(node.getId(), computePenalty(owner, node), computeRank(owner, node));
+        if (best.size() < count || candidate.compareTo(best.element()) < 0) {
+          best.add(candidate);
+          if (best.size() > count) {
+            best.remove();
+          }
+        }
+      }
+    }
+    return best.stream().map(Candidate::nodeId).collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** Prefers data nodes, then other zones than the owner's, then other hosts. */
+  private static int computePenalty(NodeInfo owner, NodeInfo node) {
+    return (node.dataNode() ? 0 : 4)
+        + (node.zone().equals(owner.zone()) ? 2 : 0)
+        + (node.getAddress().host().equals(owner.getAddress().host()) ? 1 : 0);
   }
 
   /** Returns how many answers include one of every write quorum. */
