@@ -44,7 +44,12 @@ import wulan.bench.workload.Traffic;
     sortOptions = false,
     sortSynopsis = false,
     abbreviateSynopsis = true,
-    subcommands = {MergeCommand.class, WindowsCommand.class, FeaturesCommand.class, AlertsCommand.class},
+    subcommands = {
+      MergeCommand.class,
+      WindowsCommand.class,
+      FeaturesCommand.class,
+      AlertsCommand.class
+    },
     description =
         "Loads generated listings into Wulan Search or OpenSearch, sends open-loop edits and searches, and checks every answer.",
     exitCodeListHeading = "%nExit codes:%n",
@@ -289,13 +294,16 @@ public final class BenchCommand implements Callable<Integer> {
       printLine("loaded %d listings in %d s".formatted(loadedCount, Math.round(loadSeconds)));
     }
     Measurement measurement =
-        phase.equals("load") ? new Measurement(visibilityBound) : runAndVerify(benchmark, controlFile);
+        phase.equals("load")
+            ? new Measurement(visibilityBound)
+            : runAndVerify(benchmark, controlFile);
     measurement.setLoad(loadedCount, loadSeconds);
     outputOptions.writeReport(createResult(measurement), spec.commandLine().getOut());
     return measurement.isCorrect() ? 0 : EXIT_WRONG_ANSWER;
   }
 
-  private Measurement runAndVerify(Benchmark benchmark, @Nullable ControlFile controlFile) throws IOException {
+  private Measurement runAndVerify(Benchmark benchmark, @Nullable ControlFile controlFile)
+      throws IOException {
     Loader loader = benchmark.getLoader();
     String fileName =
         "wulan-bench-%s-%d-of-%d.model"
@@ -326,7 +334,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
     if (intervalLogPath != null) {
       // The measured interval starts at a whole second, so that the logs of all generators align.
-      start = start.plus(warmup).plusNanos(999_999_999).truncatedTo(ChronoUnit.SECONDS).minus(warmup);
+      start =
+          start.plus(warmup).plusNanos(999_999_999).truncatedTo(ChronoUnit.SECONDS).minus(warmup);
     }
     try (IntervalLog log =
         intervalLogPath == null
@@ -334,7 +343,9 @@ public final class BenchCommand implements Callable<Integer> {
             : new IntervalLog(intervalLogPath, start.plus(warmup).getEpochSecond())) {
       Files.deleteIfExists(stateFile); // An interrupted run must not leave an outdated model.
       Measurement measurement =
-          findsMax ? findMaxRate(benchmark, start) : runFixedRate(benchmark, start, controlFile, log);
+          findsMax
+              ? findMaxRate(benchmark, start)
+              : runFixedRate(benchmark, start, controlFile, log);
       verifyAndSaveModel(benchmark, measurement, stateFile);
       return measurement;
     }
@@ -353,7 +364,11 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Measurement runFixedRate(Benchmark benchmark, Instant start, @Nullable ControlFile controlFile, @Nullable IntervalLog log) {
+  private Measurement runFixedRate(
+      Benchmark benchmark,
+      Instant start,
+      @Nullable ControlFile controlFile,
+      @Nullable IntervalLog log) {
     Duration measuredTime = Objects.requireNonNullElse(duration, Duration.ofSeconds(30));
     printLine(
         "warm-up starts at %d, measurement at %d"

@@ -106,9 +106,9 @@ public final class Allocator implements MasterComponent {
     context.registerQueryHandler(
         ExplainAllocationRequest.class,
         (_, request, reply) -> {
-checkGateOpen();
-reply.onSuccess(explainer.explainAllocation(request));
-});
+          checkGateOpen();
+          reply.onSuccess(explainer.explainAllocation(request));
+        });
   }
 
   @Override
