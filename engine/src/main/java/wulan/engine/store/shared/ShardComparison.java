@@ -7,8 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.lucene.internal.hppc.IntArrayList;
-import org.apache.lucene.internal.hppc.LongIntHashMap;
+import java.util.stream.IntStream;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,7 @@ final class ShardComparison {
     }
   }
 
-  private static final int NO_INDEX = -1;
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final Member member;
   private final List<SegmentView> shardViews;
@@ -51,8 +50,12 @@ final class ShardComparison {
 
   // An index numbers the shard's live top-level documents, in the order of shardViews.
   private final FixedBitSet matchedIndexes;
-  private final LongIntHashMap indexesByKey;
-  private final long[] originsByIndex;
+
+  /** The key and the origin of each index, alternately. */
+  private final long[] identities;
+
+  /** A hash table by key with linear probing. An element is an index plus 1, or 0 if it is free. */
+  private final int[] table;
 
   /**
    * @param shardViews the shard when {@code member} joined; each has a live document
@@ -66,8 +69,8 @@ final class ShardComparison {
         sharedViews.stream().filter(view -> view.getContent().slotSet().get(member.slot)).toList();
     int writeCount = shardViews.stream().mapToInt(SegmentView::getLiveWriteCount).sum();
     matchedIndexes = new FixedBitSet(writeCount);
-    indexesByKey = new LongIntHashMap(slotViews.isEmpty() ? 0 : writeCount);
-    originsByIndex = new long[slotViews.isEmpty() ? 0 : writeCount];
+    identities = new long[slotViews.isEmpty() ? 0 : 2 * writeCount];
+    table = new int[identities.length + 1];
     if (!slotViews.isEmpty()) {
       readShard();
       DocSet docs = new DocSet();
@@ -116,12 +119,22 @@ final class ShardComparison {
       Origins origins = new Origins(view.getIndex());
       for (int doc = 0; doc < view.content().docCount(); doc++) {
         if (view.isLive(doc) && isRootDoc(view, doc)) {
-          indexesByKey.put(
-              SharedFields.createKey(member.shardNumber, seqNos.readValue(doc)), index);
-          originsByIndex[index++] = origins.readOrigin(doc);
+          long key = SharedFields.createKey(member.shardNumber, seqNos.readValue(doc));
+          identities[2 * index] = key;
+          identities[2 * index + 1] = origins.readOrigin(doc);
+          table[findElement(key)] = ++index;
         }
       }
     }
+  }
+
+  /** Returns the element of {@link #table} that has {@code key}, or else a free one. */
+  private int findElement(long key) {
+    int element = (int) Math.unsignedMultiplyHigh(key * HASH_MULTIPLIER, table.length);
+    while (table[element] != 0 && identities[2 * (table[element] - 1)] != key) {
+      element = element + 1 == table.length ? 0 : element + 1;
+    }
+    return element;
   }
 
   private void compareSegment(SharedView view, DocSet docs) throws IOException {
@@ -129,7 +142,7 @@ final class ShardComparison {
     Column keys = requireNonNull(content.index().findColumn(MetaFields.SHARED_KEY));
     Origins origins = new Origins(content.index());
     FixedBitSet rootDocs = content.rootDocs();
-    IntArrayList staleDocs = new IntArrayList();
+    IntStream.Builder staleDocs = IntStream.builder();
     content.findDocs(member.slot, member.slot, docs);
     view.removeDeletedDocs(docs);
     for (int doc = docs.findNextDoc(0);
@@ -139,16 +152,17 @@ final class ShardComparison {
       // The member's feed has written the documents after joinSeqNo.
       if ((rootDocs == null || rootDocs.get(doc))
           && SharedFields.getSeqNo(key) <= member.joinSeqNo) {
-        int index = indexesByKey.getOrDefault(key, NO_INDEX);
-        if (index == NO_INDEX
-            || originsByIndex[index] != origins.readOrigin(doc)
+        int index = table[findElement(key)] - 1;
+        if (index < 0
+            || identities[2 * index + 1] != origins.readOrigin(doc)
             || matchedIndexes.getAndSet(index)) {
           staleDocs.add(doc);
         }
       }
     }
-    if (!staleDocs.isEmpty()) {
-      staleDocsBySegment.put(view.getSegment(), staleDocs.toArray());
+    int[] staleArray = staleDocs.build().toArray();
+    if (staleArray.length > 0) {
+      staleDocsBySegment.put(view.getSegment(), staleArray);
     }
   }
 
