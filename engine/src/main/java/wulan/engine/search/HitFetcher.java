@@ -161,6 +161,7 @@ public final class HitFetcher {
   public Hit fetchHit(ShardSnapshot snapshot, Hit hit) throws IOException {
     if (hasExtras
         || (listsIgnoredFields
+            && snapshot.mayHaveIgnoredValues(hit.doc())
             && findLeaf(snapshot, hit.doc()).reader().terms(IndexSchema.IGNORED_FIELD) != null)) {
       return fetchHit(snapshot, hit, Json.createObject());
     }

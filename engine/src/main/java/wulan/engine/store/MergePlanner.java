@@ -114,9 +114,8 @@ record MergePlanner(long heapBytes) {
       throws IOException {
     for (int index = 0; index < views.size(); index++) {
       SegmentView view = views.get(index);
-      if (view.content().index() instanceof StoredIndex stored
-          && statistics.isOrderOutdated(stored)
-          && isOrdinaryInput(view)) {
+      StoredIndex stored = view.findStoredIndex();
+      if (stored != null && statistics.isOrderOutdated(stored) && isOrdinaryInput(view)) {
         return new Range(index, index + 1);
       }
     }

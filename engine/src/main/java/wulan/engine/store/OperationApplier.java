@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.apache.lucene.document.Document;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.store.file.StoreDirectory;
@@ -19,6 +18,7 @@ import wulan.engine.store.segment.StoredRecord;
 import wulan.engine.store.segment.StoredValue;
 import wulan.engine.store.segment.TailSegment;
 import wulan.engine.store.shared.ShardFeed;
+import wulan.engine.store.tail.AnalyzedDocument;
 import wulan.engine.store.value.ValueAppender;
 import wulan.engine.store.value.ValueReference;
 import wulan.engine.store.value.ValueScanner;
@@ -92,7 +92,7 @@ record OperationApplier(
       tail.addTombstone(record);
     } else {
       record = StoredRecord.storeSource(operation, base.source(), base.values(), appender);
-      List<Document> block =
+      List<AnalyzedDocument> block =
           tail.addWrite(
               record,
               new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues));

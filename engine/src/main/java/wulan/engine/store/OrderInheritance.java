@@ -3,6 +3,7 @@ package wulan.engine.store;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import wulan.engine.index.format.FilterStatistics;
@@ -35,11 +36,7 @@ final class OrderInheritance {
   static Map<String, Float> selectShares(
       List<SegmentView> views, Predicate<String> isMapped, List<Model> models) {
     List<StoredIndex> indices =
-        views.stream()
-            .map(view -> view.content().index())
-            .filter(StoredIndex.class::isInstance)
-            .map(StoredIndex.class::cast)
-            .toList();
+        views.stream().map(SegmentView::findStoredIndex).filter(Objects::nonNull).toList();
     return indices.stream()
         .max(Comparator.comparingInt(StoredIndex::getMaxDoc))
         .map(StoredIndex::getFilterShares)

@@ -37,6 +37,14 @@ public interface ShardSnapshot extends AutoCloseable {
    */
   StoredDocument readDocument(int doc, @Nullable ValueSelector selector) throws IOException;
 
+  /**
+   * Returns false if {@code doc}, an ID in {@link #getReader}, is certain to have no ignored value.
+   * It does not create the reader.
+   */
+  default boolean mayHaveIgnoredValues(int doc) throws IOException {
+    return true;
+  }
+
   /** Returns the reader, which holds no tombstones. The caller does not close it. */
   IndexReader getReader();
 

@@ -1,7 +1,5 @@
 package wulan.engine.store;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -202,9 +200,7 @@ final class StoreOperationReader implements ShardStore.OperationReader {
           : -1;
     } catch (CorruptRecordException _) {
       int doc = view.segment().getDoc(record);
-      return doc == Segment.NONE
-          ? -1
-          : requireNonNull(view.getIndex().findColumn(MetaFields.SEQ_NO)).readValue(doc);
+      return doc == Segment.NONE ? -1 : view.getIndexSource().getSeqNos().readValue(doc);
     }
   }
 }

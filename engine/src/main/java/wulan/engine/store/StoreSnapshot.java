@@ -1,7 +1,5 @@
 package wulan.engine.store;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -155,7 +153,8 @@ final class StoreSnapshot implements ShardSnapshot {
   @Override
   public long getSeqNo(LeafReaderContext leaf, int doc) throws IOException {
     SegmentView view = leafViews.get(leaf.ord);
-    return requireNonNull(view.getIndex().findColumn(MetaFields.SEQ_NO))
+    return view.getIndexSource()
+        .getSeqNos()
         .readValue(Objects.checkIndex(doc, view.content().docCount()));
   }
 
@@ -166,7 +165,7 @@ final class StoreSnapshot implements ShardSnapshot {
 
   private DocLookup startRootLookup(long seqNo, int firstLeaf) throws IOException {
     for (int leaf = firstLeaf; leaf < docBases.length; leaf++) {
-      Column seqNos = requireNonNull(leafViews.get(leaf).getIndex().findColumn(MetaFields.SEQ_NO));
+      Column seqNos = leafViews.get(leaf).getIndexSource().getSeqNos();
       if (seqNo >= seqNos.getMinValue() && seqNo <= seqNos.getMaxValue()) {
         return new RootLookup(seqNo, leaf, seqNos.startLookup(seqNo));
       }
@@ -177,6 +176,14 @@ final class StoreSnapshot implements ShardSnapshot {
   @Override
   public ShardFeed getFeed() {
     return feed;
+  }
+
+  @Override
+  public boolean mayHaveIgnoredValues(int doc) throws IOException {
+    return leafViews
+        .get(ReaderUtil.subIndex(doc, docBases))
+        .getIndexSource()
+        .mayHaveIgnoredValues();
   }
 
   @Override
@@ -259,7 +266,7 @@ final class StoreSnapshot implements ShardSnapshot {
       SegmentView view = leafViews.get(leaf);
       FixedBitSet rootDocs = view.content().rootDocs();
       int rootDoc = rootDocs == null ? doc : rootDocs.nextSetBit(doc);
-      Invariants.checkInvariant(view.isLive(rootDoc), "a requested document must be live");
+      Invariants.checkInvariant(view.isSingleDocLive(rootDoc), "a requested document must be live");
       return docBases[leaf] + rootDoc;
     }
   }

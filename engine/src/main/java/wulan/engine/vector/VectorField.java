@@ -17,4 +17,8 @@ public final class VectorField extends Field {
     this.format = format;
     this.row = row;
   }
+
+  public int getRowLength() {
+    return row.length;
+  }
 }

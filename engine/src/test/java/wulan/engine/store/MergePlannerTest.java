@@ -24,12 +24,7 @@ class MergePlannerTest {
     index.addDocument(document, new KeywordAnalyzer());
     SegmentView view =
         new SegmentView(
-            null,
-            new SegmentView.Content(1, 0, 1, null, 0, 0, index.createView()),
-            null,
-            null,
-            0,
-            0);
+            null, new SegmentView.Content(1, 0, 1, null, 0, 0, index::createView), null, 0, 0);
 
     new MergePlanner(1_000_000).checkHeap(List.of(view, view));
     new MergePlanner(1_000).checkHeap(List.of(view));

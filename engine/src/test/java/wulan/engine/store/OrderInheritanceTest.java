@@ -123,7 +123,7 @@ class OrderInheritanceTest {
     store.commitStore(new byte[0]);
     store.refreshReader();
     try (StoreSnapshot snapshot = (StoreSnapshot) store.getSearchAccess().acquireSnapshot()) {
-      return ((StoredIndex) snapshot.getViews().getFirst().content().index()).getSortFields();
+      return ((StoredIndex) snapshot.getViews().getFirst().getIndex()).getSortFields();
     }
   }
 

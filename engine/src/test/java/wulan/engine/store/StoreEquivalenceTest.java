@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.apache.lucene.util.IOUtils;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.RandomListings.IndexKind;
 import wulan.engine.store.file.StoreDirectory;
+import wulan.engineapi.source.ValueSelector;
 import wulan.engineapi.store.Operation;
 import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.StoredDocument;
@@ -89,6 +91,54 @@ class StoreEquivalenceTest {
       try (snapshot) {
         new ReferenceIndex(schemas.getSchema(index), List.copyOf(history), seed)
             .verifySnapshot(snapshot);
+      }
+    }
+  }
+
+  /** The edits exceed a batch of the tail, and the deletions that a segment's log keeps. */
+  @Property(tries = 3, shrinking = ShrinkingMode.OFF)
+  void matchesLuceneInSnapshotsThatAreFirstReadAfterManyEdits(
+      @ForAll long seed, @ForAll IndexKind kind) throws IOException {
+    openProvider(seed, kind, 100_000);
+    while (history.size() < 2_500) {
+      applyRandomOperations(100, 3_000);
+    }
+    store.commitStore(new byte[0]);
+    List<ShardSnapshot> snapshots = new ArrayList<>();
+    for (int step = 1; step <= 1_800; step++) {
+      applyRandomOperations(3, 3_000);
+      store.refreshReader();
+      if (step == 1_000) {
+        store.close();
+        store = provider.openStore(SHARD_ID, index);
+        store.applyOperations(
+            index,
+            List.copyOf(history).subList((int) store.getLastCommit().seqNo() + 1, history.size()));
+      } else if (step % 300 == 0) {
+        snapshots.add(provider.acquireSnapshot(SHARD_ID));
+      }
+    }
+    Collections.shuffle(snapshots, random);
+    for (ShardSnapshot snapshot : snapshots) {
+      try (snapshot) {
+        verifyFetches(snapshot);
+        new ReferenceIndex(schemas.getSchema(index), List.copyOf(history), seed)
+            .verifySnapshot(snapshot);
+      }
+    }
+  }
+
+  /** Finds each live document by its sequence number, as for a hit of a shared index. */
+  private void verifyFetches(ShardSnapshot snapshot) throws IOException {
+    Map<String, Operation> latest = new HashMap<>();
+    history.stream()
+        .limit(snapshot.getVisibleSeqNo() + 1)
+        .forEach(operation -> latest.put(operation.id(), operation));
+    for (Operation expected : latest.values()) {
+      if (!expected.isDelete()) {
+        int doc = snapshot.findRootDoc(expected.seqNo());
+        assertThat(snapshot.readDocument(doc, ValueSelector.ALL).source())
+            .isEqualTo(expected.source());
       }
     }
   }

@@ -411,7 +411,7 @@ public final class DiskSegment extends Segment {
         rootDocs,
         sizeBytes,
         layout.headBytes(),
-        index);
+        index == null ? null : () -> requireNonNull(index));
   }
 
   @Override

@@ -1,12 +1,12 @@
 package wulan.engine.store.segment;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DeletionLog;
 import wulan.engine.index.FieldLengths;
+import wulan.engine.index.LiveDocsView;
 
 /**
  * A contiguous range of a shard's history: <em>records</em>, which are writes and tombstones in
@@ -28,6 +28,7 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
 
   private FixedBitSet deletedDocs = new FixedBitSet(0);
   private DeletionLog deletionLog = new DeletionLog(0);
+  private LiveDocsView.Base liveDocsBase = LiveDocsView.Base.EMPTY;
   private int deletedDocCount;
   private int deletedWriteCount;
   private @Nullable SegmentView view;
@@ -135,6 +136,7 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
     deletedDocs = source.deletedDocs.clone();
     deletedDocCount = source.deletedDocCount;
     deletionLog = new DeletionLog(deletedDocCount);
+    liveDocsBase = LiveDocsView.Base.EMPTY;
     deletedWriteCount = source.deletedWriteCount;
   }
 
@@ -152,25 +154,18 @@ public abstract sealed class Segment permits TailSegment, DiskSegment {
     }
     SegmentView.Content content =
         previous != null && sameContent ? previous.content() : createContent();
-    view =
-        new SegmentView(
-            this,
-            content,
-            createLiveDocs(),
-            deletionLog.createView(),
-            deletedDocCount,
-            deletedWriteCount);
+    view = new SegmentView(this, content, createLiveDocs(), deletedDocCount, deletedWriteCount);
     return view;
   }
 
-  private @Nullable FixedBitSet createLiveDocs() {
+  private @Nullable LiveDocsView createLiveDocs() {
     if (deletedDocCount == 0) {
       return null;
     }
-    int docCount = getDocCount();
-    long[] words = Arrays.copyOf(deletedDocs.getBits(), FixedBitSet.bits2words(docCount));
-    FixedBitSet liveDocs = new FixedBitSet(words, docCount);
-    liveDocs.flip(0, docCount);
-    return liveDocs;
+    DeletionLog.View deletions = deletionLog.createView();
+    if (liveDocsBase.position() < deletions.start()) {
+      liveDocsBase = new LiveDocsView.Base(deletedDocs.clone(), deletedDocCount);
+    }
+    return new LiveDocsView(liveDocsBase, deletions, getDocCount());
   }
 }

@@ -7,32 +7,50 @@ import java.util.List;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.index.DeletionLog;
+import wulan.engine.document.IndexSchema;
+import wulan.engine.index.Column;
+import wulan.engine.index.LiveDocsView;
 import wulan.engine.index.LiveDocuments;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
+import wulan.engine.index.format.StoredIndex;
+import wulan.engine.store.MetaFields;
 import wulan.engineapi.store.LostDocumentException;
 
 /**
  * A segment at one point in time. Immutable.
  *
- * @param liveDocs null if no document is deleted
- * @param deletions see {@link LiveDocuments#deletions}
+ * @param liveDocsView null if no document is deleted
  */
 public record SegmentView(
     Segment segment,
     Content content,
-    @Nullable FixedBitSet liveDocs,
-    DeletionLog.@Nullable View deletions,
+    @Nullable LiveDocsView liveDocsView,
     int deletedDocCount,
     int deletedWriteCount) {
+  /** The index of a segment. That of a tail is completed only by {@link #getIndex}. */
+  public interface IndexSource {
+    SegmentIndex getIndex();
+
+    /** Returns the column {@link MetaFields#SEQ_NO}. */
+    default Column getSeqNos() throws IOException {
+      return requireNonNull(getIndex().findColumn(MetaFields.SEQ_NO));
+    }
+
+    /** Returns false if no document has an ignored value or lacks an indexed one. */
+    default boolean mayHaveIgnoredValues() throws IOException {
+      return getIndex().findTerms(IndexSchema.IGNORED_FIELD) != null
+          || getIndex().findTerms(MetaFields.UNINDEXED_PATHS) != null;
+    }
+  }
+
   /**
    * The records and documents of a segment, deleted ones included.
    *
    * @param rootDocs the top-level documents, or null if there are no nested ones
    * @param sizeBytes the file's length, or an estimate of it for the tail
    * @param headBytes the total length of the heads before compression
-   * @param index valid while the segment is retained; can be null if there is no document
+   * @param indexSource valid while the segment is retained; can be null if there is no document
    */
   public record Content(
       int recordCount,
@@ -41,7 +59,12 @@ public record SegmentView(
       @Nullable FixedBitSet rootDocs,
       long sizeBytes,
       long headBytes,
-      @Nullable SegmentIndex index) {}
+      @Nullable IndexSource indexSource) {}
+
+  /** Returns null if no document is deleted. The caller does not modify the result. */
+  public @Nullable FixedBitSet liveDocs() {
+    return liveDocsView == null ? null : liveDocsView.getBits();
+  }
 
   public int getLiveDocCount() {
     return content.docCount() - deletedDocCount;
@@ -54,11 +77,20 @@ public record SegmentView(
   /** Returns a view for searches in which only {@code docs}, a part of the live ones, are live. */
   public SegmentView restrictDocuments(FixedBitSet docs) {
     return new SegmentView(
-        segment, content, docs, null, content.docCount() - docs.cardinality(), deletedWriteCount);
+        segment,
+        content,
+        new LiveDocsView(docs),
+        content.docCount() - docs.cardinality(),
+        deletedWriteCount);
   }
 
   public boolean isLive(int doc) {
-    return liveDocs == null || liveDocs.get(doc);
+    return liveDocsView == null || liveDocsView.getBits().get(doc);
+  }
+
+  /** Like {@link #isLive}, for a caller that tests only a few documents of this view. */
+  public boolean isSingleDocLive(int doc) {
+    return liveDocsView == null || liveDocsView.containsDoc(doc);
   }
 
   /** Returns whether {@code record} is a tombstone, or a write that is not deleted. */
@@ -153,14 +185,31 @@ public record SegmentView(
 
   /** Like {@link #openReader}, requires at least one document. */
   public SegmentIndex getIndex() {
-    return requireNonNull(content.index());
+    return getIndexSource().getIndex();
+  }
+
+  /** Like {@link #openReader}, requires at least one document. */
+  public IndexSource getIndexSource() {
+    return requireNonNull(content.indexSource());
+  }
+
+  /** Returns the index of a segment file in the current layout, or null. */
+  public @Nullable StoredIndex findStoredIndex() {
+    return segment instanceof DiskSegment
+            && content.indexSource() != null
+            && getIndex() instanceof StoredIndex stored
+        ? stored
+        : null;
   }
 
   /** Returns a reader for searches, which needs no closing; see {@link GuardedIndex}. */
   public LeafReader openReader() throws IOException {
     return new SegmentReader(
         IncompleteDocuments.guardIndex(this),
-        liveDocs == null ? null : new LiveDocuments(liveDocs, segment.fieldLengths, deletions),
+        liveDocsView == null
+            ? null
+            : new LiveDocuments(
+                liveDocsView.getBits(), segment.fieldLengths, liveDocsView.findDeletions()),
         getLiveDocCount());
   }
 }

@@ -3,14 +3,13 @@ package wulan.engine.store.segment;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.util.ArrayUtil;
@@ -19,24 +18,49 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchema;
+import wulan.engine.index.Column;
+import wulan.engine.index.SegmentIndex;
 import wulan.engine.store.MetaFields;
-import wulan.engine.store.tail.TailIndex;
+import wulan.engine.store.tail.AnalyzedDocument;
+import wulan.engine.store.tail.DeferredIndex;
+import wulan.engine.store.tail.ValueColumn;
 import wulan.engineapi.store.Operation;
 import wulan.state.mapping.Mapping;
 
 /** The segment on the heap that receives a store's operations. The store guards its writes. */
 public final class TailSegment extends Segment {
   /** An operation, its ID string and its entries in the map and the arrays. */
-  private static final int RECORD_OVERHEAD_BYTES = 280;
+  private static final int RECORD_OVERHEAD_BYTES = 304;
 
   private static final int VALUE_OVERHEAD_BYTES = 120;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(TailSegment.class);
 
+  private record IndexView(DeferredIndex.View view, Column seqNos, boolean hasIgnoredValues)
+      implements SegmentView.IndexSource {
+    @Override
+    public SegmentIndex getIndex() {
+      return view.getIndex();
+    }
+
+    @Override
+    public Column getSeqNos() {
+      return seqNos;
+    }
+
+    @Override
+    public boolean mayHaveIgnoredValues() {
+      return hasIgnoredValues;
+    }
+  }
+
   private final int indexingStamp =
       ThreadLocalRandom.current().nextInt(1 << MetaFields.INDEXING_STAMP_BITS);
 
-  private TailIndex index = new TailIndex();
+  private final DeferredIndex index = new DeferredIndex();
+
+  /** The column {@link MetaFields#SEQ_NO}, which a fetch reads without inverting the documents. */
+  private final ValueColumn seqNos = new ValueColumn();
 
   /** A record is put here last, which publishes its array elements to concurrent lookups. */
   private final Map<String, Integer> recordsById = new ConcurrentHashMap<>();
@@ -52,7 +76,7 @@ public final class TailSegment extends Segment {
   private volatile int[] docsByRecord = new int[0];
   private volatile int[] recordsByDoc = new int[0];
   private FixedBitSet rootDocs = new FixedBitSet(0);
-  private final BitSet unindexedRecords = new BitSet();
+  private boolean hasIgnoredValues;
   private int recordCount;
   private int tombstoneCount;
   private long recordBytes;
@@ -69,52 +93,29 @@ public final class TailSegment extends Segment {
    * cannot be indexed is kept without indexed fields and marked as such, because the write is
    * committed, and every copy would otherwise fail on it after each restart.
    *
-   * @param reader can read every live record
-   * @return the indexed block, or null if it lacks values of the source
+   * @return the analyzed block, or null if it lacks values of the source
    */
-  public @Nullable List<Document> addWrite(StoredRecord record, IndexedSourceReader reader)
+  public @Nullable List<AnalyzedDocument> addWrite(StoredRecord record, IndexedSourceReader reader)
       throws IOException {
     Operation header = record.getHeader();
     IndexSchema schema = reader.schema();
     IndexedSourceReader.IndexedWrite write = reader.readWrite(record);
-    boolean indexModified = false;
-    List<Document> completeBlock = null;
+    List<AnalyzedDocument> block;
     try {
-      List<Document> block = parseWrite(write, schema);
-      indexModified = true;
-      addBlock(header, recordCount, block, schema);
-      completeBlock = block.getLast().getField(MetaFields.UNINDEXED_PATHS) == null ? block : null;
+      block = analyzeBlock(header, parseWrite(write, schema), schema);
     } catch (RuntimeException | StackOverflowError failure) {
       LOGGER.error(
           "document [{}] is stored, but its fields cannot be indexed", header.id(), failure);
-      if (indexModified) {
-        rebuildIndex(reader);
-      }
-      unindexedRecords.set(recordCount);
-      addBlock(header, recordCount, createUnindexedBlock(1), schema);
+      block = analyzeBlock(header, createUnindexedBlock(), schema);
     }
+    addBlock(header.seqNo(), block);
+    boolean isComplete = !block.getLast().hasField(MetaFields.UNINDEXED_PATHS);
+    hasIgnoredValues |= !isComplete || block.getLast().hasField(IndexSchema.IGNORED_FIELD);
     int headLength = requireNonNull(record.getHead()).length();
     headBytes += headLength;
     recordBytes += headLength + (long) VALUE_OVERHEAD_BYTES * record.getValues().size();
     addRecord(record, index.getDocCount() - 1);
-    return completeBlock;
-  }
-
-  /** Replaces the index, which is unusable after an exception, with one of the same doc IDs. */
-  private void rebuildIndex(IndexedSourceReader reader) throws IOException {
-    IndexSchema schema = reader.schema();
-    index = new TailIndex();
-    for (int record = 0; record < recordCount; record++) {
-      int rootDoc = docsByRecord[record];
-      if (rootDoc != NONE) {
-        // The values of a deleted record can already be collected.
-        List<Document> block =
-            isDeleted(rootDoc) || unindexedRecords.get(record)
-                ? createUnindexedBlock(rootDoc + 1 - index.getDocCount())
-                : parseWrite(reader.readWrite(records[record]), schema);
-        addBlock(records[record].getHeader(), record, block, schema);
-      }
-    }
+    return isComplete ? block : null;
   }
 
   private static List<Document> parseWrite(
@@ -127,8 +128,8 @@ public final class TailSegment extends Segment {
     return block;
   }
 
-  private static List<Document> createUnindexedBlock(int docCount) {
-    List<Document> block = Stream.generate(Document::new).limit(docCount).toList();
+  private static List<Document> createUnindexedBlock() {
+    List<Document> block = List.of(new Document());
     MetaFields.addUnindexedPath(block, Mapping.EMPTY, MetaFields.ALL_PATHS);
     return block;
   }
@@ -161,19 +162,30 @@ public final class TailSegment extends Segment {
     return record;
   }
 
-  private void addBlock(Operation operation, int record, List<Document> block, IndexSchema schema)
-      throws IOException {
-    Document root = block.getLast();
+  private List<AnalyzedDocument> analyzeBlock(
+      Operation operation, List<Document> block, IndexSchema schema) throws IOException {
     MetaFields.addFields(block, operation);
-    root.add(new NumericDocValuesField(MetaFields.INDEXING_STAMP, indexingStamp));
+    block.getLast().add(new NumericDocValuesField(MetaFields.INDEXING_STAMP, indexingStamp));
+    List<AnalyzedDocument> analyzed = new ArrayList<>(block.size());
+    for (Document document : block) {
+      analyzed.add(AnalyzedDocument.analyzeDocument(document, schema.getIndexAnalyzer()));
+    }
+    return analyzed;
+  }
+
+  /** Adds the documents of the next record. */
+  private void addBlock(long seqNo, List<AnalyzedDocument> block) {
     int endDoc = index.getDocCount() + block.size();
     if (endDoc > recordsByDoc.length) {
       recordsByDoc = ArrayUtil.grow(recordsByDoc, endDoc);
       rootDocs = FixedBitSet.ensureCapacity(rootDocs, recordsByDoc.length);
     }
-    for (Document document : block) {
-      recordsByDoc[index.getDocCount()] = document == root ? record : NONE;
-      index.addDocument(document, schema.getIndexAnalyzer());
+    for (AnalyzedDocument document : block) {
+      int doc = index.getDocCount();
+      recordsByDoc[doc] = doc == endDoc - 1 ? recordCount : NONE;
+      seqNos.addValue(seqNo);
+      seqNos.finishDocument(doc);
+      index.addDocument(document);
     }
     rootDocs.set(endDoc - 1);
   }
@@ -227,7 +239,10 @@ public final class TailSegment extends Segment {
         visibleRoots,
         recordBytes,
         headBytes,
-        index.createView());
+        docCount == 0
+            ? null
+            : new IndexView(
+                index.createView(), requireNonNull(seqNos.createView(null)), hasIgnoredValues));
   }
 
   @Override

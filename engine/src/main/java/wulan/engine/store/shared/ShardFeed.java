@@ -5,15 +5,12 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.document.Document;
-import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.store.segment.Segment;
+import wulan.engine.store.tail.AnalyzedDocument;
 import wulan.engineapi.store.Operation;
 
 /**
@@ -25,11 +22,11 @@ import wulan.engineapi.store.Operation;
 public final class ShardFeed {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardFeed.class);
 
-  /** A parsed field without its value. */
+  /** What one value of a document adds to a tail, without its terms. */
   private static final int FIELD_BYTES = 64;
 
   /** A deletion if {@code block} is null. */
-  record Change(long seqNo, @Nullable List<Document> block, @Nullable Analyzer analyzer) {}
+  record Change(long seqNo, @Nullable List<AnalyzedDocument> block) {}
 
   private final List<Change> changes = new ArrayList<>();
   private long bufferedBytes;
@@ -93,7 +90,8 @@ public final class ShardFeed {
   }
 
   /** Records a write. {@code block} is null if the document is not fully indexed. */
-  public void recordWrite(Operation write, @Nullable List<Document> block, IndexSchema schema) {
+  public void recordWrite(
+      Operation write, @Nullable List<AnalyzedDocument> block, IndexSchema schema) {
     SharedIndex target = index;
     if (target == null) {
       return;
@@ -111,7 +109,7 @@ public final class ShardFeed {
     } else if (!target.canIndex(schema.estimateIndexingBytes(write))) {
       leaveIndex("indexing one of its documents again can take too much heap");
     } else {
-      changes.add(new Change(write.seqNo(), block, schema.getIndexAnalyzer()));
+      changes.add(new Change(write.seqNo(), block));
     }
   }
 
@@ -119,7 +117,7 @@ public final class ShardFeed {
   public void recordDeletion(Segment segment, int record) {
     if (isMember()) {
       try {
-        changes.add(new Change(segment.readSeqNo(record), null, null));
+        changes.add(new Change(segment.readSeqNo(record), null));
         addBufferedBytes(FIELD_BYTES);
       } catch (IOException | RuntimeException exception) {
         leaveIndex(exception.toString());
@@ -171,20 +169,12 @@ public final class ShardFeed {
     requireNonNull(index).addHeapBytes(byteCount);
   }
 
-  private static long estimateBytes(List<Document> block) {
+  /** Returns about the heap that {@code block} takes in a tail, which exceeds its own. */
+  private static long estimateBytes(List<AnalyzedDocument> block) {
     long byteCount = 0;
-    for (Document document : block) {
-      for (IndexableField field : document) {
-        byteCount += FIELD_BYTES + estimateValueBytes(field);
-      }
+    for (AnalyzedDocument document : block) {
+      byteCount += (long) FIELD_BYTES * document.getValueCount() + document.getMemoryBytes();
     }
     return byteCount;
-  }
-
-  /** A keyword is kept both as a string and as bytes, and a character takes up to two bytes. */
-  private static long estimateValueBytes(IndexableField field) {
-    BytesRef bytes = field.binaryValue();
-    String text = bytes == null && field.numericValue() == null ? field.stringValue() : null;
-    return 2L * (bytes != null ? bytes.length : text != null ? text.length() : 0);
   }
 }

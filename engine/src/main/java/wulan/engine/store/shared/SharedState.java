@@ -268,7 +268,7 @@ final class SharedState {
   private void applyChange(Member member, ShardFeed.Change change) throws IOException {
     long key = SharedFields.createKey(member.shardNumber, change.seqNo());
     if (change.block() != null) {
-      tail.addBlock(member.slot, key, change.block(), requireNonNull(change.analyzer()));
+      tail.addBlock(member.slot, key, change.block());
       member.liveWriteCount++;
       // Tokens can take far more heap than their text, so the listener can fail the state after
       // each block.
@@ -485,8 +485,6 @@ final class SharedState {
       }
     } catch (IOException | RuntimeException exception) {
       reportFailure(exception);
-    } catch (StackOverflowError error) {
-      reportFailure(new IOException("an analyzer has overflowed the stack", error));
     }
     if (!isOpen()) {
       close();

@@ -1,7 +1,6 @@
 package wulan.engine.store.shared;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,16 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.document.Document;
-import org.apache.lucene.document.NumericDocValuesField;
-import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
 import wulan.engine.store.MetaFields;
+import wulan.engine.store.tail.AnalyzedDocument;
 import wulan.engine.store.tail.TailIndex;
-import wulan.engine.vector.VectorField;
 
 /** The segment on the heap that receives the writes of all members. */
 final class SharedTail extends SharedSegment {
@@ -44,7 +39,7 @@ final class SharedTail extends SharedSegment {
   }
 
   /** Indexes {@code block}, which ends with its top level. The tail is unusable if this throws. */
-  void addBlock(int slot, long key, List<Document> block, Analyzer analyzer) throws IOException {
+  void addBlock(int slot, long key, List<AnalyzedDocument> block) {
     int start = index.getDocCount();
     blockStartsByKey.put(key, start);
     nestedDocs.set(start, start + block.size() - 1);
@@ -52,16 +47,11 @@ final class SharedTail extends SharedSegment {
       slotSet = (BitSet) slotSet.clone();
       slotSet.set(slot);
     }
-    for (Document document : block) {
-      List<IndexableField> fields = new ArrayList<>(document.getFields().size() + 2);
-      for (IndexableField field : document) {
-        if (!SharedFields.isOmitted(field.name()) && !(field instanceof VectorField)) {
-          fields.add(field);
-        }
-      }
-      fields.add(new NumericDocValuesField(MetaFields.SHARED_KEY, key));
-      fields.add(new NumericDocValuesField(SharedFields.SLOT, slot));
-      index.addDocument(fields, analyzer);
+    for (AnalyzedDocument document : block) {
+      index.addValues(document, SharedFields::isOmitted);
+      index.addNumber(MetaFields.SHARED_KEY, key);
+      index.addNumber(SharedFields.SLOT, slot);
+      index.finishDocument();
     }
     content = null;
   }

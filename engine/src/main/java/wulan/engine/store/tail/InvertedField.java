@@ -1,18 +1,12 @@
 package wulan.engine.store.tail;
 
-import java.io.IOException;
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.document.InvertableType;
 import org.apache.lucene.index.FieldInvertState;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.analysis.TermSource;
-import wulan.engine.document.AnalyzedField;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Impacts;
 
@@ -37,15 +31,11 @@ final class InvertedField {
   private int overlapCount;
   private int uniqueTermCount;
 
-  InvertedField(IndexableField first) {
-    name = first.name();
-    IndexOptions requested = first.fieldType().indexOptions();
-    options =
-        requested == IndexOptions.DOCS_AND_FREQS_AND_POSITIONS_AND_OFFSETS
-            ? IndexOptions.DOCS_AND_FREQS_AND_POSITIONS
-            : requested;
+  InvertedField(String name, ValueKind kind) {
+    this.name = name;
+    options = kind.indexOptions();
     lists = new PostingLists(options != IndexOptions.DOCS);
-    norms = first.fieldType().omitNorms() ? null : new ValueColumn();
+    norms = kind.hasNorms() ? new ValueColumn() : null;
   }
 
   IndexOptions getOptions() {
@@ -56,24 +46,17 @@ final class InvertedField {
     return norms;
   }
 
-  void addValue(int doc, IndexableField field, Analyzer analyzer, TokenBatch batch)
-      throws IOException {
-    if (field.invertableType() == InvertableType.BINARY) {
-      addTerm(doc, field.binaryValue());
-      return;
+  /** Adds the tokens of the value at which {@code reader} is. */
+  void addTokens(int doc, AnalyzedDocument.Reader reader, TokenBatch batch) {
+    for (int increment = reader.readIncrement();
+        increment != AnalyzedDocument.Reader.END_OF_TOKENS;
+        increment = reader.readIncrement()) {
+      batch.addToken(reader.readTerm(), countToken(increment));
+      if (batch.count == TokenBatch.CAPACITY) {
+        drainBatch(doc, batch);
+      }
     }
-    TermSource.TermConsumer consumer =
-        (term, positionIncrement) -> {
-          batch.addToken(term, countToken(positionIncrement));
-          if (batch.count == TokenBatch.CAPACITY) {
-            drainBatch(doc, batch);
-          }
-        };
-    advancePosition(
-        field instanceof AnalyzedField text
-            ? text.emitTerms(consumer)
-            : (long) TermSource.drainStream(field.tokenStream(analyzer, null), consumer)
-                + (field.fieldType().tokenized() ? analyzer.getPositionIncrementGap(name) : 0));
+    advancePosition(reader.readGap());
     drainBatch(doc, batch);
   }
 

@@ -2,17 +2,14 @@ package wulan.engine.store.tail;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.IndexOptions;
-import org.apache.lucene.index.IndexableField;
-import org.apache.lucene.index.IndexableFieldType;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.Column;
 import wulan.engine.index.FieldInfoFactory;
+import wulan.runtime.Invariants;
 
 /** The postings, norms and doc values of one field. One thread writes. */
 final class TailField {
@@ -28,12 +25,17 @@ final class TailField {
   private @Nullable ValueColumn values;
   private @Nullable TermDictionary valueTerms;
 
+  private @Nullable ValueKind preparedKind;
   private int lastDoc = -1;
   private @Nullable View view;
 
   TailField(String name, int number) {
     this.name = name;
     this.number = number;
+  }
+
+  int getNumber() {
+    return number;
   }
 
   /** Returns whether this is the first call for {@code doc}. */
@@ -43,54 +45,57 @@ final class TailField {
     return first;
   }
 
-  /** Creates the structures that {@code field} needs, and returns whether any was missing. */
-  boolean prepareStructures(IndexableField field) {
-    IndexableFieldType type = field.fieldType();
+  /** Creates the structures that a value of {@code kind} needs; returns whether any was missing. */
+  boolean prepareStructures(ValueKind kind) {
+    if (kind == preparedKind) {
+      return false;
+    }
+    preparedKind = kind;
     boolean changed = false;
-    if (inverted == null && type.indexOptions() != IndexOptions.NONE) {
-      inverted = new InvertedField(field);
+    if (inverted == null && kind.hasPostings()) {
+      inverted = new InvertedField(name, kind);
       changed = true;
     }
-    if (values == null && type.docValuesType() != DocValuesType.NONE) {
-      valuesType = type.docValuesType();
+    if (values == null && kind.hasValues()) {
+      valuesType = kind.valuesType();
       values = new ValueColumn();
-      valueTerms =
-          switch (valuesType) {
-            case NUMERIC, SORTED_NUMERIC -> null;
-            case SORTED_SET ->
-                changed && field instanceof KeywordField
-                    ? requireNonNull(inverted).getDictionary()
-                    : new TermDictionary();
-            default ->
-                throw new IllegalArgumentException(
-                    "field [" + name + "] has the unsupported doc values type " + valuesType);
-          };
+      if (kind.hasTermValues()) {
+        valueTerms =
+            changed && kind.isKeyword()
+                ? requireNonNull(inverted).getDictionary()
+                : new TermDictionary();
+      }
       changed = true;
     }
-
+    if (sharesDictionary() && !kind.isKeyword()) {
+      valueTerms = requireNonNull(valueTerms).copyTerms();
+    }
+    Invariants.checkInvariant(
+        !kind.hasValues() || kind.hasTermValues() == (valueTerms != null),
+        "the doc values of field [%s] must be all terms or all numbers",
+        name);
     return changed;
   }
 
-  void addValue(IndexableField field, Analyzer analyzer, TokenBatch batch) throws IOException {
-    IndexableFieldType type = field.fieldType();
-    if (sharesDictionary()) {
-      if (!(field instanceof KeywordField)) {
-        throw new IllegalArgumentException(
-            "every value of field [" + name + "] must be a term with a doc value");
-      }
-      requireNonNull(values)
-          .addValue(requireNonNull(inverted).addTerm(lastDoc, field.binaryValue()));
+  /** Adds the value of {@code kind} at which {@code reader} is. */
+  void addValue(ValueKind kind, AnalyzedDocument.Reader reader, TokenBatch batch) {
+    if (kind.isKeyword()) {
+      BytesRef term = reader.readTerm();
+      int termId = requireNonNull(inverted).addTerm(lastDoc, term);
+      addNumber(sharesDictionary() ? termId : requireNonNull(valueTerms).addTerm(term));
       return;
     }
-    if (inverted != null && type.indexOptions() != IndexOptions.NONE) {
-      inverted.addValue(lastDoc, field, analyzer, batch);
+    if (kind.hasPostings()) {
+      requireNonNull(inverted).addTokens(lastDoc, reader, batch);
     }
-    if (values != null && type.docValuesType() != DocValuesType.NONE) {
-      values.addValue(
-          valueTerms == null
-              ? field.numericValue().longValue()
-              : valueTerms.addTerm(field.binaryValue()));
+    if (kind.hasValues()) {
+      addNumber(valueTerms == null ? reader.readNumber() : valueTerms.addTerm(reader.readTerm()));
     }
+  }
+
+  /** Adds a number, or a term ID of {@link #valueTerms}, to the doc values. */
+  void addNumber(long value) {
+    requireNonNull(values).addValue(value);
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.FieldInfos;
@@ -26,7 +27,7 @@ import wulan.engine.vector.VectorField;
  * calls its methods. A view that is safely published is read without locks.
  *
  * <p>It supports postings with positions, norms, vectors, and numeric, sorted numeric and sorted
- * set doc values. It is unusable after {@link #addDocument} throws.
+ * set doc values.
  */
 public final class TailIndex {
   /** The documents that were added before {@link #createView}. Immutable. */
@@ -104,40 +105,75 @@ public final class TailIndex {
 
   private final Map<String, TailField> fieldsByName = new HashMap<>();
   private final List<TailField> fields = new ArrayList<>();
-  private final List<TailField> documentFields = new ArrayList<>();
   private final TailVectors vectors = new TailVectors();
   private @Nullable FieldInfos fieldInfos;
   private FieldNumbers numbers = new FieldNumbers(Map.of());
   private int docCount;
 
-  /** Adds a document with the next doc ID. */
+  /** The numbers of the fields that the current document has. */
+  private int[] documentFields = {};
+
+  private int documentFieldCount;
+
+  /** Analyzes {@code document}, and adds it with the next doc ID. */
   public void addDocument(Iterable<IndexableField> document, Analyzer analyzer) throws IOException {
+    addDocument(AnalyzedDocument.analyzeDocument(document, analyzer));
+  }
+
+  /** Adds a document with the next doc ID. */
+  public void addDocument(AnalyzedDocument document) {
+    for (VectorField vector : document.getVectors()) {
+      vectors.addVector(docCount, vector);
+    }
+    addValues(document, _ -> false);
+    finishDocument();
+  }
+
+  /** Adds the values of {@code document}, without its vectors, to the current document. */
+  public void addValues(AnalyzedDocument document, Predicate<String> isOmittedField) {
     TokenBatch batch = BATCH.get();
     batch.count = 0; // An exception can have left tokens.
-    for (IndexableField value : document) {
-      if (value instanceof VectorField vector) {
-        vectors.addVector(docCount, vector);
-        continue;
+    AnalyzedDocument.Reader reader = new AnalyzedDocument.Reader(document);
+    for (int index = 0; index < document.getValueCount(); index++) {
+      String name = document.getFieldName(index);
+      ValueKind kind = reader.readKind();
+      if (isOmittedField.test(name)) {
+        reader.skipValue(kind);
+      } else {
+        prepareField(name, kind).addValue(kind, reader, batch);
       }
-      TailField field = fieldsByName.get(value.name());
-      if (field == null) {
-        field = new TailField(value.name(), fields.size());
-        fieldsByName.put(value.name(), field);
-        fields.add(field);
-      }
-      if (field.prepareStructures(value)) {
-        fieldInfos = null;
-      }
-      if (field.startDocument(docCount)) {
-        documentFields.add(field);
-      }
-      field.addValue(value, analyzer, batch);
     }
-    for (TailField field : documentFields) {
-      field.finishDocument();
+  }
+
+  /** Adds a value to the numeric doc values of the current document. */
+  public void addNumber(String field, long value) {
+    prepareField(field, ValueKind.NUMBER).addNumber(value);
+  }
+
+  /** Ends the current document, which gets the next doc ID. */
+  public void finishDocument() {
+    for (int index = 0; index < documentFieldCount; index++) {
+      fields.get(documentFields[index]).finishDocument();
     }
-    documentFields.clear();
+    documentFieldCount = 0;
     docCount++;
+  }
+
+  private TailField prepareField(String name, ValueKind kind) {
+    TailField field = fieldsByName.get(name);
+    if (field == null) {
+      field = new TailField(name, fields.size());
+      fieldsByName.put(name, field);
+      fields.add(field);
+      documentFields = TailArrays.growArray(documentFields, fields.size());
+    }
+    if (field.prepareStructures(kind)) {
+      fieldInfos = null;
+    }
+    if (field.startDocument(docCount)) {
+      documentFields[documentFieldCount++] = field.getNumber();
+    }
+    return field;
   }
 
   public int getDocCount() {

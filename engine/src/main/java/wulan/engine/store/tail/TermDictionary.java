@@ -157,7 +157,13 @@ public final class TermDictionary {
     int start = offsets[count];
     int length =
         TermKeys.isShort(high) ? TermKeys.getLength(high) : requireNonNull(longTerm).length;
-    bytes = TailArrays.growArray(bytes, start + length + 2 * Long.BYTES);
+    int minByteCount = start + length + 2 * Long.BYTES;
+    // An unconditional assignment would run the garbage collector's write barrier three times.
+    if (minByteCount > bytes.length || 2 * count + 2 > keys.length || count + 2 > offsets.length) {
+      bytes = TailArrays.growArray(bytes, minByteCount);
+      keys = TailArrays.growArray(keys, 2 * count + 2);
+      offsets = TailArrays.growArray(offsets, count + 2);
+    }
     if (TermKeys.isShort(high)) {
       // The bytes after the term belong to no term yet.
       BitUtil.VH_LE_LONG.set(bytes, start, low);
@@ -165,10 +171,8 @@ public final class TermDictionary {
     } else {
       System.arraycopy(requireNonNull(longTerm).bytes, longTerm.offset, bytes, start, length);
     }
-    keys = TailArrays.growArray(keys, 2 * count + 2);
     keys[2 * count] = low;
     keys[2 * count + 1] = high;
-    offsets = TailArrays.growArray(offsets, count + 2);
     offsets[++count] = start + length;
     slots[slot] = count;
     if (count * 2 >= slots.length) {
@@ -203,6 +207,16 @@ public final class TermDictionary {
         bytes,
         offsets[secondId],
         offsets[secondId + 1]);
+  }
+
+  /** Returns a dictionary with the same terms and IDs. */
+  TermDictionary copyTerms() {
+    TermDictionary copy = new TermDictionary();
+    BytesRef term = new BytesRef();
+    for (int id = 0; id < count; id++) {
+      copy.addTerm(createView().getTerm(id, term));
+    }
+    return copy;
   }
 
   public View createView() {

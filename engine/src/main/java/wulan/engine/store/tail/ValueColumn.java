@@ -37,7 +37,10 @@ public final class ValueColumn {
 
   /** Adds a value to the current document. */
   public void addValue(long value) {
-    values = TailArrays.growArray(values, valueCount + 1);
+    // An unconditional assignment would run the garbage collector's write barrier.
+    if (valueCount == values.length) {
+      values = TailArrays.growArray(values, valueCount + 1);
+    }
     values[valueCount++] = value;
   }
 
@@ -66,8 +69,10 @@ public final class ValueColumn {
   public void finishDocument(int doc) {
     if (valueCount > starts[docCount]) {
       extendBounds(doc >> DocSet.BLOCK_SHIFT, values[starts[docCount]], values[valueCount - 1]);
-      docs = TailArrays.growArray(docs, docCount + 1);
-      starts = TailArrays.growArray(starts, docCount + 2);
+      if (docCount + 2 > starts.length) {
+        starts = TailArrays.growArray(starts, docCount + 2);
+        docs = Arrays.copyOf(docs, starts.length);
+      }
       docs[docCount++] = doc;
       starts[docCount] = valueCount;
     }

@@ -1,0 +1,243 @@
+package wulan.engine.store.tail;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.document.InvertableType;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.BytesRef;
+import wulan.engine.analysis.TermSource;
+import wulan.engine.document.AnalyzedField;
+import wulan.engine.vector.VectorField;
+
+/**
+ * The terms and numbers of one Lucene document, in one array. Any number of {@link TailIndex}es can
+ * add it, at any later time, without an analyzer. Immutable.
+ *
+ * <p>Each value starts with the code of its {@link ValueKind}. A keyword is one term. Any other
+ * value has its tokens, if it has postings, and then its term or number, if it has doc values. A
+ * token is its position increment plus 1, and a term. A zero and the increment before the field's
+ * next value end the tokens. A term is its length and its bytes, and a number has 8 bytes. The
+ * other integers have a variable length.
+ */
+public final class AnalyzedDocument {
+  /** This object, two arrays and the list that holds it. */
+  private static final int OVERHEAD_BYTES = 96;
+
+  private static final ThreadLocal<Encoder> ENCODER = ThreadLocal.withInitial(Encoder::new);
+
+  /** The field of each value. */
+  private final String[] fieldNames;
+
+  private final byte[] data;
+  private final List<VectorField> vectors;
+
+  private AnalyzedDocument(String[] fieldNames, byte[] data, List<VectorField> vectors) {
+    this.fieldNames = fieldNames;
+    this.data = data;
+    this.vectors = vectors;
+  }
+
+  /** Runs {@code analyzer} on the texts of {@code document}, and throws what that throws. */
+  public static AnalyzedDocument analyzeDocument(
+      Iterable<IndexableField> document, Analyzer analyzer) throws IOException {
+    Encoder encoder = ENCODER.get();
+    try {
+      return encoder.encodeDocument(document, analyzer);
+    } finally {
+      encoder.clearArrays();
+    }
+  }
+
+  public int getValueCount() {
+    return fieldNames.length;
+  }
+
+  public boolean hasField(String name) {
+    return Arrays.asList(fieldNames).contains(name);
+  }
+
+  public long getMemoryBytes() {
+    long byteCount = OVERHEAD_BYTES + (long) Integer.BYTES * fieldNames.length + data.length;
+    for (VectorField vector : vectors) {
+      byteCount += OVERHEAD_BYTES + vector.getRowLength();
+    }
+    return byteCount;
+  }
+
+  String getFieldName(int valueIndex) {
+    return fieldNames[valueIndex];
+  }
+
+  List<VectorField> getVectors() {
+    return vectors;
+  }
+
+  /** Reads the values of one document after the other. Reusable; used by one thread. */
+  static final class Reader {
+    /** What {@link #readIncrement} returns after the last token. */
+    static final int END_OF_TOKENS = -1;
+
+    private final ByteArrayDataInput input = new ByteArrayDataInput();
+    private final BytesRef term = new BytesRef();
+
+    Reader(AnalyzedDocument document) {
+      input.reset(document.data);
+      term.bytes = document.data;
+    }
+
+    ValueKind readKind() {
+      return ValueKind.decodeKind(input.readByte());
+    }
+
+    /** Returns the position increment of the next token, whose term follows. */
+    int readIncrement() {
+      return readCount() - 1;
+    }
+
+    /** Returns the position increment before the field's next value. It follows the tokens. */
+    int readGap() {
+      return readCount();
+    }
+
+    /** The result is valid until the next call; its bytes never change. */
+    BytesRef readTerm() {
+      term.length = readCount();
+      term.offset = input.getPosition();
+      input.skipBytes(term.length);
+      return term;
+    }
+
+    long readNumber() {
+      return input.readLong();
+    }
+
+    void skipValue(ValueKind kind) {
+      if (kind.hasPostings() && !kind.isKeyword()) {
+        while (readIncrement() != END_OF_TOKENS) {
+          readTerm();
+        }
+        readGap();
+      }
+      if (kind.isKeyword() || kind.hasTermValues()) {
+        readTerm();
+      } else if (kind.hasValues()) {
+        readNumber();
+      }
+    }
+
+    private int readCount() {
+      int first = input.readByte();
+      return first >= 0 ? first : (first & 0x7F) | (readCount() << 7);
+    }
+  }
+
+  /** The scratch arrays of one thread. */
+  private static final class Encoder implements TermSource.TermConsumer {
+    private static final int RETAINED_BYTES = 32 << 10;
+    private static final int RETAINED_VALUE_COUNT = 512;
+
+    /** A code, two integers and a number. */
+    private static final int MAX_OVERHEAD_BYTES = 20;
+
+    private byte[] bytes = new byte[RETAINED_BYTES];
+    private String[] names = new String[RETAINED_VALUE_COUNT];
+    private int length;
+
+    AnalyzedDocument encodeDocument(Iterable<IndexableField> document, Analyzer analyzer)
+        throws IOException {
+      List<VectorField> vectors = List.of();
+      int valueCount = 0;
+      for (IndexableField value : document) {
+        if (value instanceof VectorField vector) {
+          vectors = vectors.isEmpty() ? new ArrayList<>(1) : vectors;
+          vectors.add(vector);
+          continue;
+        }
+        if (valueCount == names.length) {
+          names = ArrayUtil.grow(names);
+        }
+        names[valueCount++] = value.name();
+        encodeValue(value, analyzer);
+      }
+      return new AnalyzedDocument(
+          Arrays.copyOf(names, valueCount), Arrays.copyOf(bytes, length), vectors);
+    }
+
+    /** Also releases the arrays that a large document has grown. */
+    void clearArrays() {
+      length = 0;
+      if (bytes.length > RETAINED_BYTES || names.length > RETAINED_VALUE_COUNT) {
+        bytes = new byte[RETAINED_BYTES];
+        names = new String[RETAINED_VALUE_COUNT];
+      }
+    }
+
+    private void encodeValue(IndexableField value, Analyzer analyzer) throws IOException {
+      int code = ValueKind.computeCode(value);
+      ValueKind kind = ValueKind.decodeKind(code);
+      reserveBytes(0);
+      writeCount(code);
+      if (kind.hasPostings() && !kind.isKeyword()) {
+        long gap = emitTokens(value, analyzer);
+        reserveBytes(0);
+        writeCount(0);
+        writeCount(Math.clamp(gap, 0, Integer.MAX_VALUE));
+      }
+      if (kind.isKeyword() || kind.hasTermValues()) {
+        reserveBytes(value.binaryValue().length);
+        writeTerm(value.binaryValue());
+      } else if (kind.hasValues()) {
+        BitUtil.VH_LE_LONG.set(bytes, length, value.numericValue().longValue());
+        length += Long.BYTES;
+      }
+    }
+
+    /** Returns the position increment before the field's next value. */
+    private long emitTokens(IndexableField value, Analyzer analyzer) throws IOException {
+      if (value.invertableType() == InvertableType.BINARY) {
+        acceptTerm(value.binaryValue(), 1);
+        return 0;
+      }
+      return value instanceof AnalyzedField text
+          ? text.emitTerms(this)
+          : (long) TermSource.drainStream(value.tokenStream(analyzer, null), this)
+              + (value.fieldType().tokenized()
+                  ? analyzer.getPositionIncrementGap(value.name())
+                  : 0);
+    }
+
+    @Override
+    public void acceptTerm(BytesRef term, int positionIncrement) {
+      reserveBytes(term.length);
+      writeCount(Math.clamp(positionIncrement + 1L, 1, Integer.MAX_VALUE));
+      writeTerm(term);
+    }
+
+    private void reserveBytes(int termLength) {
+      int minLength = Math.addExact(length, termLength + MAX_OVERHEAD_BYTES);
+      if (minLength > bytes.length) {
+        bytes = TailArrays.growArray(bytes, minLength);
+      }
+    }
+
+    private void writeTerm(BytesRef term) {
+      writeCount(term.length);
+      System.arraycopy(term.bytes, term.offset, bytes, length, term.length);
+      length += term.length;
+    }
+
+    private void writeCount(int count) {
+      int remainder = count;
+      for (; remainder > 0x7F; remainder >>>= 7) {
+        bytes[length++] = (byte) (remainder | 0x80);
+      }
+      bytes[length++] = (byte) remainder;
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package wulan.engine.store.tail;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.index.SegmentIndex;
+import wulan.runtime.Invariants;
+
+/**
+ * A {@link TailIndex} that receives its documents in batches, or when a view of them is first used.
+ * The tails of a node do not fit in the processor's caches, and the documents of a batch share the
+ * misses. See journal/decisions/deferred-inversion.md.
+ *
+ * <p>One thread at a time adds documents and creates views. Any thread uses a view.
+ */
+public final class DeferredIndex {
+  /** These bound the time for which a batch delays a write or a search, to a few milliseconds. */
+  private static final int MAX_PENDING_DOC_COUNT = 256;
+
+  private static final long MAX_PENDING_BYTES = 256 << 10;
+
+  /** The documents that were added before {@link #createView}. */
+  public final class View {
+    private final int docCount;
+    private volatile @Nullable SegmentIndex index;
+
+    private View(int docCount) {
+      this.docCount = docCount;
+    }
+
+    /** The first call can invert up to one batch. */
+    public SegmentIndex getIndex() {
+      if (index == null) {
+        invertDocuments(docCount);
+      }
+      return requireNonNull(index);
+    }
+  }
+
+  // Guarded by this object's monitor.
+  private final TailIndex index = new TailIndex();
+  private final Queue<AnalyzedDocument> pendingDocuments = new ArrayDeque<>();
+  private final Queue<View> pendingViews = new ArrayDeque<>();
+  private long pendingBytes;
+  private long indexBytes;
+
+  /** Stays true if an error has left {@link #index} with a part of a document. */
+  private boolean inverting;
+
+  private int docCount;
+
+  /** Adds a document with the next doc ID. */
+  public synchronized void addDocument(AnalyzedDocument document) {
+    pendingDocuments.add(document);
+    pendingBytes += document.getMemoryBytes();
+    docCount++;
+    if (inverting
+        || pendingDocuments.size() >= MAX_PENDING_DOC_COUNT
+        || pendingBytes >= MAX_PENDING_BYTES) {
+      invertDocuments(docCount);
+    }
+  }
+
+  /** For the thread that adds documents. */
+  public int getDocCount() {
+    return docCount;
+  }
+
+  public synchronized View createView() {
+    View view = new View(docCount);
+    pendingViews.add(view);
+    if (pendingViews.size() > MAX_PENDING_DOC_COUNT) {
+      invertDocuments(docCount);
+    }
+    return view;
+  }
+
+  public synchronized long getMemoryBytes() {
+    return indexBytes + pendingBytes;
+  }
+
+  /** Inverts the documents below {@code endDoc}, and completes each view of only those. */
+  private synchronized void invertDocuments(int endDoc) {
+    Invariants.checkInvariant(!inverting, "an error has interrupted the inversion of a tail");
+    inverting = true;
+    completeViews();
+    while (index.getDocCount() < endDoc) {
+      AnalyzedDocument document = pendingDocuments.remove();
+      pendingBytes -= document.getMemoryBytes();
+      index.addDocument(document);
+      completeViews();
+    }
+    indexBytes = index.getMemoryBytes();
+    inverting = false;
+  }
+
+  private void completeViews() {
+    while (!pendingViews.isEmpty() && pendingViews.element().docCount == index.getDocCount()) {
+      pendingViews.remove().index = index.createView();
+    }
+  }
+}

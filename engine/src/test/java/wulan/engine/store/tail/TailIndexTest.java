@@ -1,0 +1,69 @@
+package wulan.engine.store.tail;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.KeywordField;
+import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.document.SortedSetDocValuesField;
+import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.junit.jupiter.api.Test;
+import wulan.engine.index.Column;
+import wulan.engine.index.SegmentIndex;
+
+class TailIndexTest {
+  private final Analyzer analyzer = new WhitespaceAnalyzer();
+  private final TailIndex index = new TailIndex();
+
+  @Test
+  void separatesTheTermsOfDocValuesFromThoseOfPostings() throws IOException {
+    index.addDocument(List.of(new KeywordField("city", "medan", Field.Store.NO)), analyzer);
+    SegmentIndex earlier = index.createView();
+    index.addDocument(
+        List.of(new SortedSetDocValuesField("city", new BytesRef("batam"))), analyzer);
+    index.addDocument(List.of(new KeywordField("city", "solo", Field.Store.NO)), analyzer);
+
+    SegmentIndex view = index.createView();
+    assertThat(List.of(readCity(view, 0), readCity(view, 1), readCity(view, 2)))
+        .containsExactly("medan", "batam", "solo");
+    assertThat(view.findPostings("city", new BytesRef("batam"))).isNull();
+    assertThat(view.findPostings("city", new BytesRef("solo")).getDocFreq()).isEqualTo(1);
+    assertThat(readCity(earlier, 0)).isEqualTo("medan");
+  }
+
+  @Test
+  void skipsOmittedValuesOfEveryKind() throws IOException {
+    String longTerm = "x".repeat(20_000);
+    AnalyzedDocument document =
+        AnalyzedDocument.analyzeDocument(
+            List.of(
+                new TextField("text", "meja ".repeat(10_000), Field.Store.NO),
+                new KeywordField("keyword", longTerm, Field.Store.NO),
+                new SortedSetDocValuesField("address", new BytesRef(longTerm)),
+                new SortedNumericDocValuesField("number", -1),
+                new KeywordField("city", longTerm, Field.Store.NO)),
+            analyzer);
+    index.addValues(document, Set.of("text", "keyword", "address", "number")::contains);
+    index.finishDocument();
+
+    SegmentIndex view = index.createView();
+    assertThat(view.getFieldInfos()).extracting(FieldInfo::getName).containsExactly("city");
+    assertThat(readCity(view, 0)).isEqualTo(longTerm);
+  }
+
+  private static String readCity(SegmentIndex view, int doc) throws IOException {
+    Column column = view.findColumn("city");
+    return column
+        .getTerms()
+        .readTerm((int) column.readValue(doc), new BytesRefBuilder())
+        .utf8ToString();
+  }
+}
