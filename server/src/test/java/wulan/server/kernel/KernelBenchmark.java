@@ -37,6 +37,7 @@ public final class KernelBenchmark implements Callable<Integer> {
   private record Costs(double[][] micros, double[][] kilobytes) {}
 
   private static final int LOAD_BATCH_SIZE = 500;
+  private static final int LATER_BATCH_SIZE = 40;
   private static final int DEFAULT_COUNT_LIMIT = 10_000;
 
   /** A full shard has 5 updates and about 100 searches a second. */
@@ -59,6 +60,11 @@ public final class KernelBenchmark implements Callable<Integer> {
 
   @Option(names = "--updates", description = "The updates of a shard after its load.")
   private int updateCount = 170_000;
+
+  @Option(
+      names = "--later-updates",
+      description = "The updates of a shard after the build of the shared index.")
+  private int laterUpdateCount = 24_000;
 
   @Option(names = "--kinds", split = ",", description = "Names, mix, site or other.")
   private List<String> kindNames = List.of("mix");
@@ -124,6 +130,7 @@ public final class KernelBenchmark implements Callable<Integer> {
     }
     System.out.printf(
         "built in %d s%n", Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
+    applyLaterUpdates();
     runSearches(selected, warmUpSeconds);
     for (int run = 0; run < runCount; run++) {
       Costs costs = runSearches(selected, runSeconds);
@@ -187,13 +194,29 @@ public final class KernelBenchmark implements Callable<Integer> {
             .start(
                 () -> IntStream.range(0, shardCount).parallel().forEach(n -> loadShard(group, n)));
     do {
-      for (Kind kind : kinds) {
-        for (int i = 0; i < kind.share() * 20; i++) {
-          group.runSearches(List.of(kind.generator().apply(random)));
-        }
-      }
+      runMix(group);
     } while (!loader.join(Duration.ofMillis(200)));
     group.commitShards();
+  }
+
+  private void runMix(ShardGroup group) throws IOException {
+    for (Kind kind : kinds) {
+      for (int i = 0; i < kind.share() * SEARCHES_PER_UPDATE; i++) {
+        group.runSearches(List.of(kind.generator().apply(random)));
+      }
+    }
+  }
+
+  /** Gives a new shared index the deletions and the small segments of one that has been edited. */
+  private void applyLaterUpdates() throws IOException {
+    for (int count = 0; count < laterUpdateCount; count += LATER_BATCH_SIZE) {
+      for (int shard = 0; shard < shardCount; shard++) {
+        updateShard(shard, LATER_BATCH_SIZE);
+      }
+      for (ShardGroup group : groups.values()) {
+        runMix(group);
+      }
+    }
   }
 
   private void loadShard(ShardGroup group, int shard) {
