@@ -79,8 +79,11 @@ public final class FieldStatistics {
     return applyWeight(weight, frequency, inverseNorms[norm]);
   }
 
-  /** Returns a bound on the scores of the postings that have {@code bestImpacts}. */
-  public float computeMaxScore(float weight, int[] bestImpacts) {
+  /**
+   * Returns a bound on the scores of the postings with {@code bestImpacts} and at least {@code
+   * minNorm}.
+   */
+  public float computeMaxScore(float weight, int[] bestImpacts, int minNorm) {
     float maxScore = 0;
     for (int impact : bestImpacts) {
       int frequency = Impacts.getFrequency(impact);
@@ -89,7 +92,7 @@ public final class FieldStatistics {
               maxScore,
               frequency == Impacts.MAX_FREQUENCY
                   ? weight
-                  : computeScore(weight, frequency, Impacts.getNorm(impact)));
+                  : computeScore(weight, frequency, Math.max(minNorm, Impacts.getNorm(impact))));
     }
     return maxScore;
   }

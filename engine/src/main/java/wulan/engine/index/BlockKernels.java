@@ -19,6 +19,9 @@ public sealed interface BlockKernels permits ScalarKernels, VectorKernels {
     return !(INSTANCE instanceof ScalarKernels);
   }
 
+  /** A list of blocks has this many elements beyond its length, which may be overwritten. */
+  int LIST_PADDING = 8;
+
   /**
    * Writes the indexes of the non-zero words in {@code [start, end)} to {@code blocks}, and returns
    * their number.
@@ -64,6 +67,16 @@ public sealed interface BlockKernels permits ScalarKernels, VectorKernels {
       int[] blocks,
       int count,
       int code,
+      long[] words,
+      long[] edges);
+
+  /** See {@link Column#matchCircle}. Every document of the blocks has 8 bytes in {@code memory}. */
+  void matchCircle(
+      MemorySegment memory,
+      long offset,
+      int[] blocks,
+      int count,
+      PlanarCircle circle,
       long[] words,
       long[] edges);
 

@@ -13,6 +13,9 @@ public abstract class Column {
   /** The value index of a document without a value. */
   public static final int NO_VALUE = -1;
 
+  /** A <em>group</em> has 2 to the power of this many blocks; see {@link #findGroupBoxes}. */
+  public static final int GROUP_SHIFT = 4;
+
   /** What {@link #getBlockMin} and {@link #getBlockMax} return. */
   public enum Bounds {
     /** The column has no bounds. */
@@ -83,6 +86,44 @@ public abstract class Column {
       minimums[i] = getBlockMin(blocks[i]);
       maximums[i] = getBlockMax(blocks[i]);
     }
+  }
+
+  /**
+   * Returns for each group of blocks the two corners of a box around its points, or null unless the
+   * column is large and has {@link Bounds#BOX}. It covers the segment. Do not modify.
+   */
+  public long @Nullable [] findGroupBoxes() {
+    return null;
+  }
+
+  /**
+   * Keeps in the non-zero {@code words[i]}, documents of the ascending {@code blocks[i]} with one
+   * point each, those that are not outside {@code circle}, and sets {@code edges[i]} to those of
+   * them that need the exact test.
+   */
+  public void matchCircle(
+      int[] blocks, long[] words, int count, PlanarCircle circle, long[] edges) {
+    Workspace workspace = Workspace.getCurrent();
+    Workspace.Batch batch = workspace.acquireBatch();
+    DocCursor cursor = batch.cursor;
+    for (int next = 0; next < count; ) {
+      int index = next;
+      int docCount = 0;
+      for (; next < count && docCount <= DocCursor.BATCH_SIZE - DocSet.BLOCK_SIZE; next++) {
+        docCount = cursor.appendDocs(blocks[next], words[next], docCount);
+        edges[next] = 0;
+      }
+      readValues(cursor.docs, docCount, cursor.values);
+      for (int i = 0; i < docCount; i++) {
+        int doc = cursor.docs[i];
+        index += DocSet.countIfNonZero(blocks[index] ^ doc >> DocSet.BLOCK_SHIFT);
+        long squaredDistance = circle.computeSquaredDistance(cursor.values[i]);
+        long outside = (circle.outerLimit() - squaredDistance) >>> 63;
+        words[index] ^= outside << doc;
+        edges[index] |= (((circle.innerLimit() - squaredDistance) >>> 63) ^ outside) << doc;
+      }
+    }
+    workspace.returnBatch(batch);
   }
 
   /** Loads the column's objects on the heap; see {@link Prefetcher}. */
@@ -161,6 +202,28 @@ public abstract class Column {
     retainPresent(docs);
     if (docs.getStart() < docs.getEnd() && (min > getMinValue() || max < getMaxValue())) {
       new RangeMatcher(this, min, max).retainMatches(docs);
+    }
+  }
+
+  /**
+   * Returns the documents with a value from {@code min} to {@code max} as bits that cover every
+   * document with a value, or null unless that range has often been requested. The caller does not
+   * modify them, and without them reads the values of {@code docs}.
+   */
+  public long @Nullable [] findRangeBitmap(long min, long max, DocSet docs) {
+    return null;
+  }
+
+  /** As {@link #retainRange}, for a range that other searches will probably have too. */
+  public final void retainRecurringRange(DocSet docs, long min, long max) {
+    long[] bitmap =
+        min > max || (min <= getMinValue() && max >= getMaxValue())
+            ? null
+            : findRangeBitmap(min, max, docs);
+    if (bitmap == null) {
+      retainRange(docs, min, max);
+    } else {
+      docs.intersectWords(bitmap);
     }
   }
 

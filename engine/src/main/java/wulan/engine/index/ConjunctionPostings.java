@@ -45,9 +45,8 @@ sealed class ConjunctionPostings implements Postings permits PhrasePostings {
 
   @Override
   public final void addTo(DocSet docs) {
-    DocSet matches = Workspace.getCurrent().acquireSet();
-    matches.resetSpan(docs.getStart(), docs.getEnd());
-    matches.fillSpan();
+    DocSet matches = Workspace.getCurrent().acquireEmptySet(docs);
+    rarestFirst[0].addTo(matches);
     retainIn(matches);
     docs.unionSet(matches);
     Workspace.getCurrent().returnSet(matches);

@@ -56,6 +56,11 @@ public final class DocCursor {
    * must be free, and returns the index after them.
    */
   public int appendDocs(int block, long word, int count) {
+    return appendBits(block, word, docs, count);
+  }
+
+  /** As {@link #appendDocs}, to any array. It writes at least 4 elements. */
+  static int appendBits(int block, long word, int[] docs, int count) {
     int base = block << DocSet.BLOCK_SHIFT;
     int end = count + Long.bitCount(word);
     long remaining = word;

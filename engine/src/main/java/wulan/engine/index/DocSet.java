@@ -7,12 +7,13 @@ import org.apache.lucene.util.ArrayUtil;
 
 /**
  * A mutable set of one segment's doc IDs, with one word for each <em>block</em> of 64 documents.
- * Only the blocks in its <em>span</em>, {@code [start, end)}, can have members. The other words are
- * undefined and cost nothing, which is how a filter on a segment's first sort key limits all later
+ * Only the blocks in its <em>span</em>, {@code [start, end)}, can have members, and all other words
+ * are 0. No operation reads those, which is how a filter on a segment's sort keys limits all later
  * work to a range.
  *
- * <p>Once {@link #listBlocks} has been called, the set also knows which blocks can have members, so
- * that further filters cost a sparse set little. Reusable; used by one thread.
+ * <p>A set that was built from single documents, or whose {@link #listBlocks} has been called, also
+ * knows which blocks can have members. Filtering, copying and clearing it then cost those blocks
+ * and not the span. Reusable; used by one thread.
  */
 public final class DocSet {
   public static final int BLOCK_SHIFT = 6;
@@ -21,17 +22,27 @@ public final class DocSet {
   /** The sets of a window of this many blocks stay in the processor's cache between passes. */
   public static final int MAX_WINDOW_LENGTH = 4096;
 
+  /** The {@link #blockCount} of a set in which any block of the span can have members. */
   private static final int UNLISTED = -1;
+
+  /** The {@link #blockCount} of a set whose blocks with members are among the {@link #marks}. */
+  private static final int MARKED = -2;
 
   /** A loop over listed blocks takes this many times longer for each than one over the span. */
   private static final int LISTED_BLOCK_COST = 6;
 
+  /** Marking the block of a document costs as much as scanning this many blocks for members. */
+  private static final int MIN_BLOCKS_PER_MARKED_DOC = 3;
+
   private long[] words = {};
 
-  /** Unless {@link #UNLISTED}, ascending blocks of the span, among them all that have members. */
+  /** One bit for each block. All are 0 unless the set is {@link #MARKED}. */
+  private long[] marks = {};
+
+  /** The first {@link #blockCount} are ascending blocks of the span, and include all members. */
   private int[] blocks = {};
 
-  private int blockCount = UNLISTED;
+  private int blockCount;
   private int start;
   private int end;
 
@@ -50,6 +61,9 @@ public final class DocSet {
    * only until it passes this set to another method.
    */
   public long[] getWords() {
+    if (blockCount == MARKED) {
+      Arrays.fill(marks, start >> BLOCK_SHIFT, countBlocks(end), 0);
+    }
     blockCount = UNLISTED;
     return words;
   }
@@ -62,11 +76,9 @@ public final class DocSet {
   /** Lists the blocks with members in {@link #getBlocks}, and returns their number. */
   public int listBlocks() {
     if (blockCount == UNLISTED) {
-      if (blocks.length < end - start) {
-        blocks = new int[words.length];
-      }
       blockCount = BlockKernels.INSTANCE.listBlocks(words, start, end, blocks);
     } else {
+      listMarks();
       int count = 0;
       for (int i = 0; i < blockCount; i++) {
         int block = blocks[i];
@@ -78,6 +90,31 @@ public final class DocSet {
     start = blockCount == 0 ? start : blocks[0];
     end = blockCount == 0 ? start : blocks[blockCount - 1] + 1;
     return blockCount;
+  }
+
+  /** Replaces the marks with a list, and keeps the span. */
+  private void listMarks() {
+    if (blockCount != MARKED) {
+      return;
+    }
+    int count = 0;
+    for (int index = start >> BLOCK_SHIFT, limit = countBlocks(end); index < limit; index++) {
+      long bits = marks[index];
+      if (bits != 0) {
+        marks[index] = 0;
+        count = DocCursor.appendBits(index, bits, blocks, count);
+      }
+    }
+    blockCount = count;
+  }
+
+  /** Returns false if the set is unlisted, and so keeps no marks. */
+  private boolean beginMarks() {
+    for (int i = 0; i < blockCount; i++) {
+      marks[blocks[i] >> BLOCK_SHIFT] |= 1L << blocks[i];
+    }
+    blockCount = blockCount == UNLISTED ? UNLISTED : MARKED;
+    return blockCount == MARKED;
   }
 
   /** As {@link #trimSpan}, and lists the blocks unless they are listed. */
@@ -92,6 +129,7 @@ public final class DocSet {
 
   /** Returns whether the blocks are listed, and are a small part of the span. */
   public boolean isSparse() {
+    listMarks();
     return blockCount != UNLISTED && blockCount * LISTED_BLOCK_COST < end - start;
   }
 
@@ -103,20 +141,32 @@ public final class DocSet {
     return end;
   }
 
-  /** Sets the span, whose words are undefined until the caller writes them. */
+  /** Makes this an empty set with the given span. */
   public void resetSpan(int newStart, int newEnd) {
+    if (isSparse()) {
+      clearListed(0, blockCount);
+    } else {
+      Arrays.fill(words, start, end, 0);
+    }
     if (words.length < newEnd) {
       words = new long[ArrayUtil.oversize(newEnd, Long.BYTES)];
+      marks = new long[countBlocks(words.length)];
+      blocks = new int[words.length + BlockKernels.LIST_PADDING];
     }
-    blockCount = UNLISTED;
+    blockCount = 0;
     start = newStart;
     end = newEnd;
+  }
+
+  private void clearListed(int fromIndex, int toIndex) {
+    for (int i = fromIndex; i < toIndex; i++) {
+      words[blocks[i]] = 0;
+    }
   }
 
   /** Makes this an empty set with the span of {@code other}. */
   public DocSet clearWithSpan(DocSet other) {
     resetSpan(other.start, other.end);
-    Arrays.fill(words, start, end, 0);
     return this;
   }
 
@@ -126,35 +176,84 @@ public final class DocSet {
   }
 
   public DocSet copyFrom(DocSet other) {
-    copyBlocks(other, other.start, other.end);
-    if (other.blockCount != UNLISTED) {
-      blocks = ArrayUtil.growNoCopy(blocks, other.blockCount);
-      blockCount = other.blockCount;
-      System.arraycopy(other.blocks, 0, blocks, 0, blockCount);
-    }
-    return this;
+    return copyBlocks(other, other.start, other.end);
   }
 
   /** Makes this the blocks {@code [fromBlock, toBlock)} of {@code other}, which are in its span. */
   public DocSet copyBlocks(DocSet other, int fromBlock, int toBlock) {
     resetSpan(fromBlock, toBlock);
-    System.arraycopy(other.words, start, words, start, end - start);
+    boolean isSparse = other.isSparse();
+    blockCount = UNLISTED;
+    if (other.blockCount != UNLISTED) {
+      copyList(other);
+    }
+    if (isSparse) {
+      for (int i = 0; i < blockCount; i++) {
+        words[blocks[i]] = other.words[blocks[i]];
+      }
+    } else {
+      System.arraycopy(other.words, start, words, start, end - start);
+    }
     return this;
   }
 
-  /** Removes the blocks outside {@code [fromBlock, toBlock)} from the span. Reads no word. */
+  /** Lists the blocks that {@code other} lists in this set's span. */
+  private void copyList(DocSet other) {
+    int first = SortedDocs.findIndex(other.blocks, 0, other.blockCount, 1, start);
+    blockCount = SortedDocs.findIndex(other.blocks, first, other.blockCount, 1, end) - first;
+    System.arraycopy(other.blocks, first, blocks, 0, blockCount);
+  }
+
+  /** Removes the blocks outside {@code [fromBlock, toBlock)} from the span. */
   public void narrowSpan(int fromBlock, int toBlock) {
-    start = Math.max(start, Math.min(fromBlock, end));
-    end = Math.max(start, Math.min(toBlock, end));
-    if (blockCount > 0 && (blocks[0] < start || blocks[blockCount - 1] >= end)) {
-      int first = SortedDocs.findIndex(blocks, 0, blockCount, 1, start);
-      blockCount = SortedDocs.findIndex(blocks, first, blockCount, 1, end) - first;
-      System.arraycopy(blocks, first, blocks, 0, blockCount);
+    if (fromBlock <= start && toBlock >= end) {
+      return;
     }
+    int newStart = Math.max(start, Math.min(fromBlock, end));
+    int newEnd = Math.max(newStart, Math.min(toBlock, end));
+    if (blockCount != 0) {
+      removeOutside(newStart, newEnd);
+    }
+    start = newStart;
+    end = newEnd;
+  }
+
+  private void removeOutside(int newStart, int newEnd) {
+    listMarks();
+    if (blockCount == UNLISTED) {
+      Arrays.fill(words, start, newStart, 0);
+      Arrays.fill(words, newEnd, end, 0);
+      return;
+    }
+    int first = SortedDocs.findIndex(blocks, 0, blockCount, 1, newStart);
+    int limit = SortedDocs.findIndex(blocks, first, blockCount, 1, newEnd);
+    clearListed(0, first);
+    clearListed(limit, blockCount);
+    blockCount = limit - first;
+    System.arraycopy(blocks, first, blocks, 0, blockCount);
+  }
+
+  /**
+   * Ends the span with the block in which the number of members reaches {@code docCount}, and
+   * returns whether there is such a block.
+   */
+  public boolean truncateDocs(int docCount) {
+    boolean isSparse = isSparse();
+    int remainingCount = docCount;
+    for (int i = 0, length = isSparse ? blockCount : end - start; i < length; i++) {
+      int block = isSparse ? blocks[i] : start + i;
+      remainingCount -= Long.bitCount(words[block]);
+      if (remainingCount <= 0) {
+        narrowSpan(0, block + 1);
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Removes the empty blocks at both ends of the span, and returns whether a member remains. */
   public boolean trimSpan() {
+    listMarks();
     if (blockCount != UNLISTED) {
       boolean isTrimmed =
           blockCount > 0 && words[blocks[0]] != 0 && words[blocks[blockCount - 1]] != 0;
@@ -181,7 +280,32 @@ public final class DocSet {
 
   /** Adds {@code doc}, which is in the span. */
   public void addDoc(int doc) {
-    getWords()[doc >> BLOCK_SHIFT] |= 1L << doc;
+    int block = doc >> BLOCK_SHIFT;
+    if (beginMarks()) {
+      marks[block >> BLOCK_SHIFT] |= 1L << block;
+    }
+    words[block] |= 1L << doc;
+  }
+
+  /** Adds the first {@code count} of {@code docs}, which are in the span, in any order. */
+  public void addDocs(int[] docs, int count) {
+    long[] target = words;
+    for (int i = 0; i < count; i++) {
+      target[docs[i] >> BLOCK_SHIFT] |= 1L << docs[i];
+    }
+    if (beginMarks()) {
+      long[] marked = marks;
+      for (int i = 0; i < count; i++) {
+        marked[docs[i] >> (2 * BLOCK_SHIFT)] |= 1L << (docs[i] >> BLOCK_SHIFT);
+      }
+    }
+  }
+
+  /** Stops tracking the blocks if {@code docCount} additions would fill too many of them. */
+  public void expectDocs(long docCount) {
+    if (docCount * MIN_BLOCKS_PER_MARKED_DOC > end - start) {
+      getWords();
+    }
   }
 
   /** Removes {@code doc}, which is in the span. */
@@ -210,6 +334,21 @@ public final class DocSet {
     }
     for (int block = start; block < end; block++) {
       count += Long.bitCount(words[block]);
+    }
+    return count;
+  }
+
+  /** Returns the number of members that are set in {@code other}, which covers the span. */
+  public int countMembers(long[] other) {
+    int count = 0;
+    if (isSparse()) {
+      for (int i = 0; i < blockCount; i++) {
+        count += Long.bitCount(words[blocks[i]] & other[blocks[i]]);
+      }
+      return count;
+    }
+    for (int block = start; block < end; block++) {
+      count += Long.bitCount(words[block] & other[block]);
     }
     return count;
   }
@@ -248,6 +387,9 @@ public final class DocSet {
   public void intersectSet(DocSet other) {
     narrowSpan(other.start, other.end);
     intersectWords(other.words);
+    if (blockCount == UNLISTED && other.isSparse()) {
+      copyList(other);
+    }
   }
 
   /** Intersects with a bit set that starts at block 0 and is empty after its last word. */
@@ -296,7 +438,18 @@ public final class DocSet {
 
   /** Adds the members of {@code other} that are in this set's span. */
   public void unionSet(DocSet other) {
-    unionWords(other.words, other.start, other.end);
+    if (!other.isSparse()) {
+      unionWords(other.words, other.start, other.end);
+      return;
+    }
+    boolean isMarked = beginMarks();
+    for (int i = 0; i < other.blockCount; i++) {
+      int block = other.blocks[i];
+      if (block >= start && block < end) {
+        words[block] |= other.words[block];
+        marks[block >> BLOCK_SHIFT] |= isMarked ? 1L << block : 0;
+      }
+    }
   }
 
   /** Adds the members of the words {@code [fromBlock, toBlock)} that are in this set's span. */
@@ -312,6 +465,12 @@ public final class DocSet {
   public void subtractSet(DocSet other) {
     long[] target = words;
     long[] removed = other.words;
+    if (isSparse()) {
+      for (int i = 0; i < blockCount && blocks[i] < other.end; i++) {
+        target[blocks[i]] &= ~removed[blocks[i]];
+      }
+      return;
+    }
     for (int block = Math.max(start, other.start), limit = Math.min(end, other.end);
         block < limit;
         block++) {

@@ -16,6 +16,18 @@ public interface Postings {
   int getLastDoc();
 
   /**
+   * Returns about which share of the documents in the parts that {@link #narrowSpan} keeps match.
+   */
+  default float estimateDensity() {
+    return getDocFreq() / (getLastDoc() - getFirstDoc() + 1f);
+  }
+
+  /** Removes from both ends of the span of {@code docs} blocks without a posting. */
+  default void narrowSpan(DocSet docs) {
+    docs.narrowSpan(getFirstDoc() >> DocSet.BLOCK_SHIFT, (getLastDoc() >> DocSet.BLOCK_SHIFT) + 1);
+  }
+
+  /**
    * Returns a number that identifies the field and the term in a segment file, or {@link
    * #NO_TERM_ID}.
    */
@@ -25,6 +37,15 @@ public interface Postings {
 
   /** Requires a {@link #getTermId}. */
   default boolean containsDoc(int doc) {
+    throw new UnsupportedOperationException("these postings have no term ID");
+  }
+
+  /**
+   * Moves the term's documents among {@code count} {@code docs}, which are in any order and at most
+   * {@link DocCursor#BATCH_SIZE}, to the front, and returns their number. Requires a {@link
+   * #getTermId}.
+   */
+  default int selectMembers(int[] docs, int count) {
     throw new UnsupportedOperationException("these postings have no term ID");
   }
 

@@ -8,6 +8,9 @@ final class RangeMatcher {
   /** A search of the column's {@link ValueOrder} costs as much as listing this many runs. */
   private static final int MIN_RUN_COUNT_FOR_SEARCH = 16;
 
+  /** Listing a run costs as much as reading this many scattered values. */
+  private static final int READ_VALUES_PER_RUN = 6;
+
   /** Comparing the codes of fewer blocks takes about as long as a cache miss on their bounds. */
   private static final int MIN_BLOCK_COUNT_FOR_BOUNDS = 64;
 
@@ -52,6 +55,9 @@ final class RangeMatcher {
     }
     int blockCount = docs.isSparse() ? docs.listBlocks() : docs.getEnd() - docs.getStart();
     int maxRunCount = order.countAffordableRuns(blockCount);
+    if (maxRunCount >= MIN_RUN_COUNT_FOR_SEARCH) {
+      maxRunCount = Math.min(maxRunCount, docs.countDocs() / READ_VALUES_PER_RUN);
+    }
     if (maxRunCount < MIN_RUN_COUNT_FOR_SEARCH) {
       return;
     }

@@ -114,6 +114,30 @@ final class ScalarKernels implements BlockKernels {
     }
   }
 
+  @Override
+  public void matchCircle(
+      MemorySegment memory,
+      long offset,
+      int[] blocks,
+      int count,
+      PlanarCircle circle,
+      long[] words,
+      long[] edges) {
+    for (int i = 0; i < count; i++) {
+      long start = offset + (long) blocks[i] * DocSet.BLOCK_SIZE * Long.BYTES;
+      long outside = 0;
+      long beyondInner = 0;
+      for (int doc = 0; doc < DocSet.BLOCK_SIZE; doc++) {
+        long squaredDistance =
+            circle.computeSquaredDistance(memory.get(WORD, start + (long) doc * Long.BYTES));
+        outside |= (circle.outerLimit() - squaredDistance) >>> 63 << doc;
+        beyondInner |= (circle.innerLimit() - squaredDistance) >>> 63 << doc;
+      }
+      words[i] &= ~outside;
+      edges[i] = words[i] & beyondInner;
+    }
+  }
+
   /** Returns the highest bit of each 16-bit lane that is in the inclusive range. */
   private static long matchLanes(long lanes, int min, int max) {
     // A lane's highest bit absorbs its borrow, and survives if the subtrahend is not greater.

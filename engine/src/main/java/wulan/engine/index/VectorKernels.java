@@ -3,6 +3,7 @@ package wulan.engine.index;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
@@ -20,6 +21,15 @@ final class VectorKernels implements BlockKernels {
   private static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
   private static final int CODE_BLOCK_BYTES = DocSet.BLOCK_SIZE * Short.BYTES;
   private static final ScalarKernels SCALAR = new ScalarKernels();
+
+  /** For each byte, 8 elements that start with the indexes of its set bits. */
+  private static final int[] BIT_INDEXES = new int[Byte.SIZE << Byte.SIZE];
+
+  static {
+    for (int mask = 0; mask < 1 << Byte.SIZE; mask++) {
+      DocCursor.appendBits(0, mask, BIT_INDEXES, mask * Byte.SIZE);
+    }
+  }
 
   /** Returns false for vectors outside 256 to 512 bits, and without the optimizing compiler. */
   static boolean isSupported() {
@@ -43,11 +53,24 @@ final class VectorKernels implements BlockKernels {
                     .toLong()
                 << lane;
       }
-      for (; nonZero != 0; nonZero &= nonZero - 1) {
-        blocks[count++] = block + Long.numberOfTrailingZeros(nonZero);
+      if (nonZero != 0) {
+        count = appendBits(block, nonZero, blocks, count);
       }
     }
     return ScalarKernels.appendBlocks(words, block, end, blocks, count);
+  }
+
+  /** Writes {@code base} plus the index of each set bit, without a branch on the bits. */
+  private static int appendBits(int base, long bits, int[] blocks, int listedCount) {
+    int count = listedCount;
+    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+      int mask = (int) (bits >>> shift) & 0xFF;
+      IntVector.fromArray(IntVector.SPECIES_256, BIT_INDEXES, mask * Byte.SIZE)
+          .add(base + shift)
+          .intoArray(blocks, count);
+      count += Integer.bitCount(mask);
+    }
+    return count;
   }
 
   @Override
@@ -145,6 +168,48 @@ final class VectorKernels implements BlockKernels {
       edges[i] = words[i] & equal;
     }
     return lowerCount;
+  }
+
+  @Override
+  public void matchCircle(
+      MemorySegment memory,
+      long offset,
+      int[] blocks,
+      int count,
+      PlanarCircle circle,
+      long[] words,
+      long[] edges) {
+    LongVector latitudes = LongVector.broadcast(LONGS, (long) circle.latitude());
+    LongVector longitudes = LongVector.broadcast(LONGS, (long) circle.longitude());
+    LongVector scales = LongVector.broadcast(LONGS, circle.longitudeScale());
+    LongVector outerLimits = LongVector.broadcast(LONGS, circle.outerLimit());
+    LongVector innerLimits = LongVector.broadcast(LONGS, circle.innerLimit());
+    for (int i = 0; i < count; i++) {
+      long start = offset + (long) blocks[i] * DocSet.BLOCK_SIZE * Long.BYTES;
+      long outside = 0;
+      long beyondInner = 0;
+      for (int lane = 0; lane < DocSet.BLOCK_SIZE; lane += LONGS.length()) {
+        LongVector points =
+            LongVector.fromMemorySegment(LONGS, memory, start + (long) Long.BYTES * lane, ORDER);
+        LongVector y =
+            points
+                .lanewise(VectorOperators.ASHR, Integer.SIZE)
+                .sub(latitudes)
+                .lanewise(VectorOperators.ASHR, 1);
+        LongVector x =
+            points
+                .sub(longitudes)
+                .lanewise(VectorOperators.LSHL, Integer.SIZE)
+                .lanewise(VectorOperators.ASHR, Integer.SIZE)
+                .mul(scales)
+                .lanewise(VectorOperators.ASHR, PlanarCircle.SCALE_SHIFT);
+        LongVector squares = x.mul(x).add(y.mul(y));
+        outside |= squares.compare(VectorOperators.GT, outerLimits).toLong() << lane;
+        beyondInner |= squares.compare(VectorOperators.GT, innerLimits).toLong() << lane;
+      }
+      words[i] &= ~outside;
+      edges[i] = words[i] & beyondInner;
+    }
   }
 
   @Override

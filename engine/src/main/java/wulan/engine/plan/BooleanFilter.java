@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.column.SearchSegment;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
 
@@ -24,6 +26,11 @@ final class BooleanFilter extends Matcher {
 
   /** Whether every clause sees every segment, which {@link ScoringMatcher} requires. */
   private final boolean evaluatesAllClauses;
+
+  /** The segment for which the first required clause is the lead, and has {@link #leadDensity}. */
+  private @Nullable SearchSegment leadSegment;
+
+  private float leadDensity;
 
   BooleanFilter(
       List<? extends Matcher> required,
@@ -99,25 +106,77 @@ final class BooleanFilter extends Matcher {
     return share;
   }
 
-  /** Swaps the required clause on postings with the fewest matches to the front. */
+  @Override
+  float estimateDensity(PlanContext context) {
+    float density = minimumMatchCount == 0 ? 1 : 0;
+    for (int i = 0; i < optional.length && density < 1; i++) {
+      density = Math.min(1, density + optional[i].estimateDensity(context));
+    }
+    for (Matcher matcher : required) {
+      density *= matcher.estimateDensity(context);
+    }
+    return density;
+  }
+
+  /** Swaps the required clause on postings with the lowest density to the front, and returns it. */
   private float selectLead(PlanContext context) {
-    float leadShare = 1;
+    if (leadSegment == context.segment) {
+      return leadDensity;
+    }
+    leadSegment = context.segment;
+    leadDensity = 1;
     for (int i = 0; i < required.length && required[i].getCost() == Cost.POSTINGS; i++) {
-      float share = required[i].estimateShare(context);
-      if (share < leadShare) {
+      float density = required[i].estimateDensity(context);
+      if (density < leadDensity) {
         Matcher lead = required[i];
         required[i] = required[0];
         required[0] = lead;
-        leadShare = share;
+        leadDensity = density;
       }
     }
-    return leadShare;
+    return leadDensity;
+  }
+
+  private boolean isDisjunction() {
+    return minimumMatchCount == 1 && required.length == 0 && prohibited.length == 0;
+  }
+
+  @Override
+  void findMatches(PlanContext context, DocSet docs) throws IOException {
+    if (isDisjunction()) {
+      addAllMatches(context, docs);
+    } else if (selectLead(context) < 1) {
+      context.countPass(docs);
+      required[0].findMatches(context, docs);
+      if (docs.trimSpan() || evaluatesAllClauses) {
+        retainMatches(context, docs, 1);
+      }
+    } else {
+      super.findMatches(context, docs);
+    }
+  }
+
+  @Override
+  void addAllMatches(PlanContext context, DocSet result) throws IOException {
+    if (!isDisjunction()) {
+      super.addAllMatches(context, result);
+      return;
+    }
+    for (Matcher matcher : optional) {
+      context.countPass(result);
+      matcher.addAllMatches(context, result);
+    }
   }
 
   @Override
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
+    retainMatches(context, docs, 0);
+  }
+
+  /** Omits the required clauses before {@code firstIndex}. */
+  private void retainMatches(PlanContext context, DocSet docs, int firstIndex) throws IOException {
     boolean isSparse = required.length > 1 && selectLead(context) < MAX_SPARSE_SHARE;
-    int index = 0;
+    int index = firstIndex;
     for (; index < required.length && required[index].getCost() != Cost.SCRIPT; index++) {
       context.countPass(docs);
       required[index].retainMatches(context, docs);
@@ -146,7 +205,7 @@ final class BooleanFilter extends Matcher {
 
   @Override
   void addMatches(PlanContext context, DocSet candidates, DocSet result) throws IOException {
-    if (minimumMatchCount != 1 || required.length > 0 || prohibited.length > 0) {
+    if (!isDisjunction()) {
       super.addMatches(context, candidates, result);
       return;
     }

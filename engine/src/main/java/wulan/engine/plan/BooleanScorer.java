@@ -59,6 +59,16 @@ final class BooleanScorer extends CompositeScorer {
   @Override
   void retainMatches(PlanContext context, DocSet docs) throws IOException {
     super.retainMatches(context, docs);
+    holdMatches(context, docs);
+  }
+
+  @Override
+  void findMatches(PlanContext context, DocSet docs) throws IOException {
+    super.findMatches(context, docs);
+    holdMatches(context, docs);
+  }
+
+  private void holdMatches(PlanContext context, DocSet docs) {
     if (!pureDisjunction && !termConjunction) {
       matches.copyFrom(context, docs);
     }

@@ -14,6 +14,11 @@ final class BoxFilter extends PointFilter {
   }
 
   @Override
+  EncodedBox findEnclosingBox() {
+    return encodedBox;
+  }
+
+  @Override
   Relation relateBox(long min, long max) {
     if (!encodedBox.overlapsBox(min, max)) {
       return Relation.CELL_OUTSIDE_QUERY;

@@ -49,6 +49,25 @@ abstract class CompositeScorer extends ScoringMatcher {
   }
 
   @Override
+  final float estimateDensity(PlanContext context) {
+    return filter.estimateDensity(context);
+  }
+
+  @Override
+  void findMatches(PlanContext context, DocSet docs) throws IOException {
+    filter.findMatches(context, docs);
+  }
+
+  @Override
+  final void addAllMatches(PlanContext context, DocSet result) throws IOException {
+    if (isPureDisjunction()) {
+      filter.addAllMatches(context, result);
+    } else {
+      super.addAllMatches(context, result);
+    }
+  }
+
+  @Override
   final boolean isUnionOfLeaves() {
     for (ScoringMatcher child : children) {
       if (!child.isUnionOfLeaves()) {

@@ -8,10 +8,10 @@ import wulan.engine.column.ColumnQuery;
 import wulan.engine.column.DistanceBounds;
 import wulan.engine.column.EncodedBox;
 import wulan.engine.column.EncodedPoints;
-import wulan.engine.column.PlanarCircle;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.PlanarCircle;
 import wulan.engine.index.Workspace;
 
 /** Matches the points in a circle. Only those near its edge need Lucene's exact test. */
@@ -34,6 +34,11 @@ final class DistanceFilter extends PointFilter {
     this.plane = PlanarCircle.projectCircle(circle.latitude(), circle.longitude(), circle.meters());
     this.innerLimit = DistanceBounds.computeInnerLimit(circle.meters());
     this.outerLimit = DistanceBounds.computeOuterLimit(circle.meters());
+  }
+
+  @Override
+  EncodedBox findEnclosingBox() {
+    return box;
   }
 
   @Override
@@ -62,19 +67,18 @@ final class DistanceFilter extends PointFilter {
     }
     Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
     long[] words = docs.getShrinkableWords();
-    DocCursor cursor = batch.cursor.resetCursor(docs);
-    for (int count = cursor.readValues(column); count > 0; count = cursor.readValues(column)) {
-      int edgeCount = 0;
+    long[] edges = batch.minimums;
+    for (int start = 0, end = docs.listBlocks(); start < end; start += DocCursor.BATCH_SIZE) {
+      int count = batch.readBlocks(docs, start, end);
+      column.matchCircle(batch.indexes, batch.words, count, plane, edges);
       for (int i = 0; i < count; i++) {
-        long squaredDistance = plane.computeSquaredDistance(cursor.values[i]);
-        long outside = (plane.outerLimit() - squaredDistance) >>> 63;
-        words[cursor.docs[i] >> DocSet.BLOCK_SHIFT] ^= outside << cursor.docs[i];
-        batch.indexes[edgeCount] = i;
-        edgeCount += (int) (((plane.innerLimit() - squaredDistance) >>> 63) ^ outside);
-      }
-      for (int edge = 0; edge < edgeCount; edge++) {
-        if (!containsPoint(cursor.values[batch.indexes[edge]])) {
-          docs.removeDoc(cursor.docs[batch.indexes[edge]]);
+        int block = batch.indexes[i];
+        words[block] = batch.words[i];
+        for (long edge = edges[i]; edge != 0; edge &= edge - 1) {
+          int doc = (block << DocSet.BLOCK_SHIFT) + Long.numberOfTrailingZeros(edge);
+          if (!containsPoint(column.readValue(doc))) {
+            docs.removeDoc(doc);
+          }
         }
       }
     }

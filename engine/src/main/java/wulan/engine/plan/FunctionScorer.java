@@ -52,6 +52,21 @@ final class FunctionScorer extends ScoringMatcher {
   }
 
   @Override
+  float estimateDensity(PlanContext context) {
+    return clause.estimateDensity(context);
+  }
+
+  @Override
+  void findMatches(PlanContext context, DocSet docs) throws IOException {
+    clause.findMatches(context, docs);
+  }
+
+  @Override
+  void addAllMatches(PlanContext context, DocSet result) throws IOException {
+    clause.addAllMatches(context, result);
+  }
+
+  @Override
   void collectLeaves(List<Leaf> leaves) {
     clause.collectLeaves(leaves);
   }

@@ -61,7 +61,6 @@ final class MatchScorer {
       return false;
     }
     resetMaxScores(docs);
-    docs.clearWithSpan(docs);
     for (ScoringMatcher.Leaf leaf = findBestLeaf();
         leaf != null && root.getMaxScore() >= minScore;
         leaf = findBestLeaf()) {

@@ -29,14 +29,34 @@ abstract class Matcher {
   void bindShard(PlanContext context) throws IOException {}
 
   /**
-   * Removes from the span of {@code docs} blocks that certainly have no match, without reading or
-   * writing its words. It is optional, and cheaper than {@link #retainMatches}.
+   * Removes from both ends of the span of the empty {@code docs} blocks that certainly have no
+   * match. It is optional, and cheaper than {@link #retainMatches}.
    */
   void narrowSpan(PlanContext context, DocSet docs) throws IOException {}
 
   /** Returns about which share of the segment's documents match, or 1 if that is unknown. */
   float estimateShare(PlanContext context) {
     return 1;
+  }
+
+  /** As {@link #estimateShare}, among the documents that {@link #narrowSpan} keeps. */
+  float estimateDensity(PlanContext context) {
+    return 1;
+  }
+
+  /** Adds to the empty {@code docs} the matches in its span, which it may narrow. */
+  void findMatches(PlanContext context, DocSet docs) throws IOException {
+    context.fillSpan(docs);
+    retainMatches(context, docs);
+  }
+
+  /** Adds to {@code result} the matches in its span. */
+  void addAllMatches(PlanContext context, DocSet result) throws IOException {
+    DocSet matches = context.workspace.acquireEmptySet(result);
+    narrowSpan(context, matches);
+    findMatches(context, matches);
+    result.unionSet(matches);
+    context.workspace.returnSet(matches);
   }
 
   /** Removes from {@code docs} the documents that do not match. */

@@ -84,6 +84,12 @@ final class PlanContext {
     heldSets.clear();
   }
 
+  /** Adds all of the segment's documents in the span of {@code docs}. */
+  void fillSpan(DocSet docs) {
+    docs.fillSpan();
+    docs.retainRange(0, segment.getMaxDoc() - 1);
+  }
+
   /** Reports one clause's pass over {@code docs} to the cancellation. */
   void countPass(DocSet docs) {
     cancellation.countSteps(1 + docs.getEnd() - docs.getStart());

@@ -1,6 +1,8 @@
 package wulan.engine.plan;
 
 import org.apache.lucene.index.PointValues.Relation;
+import org.jspecify.annotations.Nullable;
+import wulan.engine.column.EncodedBox;
 import wulan.engine.index.Column;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
@@ -16,6 +18,11 @@ abstract class PointFilter extends ColumnFilter {
   abstract Relation relateBox(long min, long max);
 
   abstract boolean containsPoint(long point);
+
+  /** Returns a box around the area, or null. */
+  @Nullable EncodedBox findEnclosingBox() {
+    return null;
+  }
 
   /** Keeps in {@code docs}, which all have points, those with one in the area. */
   void retainContained(Column column, DocSet docs) {

@@ -18,6 +18,7 @@ import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.column.ColumnQuery;
+import wulan.engine.column.EncodedBox;
 import wulan.engine.column.SearchGroup;
 import wulan.engine.column.SearchShard;
 import wulan.engine.document.Similarities;
@@ -164,9 +165,32 @@ public final class QueryPlan {
   public void findCandidates(int segmentIndex, DocSet docs, @Nullable CandidateFilter filter)
       throws IOException {
     if (findSpan(segmentIndex, docs)) {
-      docs.fillSpan();
-      retainCandidates(root, docs, filter);
+      findInSpan(docs, filter);
     }
+  }
+
+  /** Adds the candidates in the span of the empty {@code docs}, which is of the last segment. */
+  public void findInSpan(DocSet docs, @Nullable CandidateFilter filter) throws IOException {
+    candidateFilter = filter;
+    root.findMatches(context, docs);
+    candidateFilter = null;
+    docs.trimSpan();
+  }
+
+  /** Narrows the span of the empty {@code docs} to blocks that can match in the last segment. */
+  void narrowSpan(DocSet docs) throws IOException {
+    root.narrowSpan(context, docs);
+  }
+
+  /** Returns the windows of a segment's span, which can be evaluated until the next segment is. */
+  public MatchWindows openWindows(int segmentIndex, DocSet docs) throws IOException {
+    findSpan(segmentIndex, docs);
+    return new MatchWindows(this, docs);
+  }
+
+  /** As {@link #estimateShare}, among the documents of the last segment's windows. */
+  public float estimateDensity() {
+    return root.estimateDensity(context);
   }
 
   /** As {@link #findMatches}, but may leave out the matches that score below {@code minScore}. */
@@ -174,11 +198,11 @@ public final class QueryPlan {
     if (scorer == null && constantScore < minScore) {
       docs.resetSpan(0, 0);
     } else if (findSpan(segmentIndex, docs)) {
-      boolean hasLeaves = scorer != null && scorer.findEssentialDocs(docs, minScore);
-      if (!hasLeaves) {
-        docs.fillSpan();
+      if (scorer != null && scorer.findEssentialDocs(docs, minScore)) {
+        retainCandidates(rootAfterLeaves, docs, null);
+      } else {
+        findInSpan(docs.clearWithSpan(docs), null);
       }
-      retainCandidates(hasLeaves ? rootAfterLeaves : root, docs, null);
     }
   }
 
@@ -327,6 +351,11 @@ public final class QueryPlan {
       filters.add(factory.createFilter(query));
       if (filters.getLast().getCost() == Matcher.Cost.POSITIONS) {
         filters.add(factory.createApproximation(query));
+      } else if (filters.getLast() instanceof PointFilter points) {
+        EncodedBox box = points.findEnclosingBox();
+        if (box != null) {
+          filters.add(new PointGroupFilter(points.getField(), box));
+        }
       }
       return;
     }

@@ -84,27 +84,22 @@ final class SharedTermWeight implements TermWeight {
     return (float) sum;
   }
 
-  @Override
-  public float computeBound(int frequency, int norm) {
-    return computeScore(maxValue, maxAverageLength, frequency, norm) + getMargin();
-  }
-
   /** Rounding makes a score rise with the weight only up to the last place of that weight. */
   private float getMargin() {
     return 2 * Math.ulp(maxValue);
   }
 
   @Override
-  public float computeMaxScore(int[] bestImpacts) {
-    return computeMaxScore(maxValue, maxAverageLength, bestImpacts) + getMargin();
+  public float computeMaxScore(int[] bestImpacts, int minNorm) {
+    return computeMaxScore(maxValue, maxAverageLength, bestImpacts, minNorm) + getMargin();
   }
 
-  /** As {@link #computeMaxScore(int[])}, for the documents of one shard. */
-  float computeMaxScore(int slot, int[] bestImpacts) {
-    return computeMaxScore(values[slot], averageLengths[slot], bestImpacts);
+  /** Returns a bound on the scores of one shard's postings with {@code bestImpacts}. */
+  float computeSlotBound(int slot, int[] bestImpacts) {
+    return computeMaxScore(values[slot], averageLengths[slot], bestImpacts, 0);
   }
 
-  private float computeMaxScore(float weight, float averageLength, int[] bestImpacts) {
+  private float computeMaxScore(float weight, float averageLength, int[] bestImpacts, int minNorm) {
     float maxScore = 0;
     for (int impact : bestImpacts) {
       int frequency = Impacts.getFrequency(impact);
@@ -113,7 +108,11 @@ final class SharedTermWeight implements TermWeight {
               maxScore,
               frequency == Impacts.MAX_FREQUENCY
                   ? weight
-                  : computeScore(weight, averageLength, frequency, Impacts.getNorm(impact)));
+                  : computeScore(
+                      weight,
+                      averageLength,
+                      frequency,
+                      Math.max(minNorm, Impacts.getNorm(impact))));
     }
     return maxScore;
   }

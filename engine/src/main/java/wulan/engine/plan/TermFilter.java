@@ -18,9 +18,7 @@ final class TermFilter extends Matcher {
     if (postings == null) {
       docs.narrowSpan(0, 0);
     } else {
-      docs.narrowSpan(
-          postings.getFirstDoc() >> DocSet.BLOCK_SHIFT,
-          (postings.getLastDoc() >> DocSet.BLOCK_SHIFT) + 1);
+      postings.narrowSpan(docs);
     }
   }
 
@@ -61,6 +59,25 @@ final class TermFilter extends Matcher {
   float estimateShare(PlanContext context) {
     Postings postings = findPostings(context);
     return postings == null ? 0 : (float) postings.getDocFreq() / context.segment.getMaxDoc();
+  }
+
+  @Override
+  float estimateDensity(PlanContext context) {
+    Postings postings = findPostings(context);
+    return postings == null ? 0 : postings.estimateDensity();
+  }
+
+  @Override
+  void findMatches(PlanContext context, DocSet docs) {
+    addAllMatches(context, docs);
+  }
+
+  @Override
+  void addAllMatches(PlanContext context, DocSet result) {
+    Postings postings = findPostings(context);
+    if (postings != null) {
+      postings.addTo(result);
+    }
   }
 
   private @Nullable Postings findPostings(PlanContext context) {

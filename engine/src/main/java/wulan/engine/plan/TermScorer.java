@@ -24,8 +24,6 @@ import wulan.engineapi.search.ScoreStatistics;
  * others.
  */
 final class TermScorer extends ScoringMatcher.Leaf {
-  private static final int MAX_NORM = 0xFF;
-
   /** The postings of one segment that have not been ranked. */
   private static final class Remainder {
     int[] impacts = {};
@@ -91,6 +89,21 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   @Override
+  float estimateDensity(PlanContext context) {
+    return filter.estimateDensity(context);
+  }
+
+  @Override
+  void findMatches(PlanContext context, DocSet docs) throws IOException {
+    filter.findMatches(context, docs);
+  }
+
+  @Override
+  void addAllMatches(PlanContext context, DocSet result) throws IOException {
+    filter.addAllMatches(context, result);
+  }
+
+  @Override
   void retainKnownMatches(PlanContext context, DocSet docs) {
     filter.retainMatches(context, docs);
   }
@@ -107,20 +120,18 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   /** As {@link #restoreMaxScore}, for the documents of one shard in a shared segment. */
-  void restrictMaxScore(PlanContext context, int slot) throws IOException {
+  void restrictToSlot(PlanContext context, int slot) throws IOException {
     if (maxScore != NO_MATCH) {
       maxScore =
           ((SharedTermWeight) getWeight(context))
-              .computeMaxScore(slot, getRemainder(context).impacts);
+              .computeSlotBound(slot, getRemainder(context).impacts);
     }
   }
 
   /** Returns the postings of the next tier, or a superset. The term has a tier left. */
   Postings getNextTier(PlanContext context) throws IOException {
     Postings.TopTier topTier = getTiers(context).topTier;
-    return topTier != null
-        ? topTier.docs()
-        : requireNonNull(term.getPostings(context)).getApproximation();
+    return topTier != null ? topTier.docs() : getApproximation(context);
   }
 
   /** Returns the bound that remains after the next tier. */
@@ -143,23 +154,35 @@ final class TermScorer extends ScoringMatcher.Leaf {
   Postings getCompetitivePostings(PlanContext context) throws IOException {
     return getMaxScoreAfterTier(context) < minScore
         ? getNextTier(context)
-        : requireNonNull(term.getPostings(context)).getApproximation();
+        : getApproximation(context);
   }
 
-  /** Removes documents that are too long for an unranked posting to reach {@link #minScore}. */
-  void retainShortDocs(PlanContext context, DocSet docs) throws IOException {
-    TermWeight weight = getWeight(context);
-    int[] impacts = getRemainder(context).impacts;
-    int frequency = Impacts.getFrequency(impacts[impacts.length - 1]);
-    Column norms = context.segment.getIndex().findNorms(field);
-    if (norms == null || frequency == Impacts.MAX_FREQUENCY) {
-      return;
+  /** As {@link #restoreMaxScore}, for the documents with at least {@code minNorm}. */
+  void restrictToNorm(PlanContext context, int minNorm) throws IOException {
+    if (maxScore != NO_MATCH) {
+      Remainder remainder = getRemainder(context);
+      maxScore =
+          Math.min(
+              remainder.maxScore, getWeight(context).computeMaxScore(remainder.impacts, minNorm));
     }
-    int maxNorm = 0;
-    for (int step = (MAX_NORM + 1) / 2; step > 0; step /= 2) {
-      maxNorm += weight.computeBound(frequency, maxNorm + step) >= minScore ? step : 0;
-    }
-    norms.retainRange(docs, 0, maxNorm);
+  }
+
+  /** Returns whether every unranked document that reaches the root's minimum score has the term. */
+  boolean isNeeded() {
+    return minScore != NO_MATCH && maxScore != NO_MATCH;
+  }
+
+  String getField() {
+    return field;
+  }
+
+  @Nullable Column findNorms(PlanContext context) throws IOException {
+    return context.segment.getIndex().findNorms(field);
+  }
+
+  /** Returns the term's postings in the segment, which has some, or a cheaper superset. */
+  Postings getApproximation(PlanContext context) {
+    return requireNonNull(term.getPostings(context)).getApproximation();
   }
 
   @Override
@@ -203,7 +226,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
     }
     if (matchCount > 0) {
       long[] normValues = batch.cursor.values;
-      Column norms = context.segment.getIndex().findNorms(field);
+      Column norms = findNorms(context);
       if (norms == null) {
         Arrays.fill(normValues, 0, matchCount, Impacts.DEFAULT_NORM);
       } else {
@@ -244,7 +267,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
   }
 
   private float computeMaxScore(PlanContext context, int[] impacts) throws IOException {
-    return getWeight(context).computeMaxScore(impacts);
+    return getWeight(context).computeMaxScore(impacts, 0);
   }
 
   private void bindGroup(PlanContext context) {

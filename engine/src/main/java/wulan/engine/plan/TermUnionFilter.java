@@ -91,7 +91,6 @@ final class TermUnionFilter extends Matcher {
   private Union computeUnion(PlanContext context, int start, int end) throws IOException {
     DocSet matches = context.workspace.acquireSet();
     matches.resetSpan(start, end);
-    matches.clearWithSpan(matches);
     if (query instanceof TermInSetQuery termSet) {
       addListedTerms(context, termSet, matches);
     } else if (query instanceof ShortPrefixQuery prefix

@@ -6,12 +6,10 @@ import wulan.engine.index.Workspace;
 /** What one term's scores depend on, in one shard or in the shards of a shared index. */
 sealed interface TermWeight permits TermWeight.Uniform, SharedTermWeight {
   /**
-   * Returns at least the score of a posting with {@code frequency} and the unsigned {@code norm}.
+   * Returns a bound on the scores of those postings with {@code bestImpacts} whose unsigned norm is
+   * at least {@code minNorm}.
    */
-  float computeBound(int frequency, int norm);
-
-  /** Returns a bound on the scores of the postings that have {@code bestImpacts}. */
-  float computeMaxScore(int[] bestImpacts);
+  float computeMaxScore(int[] bestImpacts, int minNorm);
 
   /**
    * Scores {@code count} postings of the context's segment. Posting {@code n} has the document
@@ -24,13 +22,8 @@ sealed interface TermWeight permits TermWeight.Uniform, SharedTermWeight {
   /** The weight in one shard. */
   record Uniform(FieldStatistics statistics, float value) implements TermWeight {
     @Override
-    public float computeBound(int frequency, int norm) {
-      return statistics.computeScore(value, frequency, norm);
-    }
-
-    @Override
-    public float computeMaxScore(int[] bestImpacts) {
-      return statistics.computeMaxScore(value, bestImpacts);
+    public float computeMaxScore(int[] bestImpacts, int minNorm) {
+      return statistics.computeMaxScore(value, bestImpacts, minNorm);
     }
 
     @Override

@@ -1,14 +1,10 @@
 package wulan.engine.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import org.apache.lucene.util.IntsRefBuilder;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Postings;
-import wulan.engine.store.shared.SharedSnapshot;
 
 /**
  * Ranks a query in which only terms score, without finding all of its matches. A <em>step</em>
@@ -24,19 +20,18 @@ public final class TierRanker {
   /** With more terms, scoring a document again in each of its steps costs more than steps save. */
   static final int MAX_TERM_COUNT = 32;
 
-  /**
-   * A step applies the risen threshold after about this many postings, and then at each doubling.
-   */
+  /** A step applies the risen threshold after about this many postings. */
   private static final int WINDOW_DOC_COUNT = 2048;
 
   /** The same before there is a threshold. */
   private static final int FIRST_WINDOW_DOC_COUNT = 256;
 
-  /** The bounds of a shared segment's shards rarely differ by more than this factor. */
-  private static final float MIN_SLOT_BOUND_RATIO = 0.9f;
+  private static final int WINDOW_GROWTH = 4;
 
-  /** Computing the bounds of those shards costs about as much as scoring this many documents. */
-  private static final int MIN_SLOT_PRUNED_COUNT = 128;
+  /** A window ends after this many candidates, and the limit doubles whenever it is reached. */
+  private static final int FIRST_CANDIDATE_LIMIT = 96;
+
+  private static final int MAX_CANDIDATE_LIMIT = 1 << 16;
 
   private final QueryPlan plan;
   private final PlanContext context;
@@ -45,8 +40,7 @@ public final class TierRanker {
   private final TermScorer[] terms;
   private final @Nullable IntsRefBuilder[] collectedDocsBySegment;
 
-  /** In a shared segment, the current step's bound for each shard. Null until it is needed. */
-  private float @Nullable [] maxScoresBySlot;
+  private int candidateLimit = FIRST_CANDIDATE_LIMIT;
 
   TierRanker(QueryPlan plan, PlanContext context, MatchScorer scorer) {
     this.plan = plan;
@@ -70,7 +64,6 @@ public final class TierRanker {
   public float rankNextTier(int segmentIndex, ScoreCollector collector) throws IOException {
     float maxScore = computeMaxScore(segmentIndex);
     DocSet docs = context.workspace.acquireSet();
-    maxScoresBySlot = null;
     TermScorer lead = null;
     if (plan.findSpan(segmentIndex, docs)) {
       lead = selectLead(maxScore, collector.getMinCompetitiveScore());
@@ -120,29 +113,35 @@ public final class TierRanker {
   private void rankWindows(@Nullable TermScorer lead, DocSet docs, ScoreCollector collector)
       throws IOException {
     Postings tier = lead == null ? null : lead.getNextTier(context);
-    long length = docs.getEnd();
+    long length = DocSet.MAX_WINDOW_LENGTH;
+    long maxLength = length;
     if (tier != null) {
-      TermFilter.narrowToPostings(tier, docs);
-      long docCount =
+      tier.narrowSpan(docs);
+      double docsPerBlock = tier.estimateDensity() * DocSet.BLOCK_SIZE;
+      int docCount =
           collector.getMinCompetitiveScore() > 0 ? WINDOW_DOC_COUNT : FIRST_WINDOW_DOC_COUNT;
-      length =
-          1
-              + docCount
-                  * (tier.getLastDoc() - tier.getFirstDoc())
-                  / tier.getDocFreq()
-                  / DocSet.BLOCK_SIZE;
+      maxLength = MatchWindows.computeMaxLength(docsPerBlock);
+      length = 1 + (long) (docCount / docsPerBlock);
     }
-    length = Math.min(length, DocSet.MAX_WINDOW_LENGTH);
-    int end = docs.getEnd();
-    for (long start = docs.getStart();
-        start < end && root.getMaxScore() >= collector.getMinCompetitiveScore();
-        start += length, length = Math.min(2 * length, DocSet.MAX_WINDOW_LENGTH)) {
+    MatchWindows windows = new MatchWindows(plan, docs);
+    CandidatePruner pruner = new CandidatePruner(context, root, terms, lead);
+    for (;
+        windows.hasNext() && root.getMaxScore() >= collector.getMinCompetitiveScore();
+        length = (long) WINDOW_GROWTH * Math.max(windows.getLength(), 1)) {
       float minScore = collector.getMinCompetitiveScore();
       root.setMinScore(minScore);
-      docs.resetSpan((int) start, (int) Math.min(end, start + length));
+      windows.openNext(docs, Math.min(length, maxLength));
       if (findCandidates(tier, docs)) {
         plan.retainCandidates(
-            docs, tier != null, candidates -> retainCompetitive(candidates, minScore));
+            docs,
+            tier != null,
+            candidates -> {
+              removeCollected(candidates);
+              pruner.retainCompetitive(candidates, minScore, collector);
+              if (windows.truncateWindow(candidates, candidateLimit)) {
+                candidateLimit = Math.min(2 * candidateLimit, MAX_CANDIDATE_LIMIT);
+              }
+            });
         scorer.scoreAll(
             docs, (batch, scores, count) -> collectScores(batch, scores, count, collector));
       }
@@ -152,88 +151,32 @@ public final class TierRanker {
   /** Sets {@code docs} to those of its span in {@code tier} that have every needed term. */
   private boolean findCandidates(@Nullable Postings tier, DocSet docs) throws IOException {
     for (TermScorer term : terms) {
-      if (isNeeded(term)) {
-        TermFilter.narrowToPostings(term.getCompetitivePostings(context), docs);
+      if (term.isNeeded()) {
+        term.getCompetitivePostings(context).narrowSpan(docs);
       }
     }
     context.countPass(docs);
     if (tier == null) {
       docs.fillSpan();
     } else {
-      tier.addTo(docs.clearWithSpan(docs));
+      tier.addTo(docs);
     }
-    for (int i = 0; i < terms.length && docs.listBlocks() > 0; i++) {
-      Postings postings = isNeeded(terms[i]) ? terms[i].getCompetitivePostings(context) : null;
+    for (int i = 0; i < terms.length && docs.trimSpan(); i++) {
+      Postings postings = terms[i].isNeeded() ? terms[i].getCompetitivePostings(context) : null;
       if (postings != null && postings != tier) {
         postings.retainIn(docs);
       }
     }
-    return docs.listBlocks() > 0;
+    return docs.trimSpan();
   }
 
-  private void retainCompetitive(DocSet docs, float minScore) throws IOException {
+  private void removeCollected(DocSet docs) {
     IntsRefBuilder collectedDocs = collectedDocsBySegment[context.segmentIndex];
     for (int i = 0; collectedDocs != null && i < collectedDocs.length(); i++) {
       if (docs.containsDoc(collectedDocs.intAt(i))) {
         docs.removeDoc(collectedDocs.intAt(i));
       }
     }
-    root.retainCompetitive(context, docs, minScore);
-    if (context.shard.getSnapshot() instanceof SharedSnapshot shared
-        && minScore >= MIN_SLOT_BOUND_RATIO * root.getMaxScore()) {
-      retainCompetitiveSlots(shared, docs, minScore);
-    }
-    for (TermScorer term : terms) {
-      if (isNeeded(term) && term.minScore > 0 && docs.trimSpan()) {
-        term.retainShortDocs(context, docs);
-      }
-    }
-  }
-
-  /** Removes the documents of the shards in which no score reaches {@code minScore}. */
-  private void retainCompetitiveSlots(SharedSnapshot shared, DocSet docs, float minScore)
-      throws IOException {
-    if (maxScoresBySlot == null) {
-      if (docs.countDocs() < MIN_SLOT_PRUNED_COUNT) {
-        return;
-      }
-      maxScoresBySlot = computeSlotBounds(shared.getSlotCount());
-    }
-    float[] bounds = maxScoresBySlot;
-    int firstSlot = bounds.length;
-    int lastSlot = -1;
-    int competitiveCount = 0;
-    for (int slot = 0; slot < bounds.length; slot++) {
-      if (bounds[slot] >= minScore) {
-        firstSlot = Math.min(firstSlot, slot);
-        lastSlot = slot;
-        competitiveCount++;
-      }
-    }
-    Column slots = requireNonNull(context.segment.findSharedView()).getSlots();
-    if (competitiveCount == 0 || competitiveCount == lastSlot - firstSlot + 1) {
-      slots.retainRange(docs, firstSlot, lastSlot);
-    } else if (2 * competitiveCount < bounds.length) {
-      slots.retainMatching(docs, slot -> bounds[(int) slot] >= minScore);
-    }
-  }
-
-  private float[] computeSlotBounds(int slotCount) throws IOException {
-    float[] bounds = new float[slotCount];
-    for (int slot = 0; slot < slotCount; slot++) {
-      for (TermScorer term : terms) {
-        term.restrictMaxScore(context, slot);
-      }
-      bounds[slot] = root.getMaxScore();
-    }
-    for (TermScorer term : terms) {
-      term.restoreMaxScore(context);
-    }
-    return bounds;
-  }
-
-  private static boolean isNeeded(TermScorer term) {
-    return term.minScore != ScoringMatcher.NO_MATCH && term.maxScore != ScoringMatcher.NO_MATCH;
   }
 
   private void collectScores(int[] docs, float[] scores, int count, ScoreCollector collector)

@@ -22,6 +22,7 @@ import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.ValueOrder;
 import wulan.engine.index.Workspace;
+import wulan.engine.plan.PointGroupFilter;
 import wulan.engine.plan.QueryPlan;
 
 /**
@@ -31,6 +32,8 @@ import wulan.engine.plan.QueryPlan;
 final class ColumnRanker extends TopHits {
   /** Up to this many matches are all read, which costs less than ordering their blocks. */
   private static final int MAX_UNPRUNED_COUNT = 16;
+
+  private static final int NEAREST_GROUP_COUNT = 2;
 
   private final NumericSortColumn sortColumn;
   private final NumericSortColumn.@Nullable Reducer reducer;
@@ -124,7 +127,17 @@ final class ColumnRanker extends TopHits {
       return FINISHED;
     }
     DocSet docs = Workspace.getCurrent().acquireSet();
+    DocSet visited = Workspace.getCurrent().acquireSet();
+    visited.resetSpan(0, 0);
+    if (column != null
+        && distanceBounds != null
+        && competitiveBox == null
+        && hasUsableBounds(column)) {
+      rankNearestGroups(plan, segmentIndex, column, distanceBounds, visited);
+    }
     findCandidates(plan, segmentIndex, docs);
+    docs.subtractSet(visited);
+    Workspace.getCurrent().returnSet(visited);
     if (scan != null) {
       scan.removeVisited(docs);
     }
@@ -134,6 +147,40 @@ final class ColumnRanker extends TopHits {
     }
     Workspace.getCurrent().returnSet(docs);
     return FINISHED;
+  }
+
+  /**
+   * Ranks the few groups of blocks that probably have the nearest hits, so that the threshold rules
+   * out most others before they are filtered. Sets {@code visited} to their documents.
+   */
+  private void rankNearestGroups(
+      QueryPlan plan, int segmentIndex, Column column, DistanceBounds bounds, DocSet visited)
+      throws IOException {
+    long[] boxes = column.findGroupBoxes();
+    if (boxes == null || !plan.findSpan(segmentIndex, visited)) {
+      return;
+    }
+    // An entry is the bits of a float, which order like its value, and a group.
+    LongHeap nearest = new LongHeap(NEAREST_GROUP_COUNT);
+    int lastGroup = (visited.getEnd() - 1) >> Column.GROUP_SHIFT;
+    for (int group = visited.getStart() >> Column.GROUP_SHIFT; group <= lastGroup; group++) {
+      float farthest = (float) bounds.computeUpperBound(boxes[2 * group], boxes[2 * group + 1]);
+      nearest.insertWithOverflow(~((long) Float.floatToIntBits(farthest) << Integer.SIZE | group));
+    }
+    DocSet docs = Workspace.getCurrent().acquireSet();
+    while (nearest.size() > 0) {
+      int group = (int) ~nearest.pop();
+      docs.clearWithSpan(visited)
+          .narrowSpan(group << Column.GROUP_SHIFT, (group + 1) << Column.GROUP_SHIFT);
+      docs.fillSpan();
+      visited.unionSet(docs);
+    }
+    plan.retainMatches(segmentIndex, docs.copyFrom(visited));
+    int count = docs.countDocs();
+    if (count > 0) {
+      rankMatches(plan, docs, count);
+    }
+    Workspace.getCurrent().returnSet(docs);
   }
 
   /** Returns whether the scan has ranked all competitive matches of the segment. */
@@ -167,6 +214,10 @@ final class ColumnRanker extends TopHits {
     } else if (reducer == null) {
       column.retainRange(docs, getMinCompetitiveValue(column), getMaxCompetitiveValue(column));
     } else if (competitiveBox != null && hasUsableBounds(column)) {
+      long[] boxes = column.findGroupBoxes();
+      if (boxes != null) {
+        PointGroupFilter.retainGroups(boxes, competitiveBox, docs);
+      }
       column.retainPresent(docs);
       Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
       long[] words = docs.getShrinkableWords();

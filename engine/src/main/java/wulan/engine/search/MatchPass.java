@@ -12,6 +12,8 @@ import wulan.engine.index.Cancellation;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
+import wulan.engine.plan.CandidateFilter;
+import wulan.engine.plan.MatchWindows;
 import wulan.engine.plan.QueryPlan;
 import wulan.engine.store.ShardSnapshot;
 
@@ -28,11 +30,16 @@ final class MatchPass {
    */
   private static final int BLOCKS_PER_KEPT_DOC = 24;
 
-  /** The blocks that are counted before the density of the matches is known. */
-  private static final int FIRST_WINDOW_LENGTH = 32;
+  private static final int MIN_WINDOW_LENGTH = 32;
 
-  /** A window has at most this many times the blocks that have been counted. */
+  /** A window is at most this many times as long as the previous one's candidates required. */
   private static final int MAX_WINDOW_GROWTH = 4;
+
+  /** A window has this many times the candidates that are expected to pass the limit. */
+  private static final double WINDOW_MARGIN = 1.15;
+
+  /** The estimate of the share of hits starts as if this many candidates had all been hits. */
+  private static final double PRIOR_COUNT = 32;
 
   private static final int[] NO_DOCS = {};
 
@@ -46,7 +53,9 @@ final class MatchPass {
 
   private TargetGroup targets;
   private long totalCount;
-  private long countedBlockCount;
+
+  /** The counted documents that matched the clauses on postings. */
+  private long candidateCount;
 
   MatchPass(
       CompiledSearch search, MatchLimits limits, QueryPlan plan, @Nullable Aggregator aggregator)
@@ -85,7 +94,6 @@ final class MatchPass {
         int maxCount = computeMaxKeptCount(docs);
         hitsBySegment[index] = appendDocs(NO_DOCS, docs, countMatches(index, docs), maxCount);
       } else {
-        plan.findSpan(index, docs);
         hitsBySegment[index] = countSegment(index, docs);
       }
     }
@@ -93,38 +101,45 @@ final class MatchPass {
     return hitsBySegment;
   }
 
-  /** Counts in the span of {@code docs}, in windows that are expected to pass the limit. */
+  /** Counts a segment in windows that are expected to pass the limit. */
   private int @Nullable [] countSegment(int index, DocSet docs) throws IOException {
     int[] hits = NO_DOCS;
+    MatchWindows windows = plan.openWindows(index, docs);
     int maxCount = computeMaxKeptCount(docs);
-    int start = docs.getStart();
-    for (int end = docs.getEnd(); start < end && needsAllMatches(); ) {
-      int length =
-          (int) Math.min(Math.min(end - start, DocSet.MAX_WINDOW_LENGTH), estimateWindowLength());
-      docs.resetSpan(start, start + length);
-      docs.fillSpan();
-      plan.retainMatches(index, docs);
+    double docsPerBlock = windows.hasNext() ? plan.estimateDensity() * DocSet.BLOCK_SIZE : 0;
+    CandidateFilter limiter = candidates -> limitCandidates(windows, candidates);
+    while (windows.hasNext() && needsAllMatches()) {
+      windows.openNext(docs, estimateWindowLength(docsPerBlock));
+      long previousCount = candidateCount;
+      plan.findInSpan(docs, limiter);
       hits = appendDocs(hits, docs, countMatches(index, docs), maxCount);
-      countedBlockCount += length;
-      start += length;
-      if (start < end && !needsAllMatches()) {
-        return null;
-      }
+      docsPerBlock =
+          Math.max(
+              docsPerBlock / MAX_WINDOW_GROWTH,
+              (candidateCount - previousCount) / (windows.getLength() + 1.0));
     }
-    return hits;
+    return windows.hasNext() ? null : hits;
+  }
+
+  /** Keeps as many candidates as will probably pass the limit after the remaining clauses. */
+  private void limitCandidates(MatchWindows windows, DocSet candidates) {
+    windows.truncateWindow(candidates, estimateCandidateCount());
+    candidateCount += candidates.countDocs();
+  }
+
+  private int estimateCandidateCount() {
+    double candidatesPerHit = (candidateCount + PRIOR_COUNT) / (totalCount + PRIOR_COUNT);
+    return (int) (PRIOR_COUNT + WINDOW_MARGIN * (countLimit + 1 - totalCount) * candidatesPerHit);
+  }
+
+  private long estimateWindowLength(double docsPerBlock) {
+    double maxLength = MatchWindows.computeMaxLength(docsPerBlock);
+    return MIN_WINDOW_LENGTH
+        + (long) Math.min(maxLength, 2.0 * estimateCandidateCount() / docsPerBlock);
   }
 
   private static int computeMaxKeptCount(DocSet span) {
     return Math.max(MAX_KEPT_DOC_COUNT, (span.getEnd() - span.getStart()) / BLOCKS_PER_KEPT_DOC);
-  }
-
-  private double estimateWindowLength() {
-    long remainingCount = countLimit + 1 - totalCount;
-    double minLength = remainingCount / (double) DocSet.BLOCK_SIZE;
-    double expectedLength = 1.25 * remainingCount * countedBlockCount / (totalCount + 1);
-    return FIRST_WINDOW_LENGTH
-        + Math.max(
-            minLength, Math.min(expectedLength, MAX_WINDOW_GROWTH * (double) countedBlockCount));
   }
 
   /**

@@ -102,7 +102,7 @@ final class OrderedScan {
       visitedFrom = Math.min(visitedFrom, from);
       visitedTo = Math.max(visitedTo, to);
       docs.resetSpan(start, end);
-      order.addDocs(from, to, docs.clearWithSpan(docs));
+      order.addDocs(from, to, docs);
       if (docs.listBlocks() > 0) {
         plan.retainMatches(segmentIndex, docs);
       }

@@ -88,7 +88,6 @@ final class RescoredHits {
     docs.resetSpan(
         (int) sortKeys[start] >> DocSet.BLOCK_SHIFT,
         ((int) sortKeys[end - 1] >> DocSet.BLOCK_SHIFT) + 1);
-    docs.clearWithSpan(docs);
     for (int i = start; i < end; i++) {
       docs.addDoc((int) sortKeys[i]);
     }

@@ -46,6 +46,11 @@ final class ScoreRanker extends TopHits implements ScoreCollector {
   }
 
   @Override
+  public long getLastTiedSeqNo() {
+    return getLastSeqNo(getLastKey());
+  }
+
+  @Override
   public void collectScores(int[] docs, float[] scores, int count) throws IOException {
     Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
     int matchCount = 0;

@@ -7,6 +7,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.util.SloppyMath;
+import wulan.engine.index.PlanarCircle;
 
 class DistanceBoundsTest {
   /** Points are from centimeters to half the globe apart, at the poles and the antimeridian too. */

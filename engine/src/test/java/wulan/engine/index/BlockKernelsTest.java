@@ -33,7 +33,7 @@ class BlockKernelsTest {
       long[] words = generateWords();
       int start = random.nextInt(BLOCK_COUNT);
       int end = random.nextInt(start, BLOCK_COUNT + 1);
-      int[] blocks = new int[end - start];
+      int[] blocks = new int[end - start + BlockKernels.LIST_PADDING];
       assertThat(Arrays.copyOf(blocks, kernels.listBlocks(words, start, end, blocks)))
           .isEqualTo(IntStream.range(start, end).filter(block -> words[block] != 0).toArray());
       long[] intersection = words.clone();
@@ -111,6 +111,43 @@ class BlockKernelsTest {
                 candidates[block]
                     & matchDocs(block, doc -> values[doc] >= min && values[doc] <= max));
       }
+    }
+  }
+
+  /** The circle crosses the date line. Many rounds let the optimizing compiler take over. */
+  @ParameterizedTest
+  @MethodSource("listKernels")
+  void comparesPoints(BlockKernels kernels) {
+    PlanarCircle circle = PlanarCircle.projectCircle(-40, 179.9, 50_000);
+    long[] points = new long[16 * BLOCK_COUNT];
+    for (int doc = 0; doc < points.length; doc++) {
+      int bound = doc % 10 == 0 ? Integer.MAX_VALUE : 1 << 23;
+      points[doc] =
+          (long) (circle.latitude() + random.nextInt(-bound, bound)) << Integer.SIZE
+              | Integer.toUnsignedLong(circle.longitude() + random.nextInt(-bound, bound));
+    }
+    MemorySegment.copy(points, 0, memory, ScalarKernels.WORD, OFFSET, points.length);
+    int[] blocks = IntStream.range(0, points.length / 64).toArray();
+    long[] candidates = Arrays.copyOf(generateWords(), blocks.length);
+    long[] expectedWords = new long[blocks.length];
+    long[] expectedEdges = new long[blocks.length];
+    for (int block : blocks) {
+      expectedWords[block] =
+          candidates[block]
+              & matchDocs(
+                  block, doc -> circle.computeSquaredDistance(points[doc]) <= circle.outerLimit());
+      expectedEdges[block] =
+          expectedWords[block]
+              & matchDocs(
+                  block, doc -> circle.computeSquaredDistance(points[doc]) > circle.innerLimit());
+    }
+    assertThat(Arrays.stream(expectedEdges).anyMatch(word -> word != 0)).isTrue();
+    for (int round = 0; round < 5_000; round++) {
+      long[] words = candidates.clone();
+      long[] edges = new long[blocks.length];
+      kernels.matchCircle(memory, OFFSET, blocks, blocks.length, circle, words, edges);
+      assertThat(words).isEqualTo(expectedWords);
+      assertThat(edges).isEqualTo(expectedEdges);
     }
   }
 

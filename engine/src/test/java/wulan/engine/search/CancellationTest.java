@@ -44,7 +44,7 @@ class CancellationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "{'query':{'match':{'title':'red bike'}}}",
+        "{'query':{'match':{'title':'red bike'}},'size':10000}",
         "{'query':{'match_phrase':{'title':'red bike'}},'size':0}",
         "{'query':{'wildcard':{'code':'*x'}}}",
         "{'query':{'function_score':{'field_value_factor':{'field':'price'}}}}",

@@ -289,12 +289,10 @@ public final class KernelBenchmark implements Callable<Integer> {
         : "{\"track_total_hits\":" + limit + (body.equals("{}") ? "" : ",") + body.substring(1);
   }
 
-  /** Scores, and so the matches of min_score, depend on each build's merges. */
   private void checkResult(String body, Result expected, Result actual) {
     long limit = countLimits.values().stream().reduce(DEFAULT_COUNT_LIMIT, Math::min) + 1L;
-    if (!body.contains("min_score")
-        && (Math.min(expected.totalCount(), limit) != Math.min(actual.totalCount(), limit)
-            || (!body.contains("_doc") && !expected.sortValues().equals(actual.sortValues())))) {
+    if (Math.min(expected.totalCount(), limit) != Math.min(actual.totalCount(), limit)
+        || !expected.hits().equals(actual.hits())) {
       throw new IllegalStateException(body + ": expected " + expected + ", but was " + actual);
     }
   }

@@ -15,9 +15,9 @@ public interface ShardGroup extends Closeable {
   /**
    * @param cpuNanos the thread's CPU time from the parsed request to the ranked hits
    * @param allocatedBytes the heap that the thread allocated in that time
-   * @param sortValues those of the hits, which are equal in all builds unless they are scores
+   * @param hits the shard, sequence number, score and sort values of each hit
    */
-  record Result(long cpuNanos, long allocatedBytes, long totalCount, String sortValues) {}
+  record Result(long cpuNanos, long allocatedBytes, long totalCount, String hits) {}
 
   /** Includes the fetch of the last 20 hits of each later search in its result. */
   void enableFetch();

@@ -174,8 +174,12 @@ public final class StoredShardGroup implements ShardGroup {
                     cpuNanos[i],
                     allocatedBytes[i],
                     hits[i].totalCount(),
-                    hits[i].hits().stream().map(Hit::sortValues).toList().toString()))
+                    hits[i].hits().stream().map(StoredShardGroup::describeHit).toList().toString()))
         .toList();
+  }
+
+  private static String describeHit(Hit hit) {
+    return hit.shardOrdinal() + "/" + hit.seqNo() + " " + hit.score() + " " + hit.sortValues();
   }
 
   private Hits runSearch(ShardSearchRequest job, List<Shard> shards) throws IOException {

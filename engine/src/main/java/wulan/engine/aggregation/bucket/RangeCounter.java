@@ -14,6 +14,9 @@ import wulan.engine.query.NumericQueries.SortableRange;
  * Counts whole document sets into ranges: the fast path of a range facet on a single-valued field.
  */
 final class RangeCounter {
+  /** With more limits, their bitmaps take as many bytes as the column's codes. */
+  private static final int MAX_BITMAP_COUNT = 16;
+
   private final String field;
   private final SortableRange[] ranges;
 
@@ -44,7 +47,9 @@ final class RangeCounter {
     DocSet present = column.selectPresent(docs, segment.getMaxDoc(), copy);
     int docCount = present.countDocs();
     int[] lowerCounts = new int[limits.length];
-    column.countBelow(present, limits, lowerCounts);
+    if (!countByBitmaps(column, present, lowerCounts)) {
+      column.countBelow(present, limits, lowerCounts);
+    }
     Workspace.getCurrent().returnSet(copy);
     for (int i = 0; i < ranges.length; i++) {
       SortableRange range = ranges[i];
@@ -59,6 +64,20 @@ final class RangeCounter {
                 : lowerCounts[Arrays.binarySearch(limits, range.min())];
       }
     }
+    return true;
+  }
+
+  /** As {@link Column#countBelow}. Returns false without counting unless all limits recur. */
+  private boolean countByBitmaps(Column column, DocSet docs, int[] lowerCounts) {
+    if (limits.length > MAX_BITMAP_COUNT || !docs.trimSpan()) {
+      return false;
+    }
+    long[][] bitmaps = new long[limits.length][];
+    Arrays.setAll(bitmaps, i -> column.findRangeBitmap(Long.MIN_VALUE, limits[i] - 1, docs));
+    if (Arrays.asList(bitmaps).contains(null)) {
+      return false;
+    }
+    Arrays.setAll(lowerCounts, i -> docs.countMembers(bitmaps[i]));
     return true;
   }
 

@@ -130,7 +130,7 @@ public final class TermsSelection {
   }
 
   public List<Candidate> listOmitted() {
-    return omittedCount > TermsRefinement.getMaxNodeSize()
+    return omitted.isEmpty() || omittedCount > TermsRefinement.getMaxNodeSize()
         ? List.of()
         : omitted.stream().sorted(this::compareKeys).toList();
   }

@@ -209,7 +209,7 @@ final class ColumnWriter {
     return PackedArray.writeArray(output, exactWidth, bounds.length, index -> bounds[index]);
   }
 
-  private static long combinePoints(long left, long right, IntBinaryOperator combiner) {
+  static long combinePoints(long left, long right, IntBinaryOperator combiner) {
     int latitude = combiner.applyAsInt((int) (left >> Integer.SIZE), (int) (right >> Integer.SIZE));
     int longitude = combiner.applyAsInt((int) left, (int) right);
     return (long) latitude << Integer.SIZE | Integer.toUnsignedLong(longitude);

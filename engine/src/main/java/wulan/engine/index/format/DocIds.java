@@ -197,6 +197,67 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
         : findRank(memory, doc) != ABSENT;
   }
 
+  /** See {@link wulan.engine.index.Postings#selectMembers}. No branch depends on a document. */
+  int selectMembers(MemorySegment memory, int[] docs, int docCount) {
+    int boundedCount = 0;
+    for (int i = 0; i < docCount; i++) {
+      int doc = docs[i];
+      docs[boundedCount] = doc;
+      boundedCount += ~((doc - firstDoc) | (lastDoc - doc)) >>> 31;
+    }
+    if (encoding == RANGE) {
+      return boundedCount;
+    }
+    Workspace workspace = Workspace.getCurrent();
+    Workspace.Batch batch = workspace.acquireBatch();
+    int[] flags = batch.integers;
+    if (encoding >= LIST) {
+      searchBuckets(memory, docs, boundedCount, flags, batch.indexes);
+    } else {
+      for (int i = 0; i < boundedCount; i++) {
+        flags[i] = (int) (getWord(memory, docs[i] >> DocSet.BLOCK_SHIFT) >>> docs[i]) & 1;
+      }
+    }
+    int memberCount = 0;
+    for (int i = 0; i < boundedCount; i++) {
+      docs[memberCount] = docs[i];
+      memberCount += flags[i];
+    }
+    workspace.returnBatch(batch);
+    return memberCount;
+  }
+
+  /**
+   * Sets {@code flags[i]} to 1 if the list has {@code docs[i]}, and otherwise to 0. Each step of
+   * the binary searches is one loop over all documents, so that their cache misses overlap.
+   */
+  private void searchBuckets(
+      MemorySegment memory, int[] docs, int docCount, int[] flags, int[] lengths) {
+    PackedArray ranks = getRanks();
+    PackedArray lowBits = getLowBits();
+    int lowMask = (int) ((1L << lowBits.width()) - 1);
+    int[] positions = flags;
+    int maxLength = 0;
+    for (int i = 0; i < docCount; i++) {
+      int bucket = (docs[i] - firstDoc) >>> lowBits.width();
+      positions[i] = getBucketStart(memory, ranks, bucket);
+      lengths[i] = getBucketStart(memory, ranks, bucket + 1) - positions[i];
+      maxLength = Math.max(maxLength, lengths[i]);
+    }
+    for (; maxLength > 1; maxLength -= maxLength >>> 1) {
+      for (int i = 0; i < docCount; i++) {
+        int half = lengths[i] >>> 1;
+        int low = (int) lowBits.getElement(memory, positions[i] + half);
+        positions[i] += half & ~((((docs[i] - firstDoc) & lowMask) - low) >> 31);
+        lengths[i] -= half;
+      }
+    }
+    for (int i = 0; i < docCount; i++) {
+      long difference = lowBits.getElement(memory, positions[i]) ^ ((docs[i] - firstDoc) & lowMask);
+      flags[i] = lengths[i] & (1 - DocSet.countIfNonZero(difference));
+    }
+  }
+
   /** Returns how many members are set in {@code words}, which covers the segment. */
   int countMembers(MemorySegment memory, long[] words) {
     int memberCount = 0;
@@ -300,18 +361,9 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
         }
       }
     } else {
-      PackedArray ranks = getRanks();
-      PackedArray lowBits = getLowBits();
-      int rank = countBefore(memory, start);
-      int endRank = (int) Math.min(count, (long) rank + limit);
-      for (int bucket = (start - firstDoc) >>> lowBits.width(); rank < endRank; bucket++) {
-        int base = firstDoc + (bucket << lowBits.width());
-        for (int end = Math.min(endRank, getBucketStart(memory, ranks, bucket + 1));
-            rank < end;
-            rank++) {
-          result[resultCount++] = base + (int) lowBits.getElement(memory, rank);
-        }
-      }
+      int rank = start == firstDoc ? 0 : countBefore(memory, start);
+      resultCount = Math.min(limit, count - rank);
+      decodeList(memory, start, rank, resultCount, result);
     }
     return resultCount;
   }
@@ -357,49 +409,64 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
   void addTo(MemorySegment memory, DocSet docs) {
     int startBlock = Math.max(docs.getStart(), getFirstBlock());
     int endBlock = Math.min(docs.getEnd(), getFirstBlock() + getBlockCount());
-    long[] words = docs.getWords();
     if (startBlock >= endBlock) {
       return;
     } else if (encoding == RANGE) {
+      long[] words = docs.getWords();
       for (int block = startBlock; block < endBlock; block++) {
         words[block] |= getRangeWord(block);
       }
     } else if (encoding < LIST) {
       long base = offset - (long) Long.BYTES * getFirstBlock();
-      BlockKernels.INSTANCE.unionWords(words, startBlock, endBlock, memory, base);
+      BlockKernels.INSTANCE.unionWords(docs.getWords(), startBlock, endBlock, memory, base);
     } else {
       addListed(
           memory,
-          words,
+          docs,
           Math.max(firstDoc, startBlock << DocSet.BLOCK_SHIFT),
           Math.min(lastDoc, (endBlock << DocSet.BLOCK_SHIFT) - 1));
     }
   }
 
-  private void addListed(MemorySegment memory, long[] words, int minDoc, int maxDoc) {
-    PackedArray ranks = getRanks();
-    PackedArray lowBits = getLowBits();
-    int bucket = (minDoc - firstDoc) >>> lowBits.width();
+  private void addListed(MemorySegment memory, DocSet docs, int minDoc, int maxDoc) {
     int firstRank = minDoc == firstDoc ? 0 : countBefore(memory, minDoc);
     int endRank = maxDoc == lastDoc ? count : countBefore(memory, maxDoc + 1);
+    if (firstRank == endRank) {
+      return;
+    }
+    docs.expectDocs(endRank - firstRank);
     Workspace workspace = Workspace.getCurrent();
     Workspace.Batch batch = workspace.acquireBatch();
-    // A loop over each bucket would mispredict its end, so the first members are marked instead.
-    int[] increments = batch.integers;
-    int base = firstDoc + (bucket << lowBits.width());
-    int nextStart = getBucketStart(memory, ranks, bucket + 1);
-    for (int rank = firstRank; rank < endRank; rank += increments.length) {
-      int length = Math.min(increments.length, endRank - rank);
-      Arrays.fill(increments, 0, length, 0);
-      for (; nextStart < rank + length; nextStart = getBucketStart(memory, ranks, ++bucket + 1)) {
-        increments[nextStart - rank] += 1 << lowBits.width();
-      }
-      for (int i = 0; i < length; i++) {
-        base += increments[i];
-        int doc = base + (int) lowBits.getElement(memory, rank + i);
-        words[doc >> DocSet.BLOCK_SHIFT] |= 1L << doc;
-      }
+    int[] members = batch.integers;
+    for (int rank = firstRank, doc = minDoc; rank < endRank; rank += members.length) {
+      int length = Math.min(members.length, endRank - rank);
+      decodeList(memory, doc, rank, length, members);
+      docs.addDocs(members, length);
+      doc = members[length - 1];
     }
     workspace.returnBatch(batch);
+  }
+
+  /**
+   * Copies {@code length} members of a list from {@code rank} on to {@code result}. No member from
+   * that rank on is below {@code minDoc}, and no earlier one is above it.
+   */
+  private void decodeList(MemorySegment memory, int minDoc, int rank, int length, int[] result) {
+    PackedArray ranks = getRanks();
+    PackedArray lowBits = getLowBits();
+    int width = lowBits.width();
+    int bucket = (minDoc - firstDoc) >>> width;
+    int base = firstDoc + (bucket << width);
+    // A loop over each bucket would mispredict its end, so the first members are marked instead.
+    Arrays.fill(result, 0, length, 0);
+    for (int next; (next = getBucketStart(memory, ranks, ++bucket)) < rank + length; ) {
+      result[next - rank] += 1 << width;
+    }
+    long bit = lowBits.offset() * Byte.SIZE + (long) rank * width;
+    int mask = (int) ((1L << width) - 1);
+    for (int i = 0; i < length; i++, bit += width) {
+      base += result[i];
+      result[i] = base + ((int) (memory.get(PackedArray.WORD, bit >>> 3) >>> (bit & 7)) & mask);
+    }
   }
 }

@@ -10,6 +10,7 @@ import wulan.engine.index.Column;
 import wulan.engine.index.DocCursor;
 import wulan.engine.index.DocLookup;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.PlanarCircle;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.index.TermTable;
 import wulan.engine.index.ValueOrder;
@@ -31,6 +32,12 @@ final class StoredColumn extends Column {
   /** Comparing a block with one ordinal costs as much as counting this many documents. */
   private static final int DOCS_PER_COMPARISON = 4;
 
+  /** With fewer documents in a block, reading their points takes less time than testing all 64. */
+  private static final int MIN_DOCS_PER_POINT_BLOCK = 12;
+
+  /** A smaller column is in the processor's cache, or costs a search little. */
+  private static final int MIN_BITMAP_DOC_COUNT = 4096;
+
   private final Section section;
   private final DocIds docs;
   private final boolean direct;
@@ -44,6 +51,10 @@ final class StoredColumn extends Column {
   private final @Nullable StoredValueOrder order;
   private final IndexLayout.@Nullable RunParts runs;
   private final @Nullable StoredDictionary terms;
+  private final @Nullable RangeBitmaps bitmaps;
+
+  /** Built by the first search of an area, with one byte for each block. */
+  private volatile long @Nullable [] groupBoxes;
 
   StoredColumn(Section section, IndexLayout.ColumnParts parts) {
     this.section = section;
@@ -57,6 +68,7 @@ final class StoredColumn extends Column {
     maxValue = parts.maxValue();
     codes = parts.codes();
     runs = parts.runs();
+    bitmaps = direct && docs.count() >= MIN_BITMAP_DOC_COUNT ? new RangeBitmaps() : null;
     order =
         parts.order() == null
             ? null
@@ -164,6 +176,42 @@ final class StoredColumn extends Column {
   }
 
   @Override
+  public long @Nullable [] findGroupBoxes() {
+    long[] boxes = groupBoxes;
+    if (boxes == null && hasBoxes && bounds != null && docs.count() >= MIN_BITMAP_DOC_COUNT) {
+      boxes = computeGroupBoxes(bounds.length() / 2);
+      groupBoxes = boxes;
+    }
+    return boxes;
+  }
+
+  /** A block without a point adds the point 0, which only enlarges its group's box. */
+  private long[] computeGroupBoxes(int blockCount) {
+    long[] boxes = new long[2 * Math.ceilDiv(blockCount, 1 << GROUP_SHIFT)];
+    for (int block = 0; block < blockCount; block++) {
+      int index = 2 * (block >> GROUP_SHIFT);
+      long min = getBlockMin(block);
+      long max = getBlockMax(block);
+      boolean isFirst = block % (1 << GROUP_SHIFT) == 0;
+      boxes[index] = isFirst ? min : ColumnWriter.combinePoints(boxes[index], min, Math::min);
+      boxes[index + 1] =
+          isFirst ? max : ColumnWriter.combinePoints(boxes[index + 1], max, Math::max);
+    }
+    return boxes;
+  }
+
+  @Override
+  public void matchCircle(
+      int[] blocks, long[] words, int count, PlanarCircle circle, long[] edges) {
+    if (direct && hasBoxes && countBits(words, count) >= MIN_DOCS_PER_POINT_BLOCK * count) {
+      BlockKernels.INSTANCE.matchCircle(
+          loadBlocks(values, blocks, count), values.offset(), blocks, count, circle, words, edges);
+    } else {
+      super.matchCircle(blocks, words, count, circle, edges);
+    }
+  }
+
+  @Override
   public Bounds getBounds() {
     return bounds == null ? Bounds.NONE : hasBoxes ? Bounds.BOX : Bounds.RANGE;
   }
@@ -229,6 +277,13 @@ final class StoredColumn extends Column {
   @Override
   protected boolean hasCodes() {
     return codes != null || (direct && values.width() == Byte.SIZE);
+  }
+
+  @Override
+  public long @Nullable [] findRangeBitmap(long min, long max, DocSet candidates) {
+    return bitmaps == null
+        ? null
+        : bitmaps.findBitmap(this, DocSet.countBlocks(docs.lastDoc() + 1), min, max, candidates);
   }
 
   @Override

@@ -10,12 +10,41 @@ import wulan.engine.index.Postings;
 import wulan.engine.index.Prefetcher;
 import wulan.engine.store.file.Section;
 
-/** The postings of one term in the section. */
-record StoredPostings(Section section, TermEntry entry) implements Postings {
+/** The postings of one term in the section. {@code runs} are the same documents, or null. */
+record StoredPostings(Section section, TermEntry entry, @Nullable DocRuns runs)
+    implements Postings {
   /** So many documents take about four cache lines. */
   private static final int MAX_PREFETCHED_DOC_COUNT = 128;
 
   private static final int[] DEFAULT_IMPACTS = {Impacts.toImpact(1, Impacts.DEFAULT_NORM)};
+
+  StoredPostings(Section section, TermEntry entry) {
+    this(section, entry, null);
+  }
+
+  StoredPostings withRuns(@Nullable DocRunCache cache) {
+    DocRuns found = cache == null ? null : cache.findRuns(this);
+    return found == null ? this : new StoredPostings(section, entry, found);
+  }
+
+  @Override
+  public float estimateDensity() {
+    return runs != null ? 1 : Postings.super.estimateDensity();
+  }
+
+  @Override
+  public void narrowSpan(DocSet docs) {
+    if (runs != null) {
+      runs.narrowSpan(docs);
+    } else {
+      Postings.super.narrowSpan(docs);
+    }
+  }
+
+  @Override
+  public int selectMembers(int[] docs, int count) {
+    return entry.docs().selectMembers(entry.docs().loadDocs(section), docs, count);
+  }
 
   @Override
   public int getDocFreq() {
@@ -55,7 +84,11 @@ record StoredPostings(Section section, TermEntry entry) implements Postings {
 
   @Override
   public void retainIn(DocSet docs) {
-    entry.docs().retainIn(section, docs);
+    if (runs != null) {
+      runs.retainIn(docs);
+    } else {
+      entry.docs().retainIn(section, docs);
+    }
   }
 
   @Override

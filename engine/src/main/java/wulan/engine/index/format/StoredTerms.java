@@ -38,6 +38,7 @@ final class StoredTerms extends FieldTerms {
   private final TermEntry.Options options;
   private final long[] chunkOffsets;
   private final StoredDictionary dictionary;
+  private final @Nullable DocRunCache runCache;
 
   StoredTerms(Section section, FieldInfo info, IndexLayout.PostingsParts parts) {
     super(
@@ -51,6 +52,10 @@ final class StoredTerms extends FieldTerms {
     options = TermEntry.Options.selectOptions(info);
     chunkOffsets = parts.chunkOffsets();
     dictionary = new StoredDictionary(section, parts.terms());
+    runCache =
+        options == TermEntry.Options.DOCS
+            ? new DocRunCache(dictionary.getTermCount(), parts.sumDocFreq())
+            : null;
     lengths = parts.lengths() == null ? null : new StoredColumn(section, parts.lengths());
   }
 
@@ -89,7 +94,9 @@ final class StoredTerms extends FieldTerms {
     @Override
     public @Nullable Postings findPostings() {
       SectionCursor cursor = terms.dictionary.findEntry(term, getHash());
-      return cursor == null ? null : new StoredPostings(terms.section, terms.readEntry(cursor));
+      return cursor == null
+          ? null
+          : new StoredPostings(terms.section, terms.readEntry(cursor)).withRuns(terms.runCache);
     }
 
     private int getHash() {

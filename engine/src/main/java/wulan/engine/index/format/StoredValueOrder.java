@@ -3,6 +3,7 @@ package wulan.engine.index.format;
 import java.lang.foreign.MemorySegment;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.ValueOrder;
+import wulan.engine.index.Workspace;
 import wulan.engine.store.file.Section;
 
 /** The order of a column's documents in the section; see {@link IndexLayout.OrderParts}. */
@@ -79,13 +80,20 @@ record StoredValueOrder(
     }
     int end = (int) Math.min(docs.length(), (long) to * RUN_LENGTH);
     MemorySegment memory = docs.loadElements(section, from * RUN_LENGTH, end);
-    long[] words = result.getWords();
-    for (int index = from * RUN_LENGTH; index < end; index++) {
-      int doc = (int) docs.getElement(memory, index);
-      int distance = (doc >> DocSet.BLOCK_SHIFT) - start;
-      // A document outside the span adds no bit to the span's first word, which needs no branch.
-      int insideMask = (~distance & (distance - length)) >> 31;
-      words[start + (distance & insideMask)] |= (1L << doc) & insideMask;
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    int[] members = batch.integers;
+    for (int first = from * RUN_LENGTH; first < end; first += members.length) {
+      int count = 0;
+      for (int index = first, limit = Math.min(end, first + members.length);
+          index < limit;
+          index++) {
+        int doc = (int) docs.getElement(memory, index);
+        int distance = (doc >> DocSet.BLOCK_SHIFT) - start;
+        members[count] = doc;
+        count += (~distance & (distance - length)) >>> 31;
+      }
+      result.addDocs(members, count);
     }
+    Workspace.getCurrent().returnBatch(batch);
   }
 }

@@ -29,8 +29,19 @@ final class SlotStatistics {
    */
   private static final int MIN_TOTALS_DOC_FREQ = 256;
 
-  /** Testing one deleted document costs as much as counting this many postings again. */
-  private static final int POSTINGS_PER_TEST = 16;
+  // The costs of the ways to update a term's counts, in nanoseconds.
+
+  /** Looking one deleted document up in the postings. */
+  private static final int PROBE_COST = 35;
+
+  /** Adding one posting to a {@link DocFilter}. */
+  private static final int FILTER_POSTING_COST = 3;
+
+  /** Testing one deleted document in that filter. */
+  private static final int FILTER_TEST_COST = 3;
+
+  /** Testing whether one posting is deleted. */
+  private static final int SCAN_COST = 15;
 
   /** A term's counts are replaced after this many deletions, which bounds the garbage. */
   private static final int MIN_REPLACEMENT_DISTANCE = 8;
@@ -76,8 +87,13 @@ final class SlotStatistics {
     int distance = isCached ? position - requireNonNull(cached).position : Integer.MAX_VALUE;
     int[] totals = isCached ? requireNonNull(cached).totalsBySlot : null;
     int[] liveCounts;
-    if (Math.abs(distance) <= postings.getDocFreq() / POSTINGS_PER_TEST) {
-      liveCounts = correctCounts(view, postings, requireNonNull(cached));
+    long probeCost = (long) PROBE_COST * Math.abs(distance);
+    long filterCost =
+        (long) FILTER_POSTING_COST * postings.getDocFreq()
+            + (long) FILTER_TEST_COST * Math.abs(distance);
+    if (isCached && Math.min(probeCost, filterCost) <= (long) SCAN_COST * postings.getDocFreq()) {
+      DocFilter filter = filterCost < probeCost ? DocFilter.fillCurrent(postings) : null;
+      liveCounts = correctCounts(view, postings, requireNonNull(cached), filter);
     } else if (totals != null) {
       liveCounts = totals.clone();
       subtractDeleted(view, postings, liveCounts);
@@ -119,17 +135,38 @@ final class SlotStatistics {
         : index;
   }
 
-  private int[] correctCounts(SharedView view, Postings postings, TermCounts cached) {
+  /** Only the deleted documents that pass {@code filter} are looked up in {@code postings}. */
+  private int[] correctCounts(
+      SharedView view, Postings postings, TermCounts cached, @Nullable DocFilter filter) {
     int position = view.getDeletions().position();
     int[] counts = cached.countsBySlot;
     int[] log = deletedDocs.getLog();
     int end = Math.max(position, cached.position);
-    for (int next = Math.min(position, cached.position); next < end; next++) {
-      if (postings.containsDoc(log[next])) {
+    Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
+    int[] docs = batch.integers;
+    for (int next = Math.min(position, cached.position); next < end; ) {
+      int length = 0;
+      while (next < end && length <= docs.length / 2) {
+        int limit = Math.min(end, next + docs.length - length);
+        if (filter == null) {
+          System.arraycopy(log, next, docs, length, limit - next);
+          length += limit - next;
+        } else {
+          length = filter.appendCandidates(log, next, limit, docs, length);
+        }
+        next = limit;
+      }
+      int count = postings.selectMembers(docs, length);
+      if (count > 0) {
         counts = counts == cached.countsBySlot ? counts.clone() : counts;
-        counts[(int) view.getSlots().readValue(log[next])] += position > cached.position ? -1 : 1;
+        Arrays.sort(docs, 0, count);
+        view.getSlots().readValues(docs, count, batch.words);
+      }
+      for (int i = 0; i < count; i++) {
+        counts[(int) batch.words[i]] += position > cached.position ? -1 : 1;
       }
     }
+    Workspace.getCurrent().returnBatch(batch);
     return counts;
   }
 
@@ -140,10 +177,14 @@ final class SlotStatistics {
     int[] deleted = batch.indexes;
     for (int doc = 0; doc <= postings.getLastDoc(); ) {
       int count = postings.readDocs(doc, docs);
+      for (int i = 0; i < count; i++) {
+        deleted[i] = deletions.countDeleted(docs[i]);
+      }
       int deletedCount = 0;
       for (int i = 0; i < count; i++) {
+        int increment = deleted[i];
         deleted[deletedCount] = docs[i];
-        deletedCount += deletions.countDeleted(docs[i]);
+        deletedCount += increment;
       }
       view.getSlots().readValues(deleted, deletedCount, batch.words);
       for (int i = 0; i < deletedCount; i++) {

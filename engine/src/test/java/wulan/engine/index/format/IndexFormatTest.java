@@ -425,6 +425,12 @@ class IndexFormatTest {
     postings.readFrequencies(docs, docs.length, frequencies);
     assertThat(frequencies)
         .isEqualTo(Arrays.stream(docs).map(doc -> frequencyByDoc[doc]).toArray());
+    if (postings.getTermId() != Postings.NO_TERM_ID) {
+      int[] probes = random.ints(200, 0, index.getMaxDoc()).toArray();
+      int[] members = Arrays.stream(probes).filter(doc -> frequencyByDoc[doc] > 0).toArray();
+      int memberCount = postings.selectMembers(probes, probes.length);
+      assertThat(Arrays.copyOf(probes, memberCount)).isEqualTo(members);
+    }
     DocSet added = new DocSet().clearWithSpan(candidates);
     postings.addTo(added);
     assertThat(listDocs(added, _ -> true))
@@ -437,7 +443,6 @@ class IndexFormatTest {
     assertThat(listDocs(candidates, _ -> true)).isEqualTo(expected);
   }
 
-  /** The words outside the span are not 0, as in a reused set. */
   private static DocSet generateSet(int maxDoc, SplittableRandom random) {
     int blockCount = DocSet.countBlocks(maxDoc);
     DocSet docs = new DocSet();

@@ -1,6 +1,7 @@
-package wulan.engine.column;
+package wulan.engine.index;
 
 import org.apache.lucene.geo.GeoEncodingUtils;
+import org.apache.lucene.geo.GeoUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record PlanarCircle(
     int latitude, int longitude, long longitudeScale, long innerLimit, long outerLimit) {
-  private static final int SCALE_SHIFT = 30;
+  static final int SCALE_SHIFT = 30;
   private static final double METERS_PER_UNIT =
-      2 * Math.PI * DistanceBounds.EARTH_RADIUS_METERS / 0x1p32;
+      2 * Math.PI * GeoUtils.EARTH_MEAN_RADIUS_METERS / 0x1p32;
   private static final double MAX_RELATIVE_ERROR = 0.1;
   private static final double MAX_LATITUDE = 80;
 
@@ -29,7 +30,7 @@ public record PlanarCircle(
   public static @Nullable PlanarCircle projectCircle(
       double latitude, double longitude, double meters) {
     // Along a path of this angle, the cosine of the latitude changes by at most the first term.
-    double angle = meters / DistanceBounds.EARTH_RADIUS_METERS;
+    double angle = meters / GeoUtils.EARTH_MEAN_RADIUS_METERS;
     double error = 2 * angle * (Math.abs(Math.tan(Math.toRadians(latitude))) + 1) + RELATIVE_MARGIN;
     if (!(error < MAX_RELATIVE_ERROR) || Math.abs(latitude) > MAX_LATITUDE) {
       return null;
