@@ -2,6 +2,8 @@ package wulan.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
@@ -49,7 +51,11 @@ class RpcTest {
 
   RpcTest() {
     simulation.getNetwork().setEncodingMessages(true);
-    Lane lane = callee.getLane(Lane.Kind.DATA);
+    registerPingHandler(callee);
+  }
+
+  private void registerPingHandler(NodeRuntime node) {
+    Lane lane = node.getLane(Lane.Kind.DATA);
     lane.rpc()
         .registerHandler(
             Ping.class,
@@ -164,6 +170,54 @@ class RpcTest {
                     || forward.message().getEncodedSize() < 1000);
 
     assertThat(sendDownload(1 << 20)).isEqualTo(Rpc.DISCONNECTED);
+    assertThat(sendPing(0)).isEqualTo("answered");
+  }
+
+  /** Each probe adds to an overload, so their number must not grow with that of the peers. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void limitsTheProbesOfManyOverduePeersAndStillFindsABrokenLink(boolean peersPaused) {
+    List<NodeAddress> peers = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      SimulatedMachine machine = simulation.addMachine("peer-" + i);
+      NodeRuntime peer = machine.startProcess();
+      registerPingHandler(peer);
+      peers.add(getAddress(peer));
+      machine.setPaused(peersPaused);
+    }
+    Lane lane = caller.getLane(Lane.Kind.DATA);
+    lane.rpc().setRelayCandidates(() -> List.of(getAddress(relay), peers.get(0), peers.get(1)));
+    AtomicInteger callCount = new AtomicInteger();
+    Runnable callNextPeer =
+        () ->
+            lane.rpc()
+                .callNode(
+                    peers.get(callCount.getAndIncrement() % peers.size()),
+                    new Ping(Nanos.ofMillis(300)),
+                    Nanos.ofSeconds(2),
+                    Callback.createCallback(_ -> {}, _ -> {}));
+    lane.scheduler()
+        .executeTask(() -> lane.scheduler().scheduleRepeating(Nanos.ofMillis(5), callNextPeer));
+    simulation.runFor(Nanos.ofSeconds(10));
+    AtomicInteger probeCount = new AtomicInteger();
+    simulation
+        .getNetwork()
+        .addFilter(
+            (source, _, message) -> {
+              if (source.equals(getAddress(caller)) && !(message instanceof Rpc.Call)) {
+                probeCount.incrementAndGet();
+              }
+              return true;
+            });
+    simulation.runFor(Nanos.ofSeconds(10));
+    assertThat(probeCount.get()).isBetween(100, 1200);
+
+    simulation
+        .getNetwork()
+        .partitionNetwork(List.of(getAddress(caller)), List.of(getAddress(callee)));
+    long startNanos = simulation.getNanos();
+    assertThat(sendPing(0)).isEqualTo(Rpc.DISCONNECTED);
+    assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(15));
     assertThat(sendPing(0)).isEqualTo("answered");
   }
 

@@ -1,5 +1,6 @@
 package wulan.runtime.network;
 
+import wulan.runtime.network.ProbeBudget.Purpose;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Nanos;
 
@@ -53,7 +54,11 @@ final class PeerRoute {
    * @param relay the current relay if it is to be probed, or null
    * @param candidateCount how many further relays to try
    */
-  record Probes(boolean direct, @Nullable NodeAddress relay, int candidateCount) {}
+  record Probes(boolean direct, @Nullable NodeAddress relay, int candidateCount) {
+    boolean isEmpty() {
+      return !direct && relay == null && candidateCount == 0;
+    }
+  }
 
   private long tick;
   private long useTick;
@@ -128,7 +133,7 @@ final class PeerRoute {
   }
 
   /** Advances one tick, and returns the probes that the caller must send now. */
-  Probes countTick() {
+  Probes countTick(ProbeBudget budget) {
     tick++;
     directSilentTicks += directSilentTicks == ANSWERED ? 0 : 1;
     relaySilentTicks += relaySilentTicks == ANSWERED ? 0 : 1;
@@ -144,13 +149,15 @@ final class PeerRoute {
       lossCheckTick = tick;
     }
     boolean repeatsProbe = isRepetitionDue();
+    boolean overdueProbeDue = suspected && tick >= nextOverdueProbeTick;
     boolean startsProbe =
         directSilentTicks == ANSWERED
-            && (stallCount > 0
-                || tick - lossCheckTick < LOSS_CHECK_TICKS
-                || (suspected && tick >= nextOverdueProbeTick));
+            && (stallCount > 0 || tick - lossCheckTick < LOSS_CHECK_TICKS || overdueProbeDue);
     boolean probesRelays = repeatsProbe || (isLossy() && tick % REPEAT_TICKS == 0);
     suspected = false;
+    if ((startsProbe || probesRelays) && !budget.tryTakeToken(selectPurpose(overdueProbeDue))) {
+      return new Probes(false, null, 0);
+    }
     if (startsProbe) {
       directSilentTicks = 0;
       nextOverdueProbeTick = tick + OVERDUE_PROBE_TICKS;
@@ -166,6 +173,15 @@ final class PeerRoute {
       candidateCount = 0;
     }
     return new Probes(startsProbe || (repeatsProbe && !first), relay, candidateCount);
+  }
+
+  private Purpose selectPurpose(boolean overdueProbeDue) {
+    if (stalled || stallCount > 0) {
+      return Purpose.STALL;
+    } else if (directSilentTicks == ANSWERED) {
+      return overdueProbeDue ? Purpose.OVERDUE : Purpose.LOSS_CHECK;
+    }
+    return directSilentTicks < REPEAT_TICKS ? Purpose.SHORT_SILENCE : Purpose.LONG_SILENCE;
   }
 
   /** Returns whether both routes are probed in this tick, because the direct one is silent. */

@@ -3,7 +3,7 @@ package wulan.runtime.network;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeIdentity;
@@ -43,8 +43,10 @@ public final class RelayRouter {
   private final Receiver receiver;
   private final RelayTransfers transfers;
 
-  /** A destination that answers on time has no entry. */
-  private final Map<NodeAddress, PeerRoute> routes = new LinkedHashMap<>();
+  /** In the order of their last probes. A destination that answers on time has no entry. */
+  private final SequencedMap<NodeAddress, PeerRoute> routes = new LinkedHashMap<>();
+
+  private final ProbeBudget budget = new ProbeBudget();
 
   private Supplier<List<NodeAddress>> candidateSupplier = List::of;
   private long nextCandidateIndex;
@@ -152,9 +154,14 @@ public final class RelayRouter {
   /** Advances one tick, and sends the probes that are due. */
   void probeSuspects(ProbeFactory probeFactory) {
     routes.values().removeIf(PeerRoute::isExpired);
+    budget.countTick();
+    List<NodeAddress> probedDestinations = new ArrayList<>();
     routes.forEach(
         (destination, route) -> {
-          PeerRoute.Probes probes = route.countTick();
+          PeerRoute.Probes probes = route.countTick(budget);
+          if (!probes.isEmpty()) {
+            probedDestinations.add(destination);
+          }
           if (probes.direct() && network.isWritable(destination)) {
             sendMessage(destination, null, probeFactory.createProbe(destination, null, route));
           }
@@ -164,6 +171,7 @@ public final class RelayRouter {
             }
           }
         });
+    probedDestinations.forEach(destination -> routes.putLast(destination, routes.get(destination)));
   }
 
   private List<NodeAddress> listRelays(NodeAddress destination, PeerRoute.Probes probes) {
