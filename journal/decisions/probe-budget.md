@@ -1,0 +1,22 @@
+# One budget for the route probes of all peers
+
+**Problem.** [Relays](relayed-replication.md) probe each peer whose answer is 0.1 s late, ten times in a second, and then through three other nodes. That was designed and tested for one faulty link.
+In an overload of a large cluster, every peer is late. I found this by multiplying those rates by 400, and confirmed it in simulation: one caller sent 200 calls a second to 400 peers in turn.
+
+| probes that the caller sends each second | before | with the budget | then, time to find a broken link to another peer |
+|---|---|---|---|
+| every peer answers after 0.3 s | 794 | 61 | 4.8 s |
+| every peer is paused | 1,596 | 22 | 0.6 s |
+
+Each probe has a reply, and a relayed one takes four messages. So a late cluster sent at least four times its messages, which makes it later still. A cluster of 16 nodes cannot show that, because the probes grow with the peers.
+
+| option | verdict |
+|---|---|
+| No probes while many peers are late | A lost call would wait for its timeout of a minute. |
+| Advance only a few routes in each tick | All of a route's timeouts count ticks, so 400 routes would take minutes to expire after the overload. |
+| One token bucket | The first probes of late peers would starve the repetitions that find a relay. |
+| **A bucket for each purpose, served in the order of the last probe** | Chosen. The burst of 64 covers the failure of a machine, so a few faults are handled as before. |
+
+A route without a token sends nothing in that tick. It must not count a probe as unanswered that it has not sent, or a relayed answer would be taken for a stall.
+
+**Test.** `RpcTest.limitsTheProbesOfManyOverduePeersAndStillFindsABrokenLink`.
