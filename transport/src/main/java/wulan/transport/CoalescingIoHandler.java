@@ -66,9 +66,7 @@ final class CoalescingIoHandler implements IoHandler {
     if (nowNanos - lastSampleNanos >= SAMPLE_NANOS) {
       updateInterval(nowNanos);
     }
-    boolean forced = wulan.runtime.Variant.get() == 2 && Thread.currentThread().getName().startsWith("data");
-    if (forced) unpausedIterationCount = 0;
-    long pauseNanos = lastPollNanos + (forced ? 5_000_000 : intervalNanos) - nowNanos;
+    long pauseNanos = lastPollNanos + intervalNanos - nowNanos;
     if (unpausedIterationCount > 0 || pauseNanos <= 0) {
       unpausedIterationCount = Math.max(0, unpausedIterationCount - 1);
       lastPollNanos = nowNanos;
@@ -151,9 +149,6 @@ final class CoalescingIoHandler implements IoHandler {
 
   @Override
   public void wakeup() {
-    int v = wulan.runtime.Variant.get();
-    String n = Thread.currentThread().getName();
-    if (pausedThread != null && (v == 1 || v == 2) && (n.startsWith("client") || n.startsWith("data"))) return;
     LockSupport.unpark(pausedThread);
     delegate.wakeup();
   }

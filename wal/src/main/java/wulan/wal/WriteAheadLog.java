@@ -67,7 +67,7 @@ public final class WriteAheadLog {
   private final Scheduler scheduler;
   private final BlockingExecutor syncExecutor;
   private final BlockingExecutor backgroundExecutor;
-  private final int segmentBytes; private final BlockingExecutor shortExecutor;
+  private final int segmentBytes;
   private final SegmentFiles files;
   private final EndFile endFile;
   private final ReplayedEnd replayedEnd;
@@ -103,7 +103,7 @@ public final class WriteAheadLog {
     this.scheduler = runtime.getLane(Lane.Kind.DATA).scheduler();
     this.syncExecutor = runtime.getExecutor(NodeRuntime.Pool.SYNC, scheduler);
     this.backgroundExecutor = runtime.getExecutor(NodeRuntime.Pool.BACKGROUND, scheduler);
-    this.segmentBytes = segmentBytes; shortExecutor = runtime.getShortTaskExecutor(NodeRuntime.Pool.SYNC, scheduler);
+    this.segmentBytes = segmentBytes;
     Disk directory = runtime.getDisk().openDirectory("wal");
     files = new SegmentFiles(directory, segmentBytes);
     endFile = new EndFile(directory);
@@ -326,7 +326,7 @@ public final class WriteAheadLog {
   }
 
   private void writeGroup(Group group) {
-    (wulan.runtime.Variant.get() == 4 ? shortExecutor : syncExecutor).submitTask(
+    syncExecutor.submitTask(
         () -> {
           boolean synced = writeAndSync(group);
           if (synced) {

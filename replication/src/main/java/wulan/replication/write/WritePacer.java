@@ -104,7 +104,7 @@ public final class WritePacer {
       // Half the interval would not delay clients whose writes take about that long unpaced.
       return pacing ? maxIntervalNanos / 2 : maxIntervalNanos;
     }
-    return pacing ? maxIntervalNanos * (wulan.runtime.Variant.get() == 5 ? 2 : 1) : 0;
+    return pacing ? maxIntervalNanos : 0;
   }
 
   /** Runs {@code task} with the next batch. */

@@ -92,7 +92,7 @@ public final class ProcessRuntime implements NodeRuntime {
         Lane.Kind.STATE,
         masterEligible ? createScheduler("state", Polling.IMMEDIATE, random) : control);
     schedulers.put(Lane.Kind.DATA, data);
-    schedulers.put(Lane.Kind.SEARCH, Boolean.getBoolean("merge") ? data : createScheduler("client", Polling.COALESCED, random));
+    schedulers.put(Lane.Kind.SEARCH, createScheduler("client", Polling.COALESCED, random));
     schedulers.put(Lane.Kind.RECOVERY, createScheduler("recovery", Polling.COALESCED, random));
     getScheduler(Lane.Kind.RECOVERY)
         .executeTask(

@@ -30,7 +30,7 @@ final class ShortTaskExecutor implements Executor {
   @Override
   public void execute(Runnable task) {
     Runnable timedTask = () -> runTimed(task);
-    if ((meanNanos > MAX_MEAN_NANOS && wulan.runtime.Variant.get() != 3 && wulan.runtime.Variant.get() != 4)
+    if (meanNanos > MAX_MEAN_NANOS
         || !pool.getQueue().isEmpty()
         || !loop.tryDetachTask(() -> pool.runOnCaller(timedTask), () -> pool.execute(timedTask))) {
       pool.execute(timedTask);
