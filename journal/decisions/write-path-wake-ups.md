@@ -53,7 +53,7 @@ The code is in the commit "Try five ways to wake the data loop less often".
 - **Each gain of 3 to 4% is bought with latency,** by delaying events until several share a wake-up. A detached fsync stops the loop for a third of its time on this disk. Under CPU pressure the loop
   already polls every 3 ms, and an operator can set `cluster.write.max_batch_delay`.
 - **One loop saves about 6%,** measured on other cores than its comparison. It would limit a node to about two cores, and let a large search delay replication, which [the split](search-isolation.md) fixed.
-- **I expected the two hand-offs of HTTP to matter.** Deferring them saved nothing, because a loop at this rate is seldom in a pause.
+- **I expected the two hand-offs of HTTP to matter.** Deferring them saved nothing, probably because a loop at this rate is seldom in a pause.
 
 ## Computed, and not built
 

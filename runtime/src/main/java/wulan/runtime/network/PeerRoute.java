@@ -1,8 +1,8 @@
 package wulan.runtime.network;
 
-import wulan.runtime.network.ProbeBudget.Purpose;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.Nanos;
+import wulan.runtime.network.ProbeBudget.Purpose;
 
 /**
  * Chooses between the direct link to one peer and a relay, from the answers to probes. It sends
