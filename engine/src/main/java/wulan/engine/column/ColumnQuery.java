@@ -45,8 +45,10 @@ public final class ColumnQuery extends Query {
 
   /** A searcher that evaluates these queries on columns inside a clause that Lucene runs. */
   public interface Evaluator {
-    /** Returns a weight with the matches of {@code luceneWeight}, which score {@code boost}. */
-    Weight wrapWeight(ColumnQuery query, Weight luceneWeight, ScoreMode scoreMode, float boost);
+    /**
+     * Returns a weight with the matches of {@link #createLuceneWeight}, which score {@code boost}.
+     */
+    Weight createColumnWeight(ColumnQuery query, ScoreMode scoreMode, float boost);
   }
 
   private final String field;
@@ -71,11 +73,15 @@ public final class ColumnQuery extends Query {
   @Override
   public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
       throws IOException {
-    Weight weight =
-        searcher.rewrite(luceneQueryFactory.get()).createWeight(searcher, scoreMode, boost);
     return searcher instanceof Evaluator evaluator
-        ? evaluator.wrapWeight(this, weight, scoreMode, boost)
-        : weight;
+        ? evaluator.createColumnWeight(this, scoreMode, boost)
+        : createLuceneWeight(searcher, scoreMode, boost);
+  }
+
+  /** Returns the weight of Lucene's equivalent query. That of a geo query takes 100 µs or more. */
+  public Weight createLuceneWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost)
+      throws IOException {
+    return searcher.rewrite(luceneQueryFactory.get()).createWeight(searcher, scoreMode, boost);
   }
 
   @Override

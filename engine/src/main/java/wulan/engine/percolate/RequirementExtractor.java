@@ -48,7 +48,6 @@ import wulan.state.mapping.FieldType;
  *     and the empty clauses that they can become, differ at another time
  */
 record RequirementExtractor(IndexSchema schema, boolean readsClock) {
-  private static final int PRESENCE_SELECTIVITY = 0;
   private static final int VALUE_SELECTIVITY = 1;
 
   /** A word's selectivity is this plus its length, because longer words are rarer. */
@@ -151,7 +150,7 @@ record RequirementExtractor(IndexSchema schema, boolean readsClock) {
   private static Requirements requireRanges(String field, Map<String, Range> ranges) {
     return new Requirements(
         List.of(
-            new Requirements.Clause(Set.of(Features.hashPresence(field)), PRESENCE_SELECTIVITY)),
+            new Requirements.Clause(Set.of(Features.hashPresence(field)), Requirements.PRESENCE_SELECTIVITY)),
         ranges);
   }
 

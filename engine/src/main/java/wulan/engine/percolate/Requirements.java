@@ -20,6 +20,8 @@ record Requirements(List<Clause> clauses, Map<String, Range> ranges) {
   /** A clause with more features is omitted, which bounds the index of one saved search. */
   static final int MAX_FEATURE_COUNT = 1024;
 
+  static final int PRESENCE_SELECTIVITY = 0;
+
   static final Requirements NONE = new Requirements(List.of(), Map.of());
   static final Requirements UNSATISFIABLE = requireAny(Set.of(), Integer.MAX_VALUE);
 
@@ -88,6 +90,20 @@ record Requirements(List<Clause> clauses, Map<String, Range> ranges) {
       clauses.addAll(requireAny(features, selectivity).clauses);
     }
     return new Requirements(selectClauses(clauses), ranges);
+  }
+
+  /**
+   * Returns the features of at least one clause. Most documents satisfy a clause on the presence of
+   * a field, so reading its postings pays only for a saved search that has no other clause.
+   */
+  List<Set<Long>> listIndexedClauses() {
+    List<Set<Long>> indexed = new ArrayList<>();
+    for (Clause clause : clauses) {
+      if (indexed.isEmpty() || clause.selectivity > PRESENCE_SELECTIVITY) {
+        indexed.add(clause.features);
+      }
+    }
+    return indexed.isEmpty() ? List.of(Set.of(Features.ALWAYS)) : indexed;
   }
 
   private boolean isSatisfiable() {

@@ -65,10 +65,7 @@ public record SavedQueryFields(String path) {
   }
 
   private void addRequirements(Requirements requirements, Document document) {
-    List<Set<Long>> clauses =
-        requirements.clauses().isEmpty()
-            ? List.of(Set.of(Features.ALWAYS))
-            : requirements.clauses().stream().map(Requirements.Clause::features).toList();
+    List<Set<Long>> clauses = requirements.listIndexedClauses();
     for (int index = 0; index < clauses.size(); index++) {
       for (long feature : clauses.get(index)) {
         document.add(new StringField(getClause(index), toTerm(feature), Field.Store.NO));

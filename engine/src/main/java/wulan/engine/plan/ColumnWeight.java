@@ -4,7 +4,8 @@ import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.ConstantScoreScorer;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.search.FilterWeight;
+import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
@@ -23,13 +24,16 @@ import wulan.engine.index.Workspace;
  * Evaluates a {@link ColumnQuery} inside a clause that Lucene runs, such as a nested query. With
  * many candidates it filters the whole column at once; Lucene tests a few one at a time.
  */
-public final class ColumnWeight extends FilterWeight {
+public final class ColumnWeight extends Weight {
   private final ColumnQuery columnQuery;
+  private final IndexSearcher searcher;
   private final ScoreMode scoreMode;
   private final float boost;
+  private volatile @Nullable Weight luceneWeight;
 
-  public ColumnWeight(ColumnQuery query, Weight luceneWeight, ScoreMode scoreMode, float boost) {
-    super(luceneWeight);
+  public ColumnWeight(ColumnQuery query, IndexSearcher searcher, ScoreMode scoreMode, float boost) {
+    super(query);
+    this.searcher = searcher;
     columnQuery = query;
     this.scoreMode = scoreMode;
     this.boost = boost;
@@ -37,25 +41,47 @@ public final class ColumnWeight extends FilterWeight {
 
   @Override
   public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
-    ScorerSupplier supplier = in.scorerSupplier(leaf);
     Column column = SegmentReader.getIndex(leaf).findColumn(columnQuery.getField());
-    if (supplier == null || column == null) {
+    if (column == null) {
       return null;
     }
     int maxDoc = leaf.reader().maxDoc();
     return new ScorerSupplier() {
       @Override
       public Scorer get(long leadCost) throws IOException {
-        return leadCost < DocSet.countBlocks(maxDoc)
-            ? supplier.get(leadCost)
-            : new ConstantScoreScorer(boost, scoreMode, findMatches(column, maxDoc));
+        if (leadCost >= DocSet.countBlocks(maxDoc)) {
+          return new ConstantScoreScorer(boost, scoreMode, findMatches(column, maxDoc));
+        }
+        ScorerSupplier supplier = getLuceneWeight().scorerSupplier(leaf);
+        return supplier == null
+            ? new ConstantScoreScorer(boost, scoreMode, DocIdSetIterator.empty())
+            : supplier.get(leadCost);
       }
 
       @Override
       public long cost() {
-        return supplier.cost();
+        return column.getDocCount();
       }
     };
+  }
+
+  @Override
+  public Explanation explain(LeafReaderContext leaf, int doc) throws IOException {
+    return getLuceneWeight().explain(leaf, doc);
+  }
+
+  @Override
+  public boolean isCacheable(LeafReaderContext leaf) {
+    return false;
+  }
+
+  private Weight getLuceneWeight() throws IOException {
+    Weight weight = luceneWeight;
+    if (weight == null) {
+      weight = columnQuery.createLuceneWeight(searcher, scoreMode, boost);
+      luceneWeight = weight;
+    }
+    return weight;
   }
 
   private DocIdSetIterator findMatches(Column column, int maxDoc) {

@@ -91,9 +91,8 @@ sealed class StatisticsSearcher extends IndexSearcher
   }
 
   @Override
-  public Weight wrapWeight(
-      ColumnQuery query, Weight luceneWeight, ScoreMode scoreMode, float boost) {
-    return new ColumnWeight(query, luceneWeight, scoreMode, boost);
+  public Weight createColumnWeight(ColumnQuery query, ScoreMode scoreMode, float boost) {
+    return new ColumnWeight(query, this, scoreMode, boost);
   }
 
   @Override
