@@ -150,7 +150,8 @@ record RequirementExtractor(IndexSchema schema, boolean readsClock) {
   private static Requirements requireRanges(String field, Map<String, Range> ranges) {
     return new Requirements(
         List.of(
-            new Requirements.Clause(Set.of(Features.hashPresence(field)), Requirements.PRESENCE_SELECTIVITY)),
+            new Requirements.Clause(
+                Set.of(Features.hashPresence(field)), Requirements.PRESENCE_SELECTIVITY)),
         ranges);
   }
 
