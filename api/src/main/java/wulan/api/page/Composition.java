@@ -10,7 +10,7 @@ import wulan.runtime.codec.Feature;
  * The parts of a search whose page the coordinator composes of several {@link Rankings}.
  *
  * @param pipelineName the stored search pipeline that the request names, or {@link #NO_PIPELINE}
- * @param organicDepth how many hits of the search's query each node ranks. The coordinator sets it
+ * @param organicDepth how many hits of the search's query are ranked. The coordinator sets it
  * @param promotedDepth the same for the query of {@code promotion}
  */
 public record Composition(
@@ -51,6 +51,18 @@ public record Composition(
   /** Returns false if this only names a pipeline, which has no effect on {@code body}. */
   public boolean affectsPage(SearchBody body) {
     return hybrid != null || promotion != null || cursor != null || collapsesAcrossPosition(body);
+  }
+
+  /** Returns the number of hits in each organic ranking. */
+  public int getDepth() {
+    return hybrid == null ? organicDepth : hybrid.depth();
+  }
+
+  /** Returns the composition with which a node ranks only its share of {@link #getDepth}. */
+  public Composition withDepth(int depth) {
+    return hybrid == null
+        ? withDepths(depth, promotedDepth)
+        : withHybrid(new Hybrid(hybrid.queries(), depth, hybrid.fusion()));
   }
 
   public Composition withDepths(int newOrganicDepth, int newPromotedDepth) {

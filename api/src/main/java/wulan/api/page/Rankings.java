@@ -8,10 +8,12 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Query;
 import wulan.api.search.Collapse;
 import wulan.api.search.Hit;
+import wulan.api.search.HitComparator;
 import wulan.api.search.Hits;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.Rescore;
@@ -123,6 +125,31 @@ public final class Rankings {
         : Hits.mergeHits(
                 parts.stream().map(part -> part.withHits(List.of())).toList(), List.of(), 0)
             .withHits(listInFetchOrder(mergeRankings(parts)));
+  }
+
+  /**
+   * Returns a test of whether a node has omitted a hit that belongs in {@code merged}. It gets the
+   * node's hits, and the depth to which the node has ranked.
+   */
+  public BiPredicate<Hits, Integer> createOmissionTest(Hits merged) {
+    List<List<Hit>> mergedRankings = mergeRankings(List.of(merged));
+    return (nodeHits, nodeDepth) -> {
+      if (nodeDepth >= composition.getDepth()) {
+        return false;
+      }
+      List<List<Hit>> nodeRankings = mergeRankings(List.of(nodeHits));
+      for (int i = 0; i < organicCount; i++) {
+        List<Hit> ranking = mergedRankings.get(i);
+        if (nodeRankings.get(i).size() == nodeDepth
+            && (ranking.size() < composition.getDepth()
+                || new HitComparator(body.hits().sort())
+                        .compare(nodeRankings.get(i).getLast(), ranking.getLast())
+                    < 0)) {
+          return true;
+        }
+      }
+      return false;
+    };
   }
 
   /** Composes the page of the search from {@code merged}, which is the result of all shards. */

@@ -216,10 +216,17 @@ public record SearchBody(
         : Hits.mergeHits(parts, hits.sort(), hits.getLimit(), collapse);
   }
 
+  /**
+   * Returns how many of the best hits the page needs, of each organic ranking if it is composed.
+   */
+  public int getDepth() {
+    return composition == null ? hits.getLimit() : composition.getDepth();
+  }
+
   /** Returns the same search for at most the best {@code limit} hits, with another count limit. */
   public SearchBody withLimits(int limit, int newTotalHitsLimit) {
     HitsRequest limitedHits =
-        limit >= hits.getLimit()
+        limit >= hits.getLimit() || composition != null
             ? hits
             : new HitsRequest(0, limit, hits.sort(), hits.trackScores(), hits.fetch());
     return new SearchBody(
@@ -235,6 +242,6 @@ public record SearchBody(
         rescore,
         isConfined,
         suggesters,
-        composition);
+        composition == null || limit >= getDepth() ? composition : composition.withDepth(limit));
   }
 }

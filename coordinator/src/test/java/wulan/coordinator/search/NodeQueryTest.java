@@ -115,7 +115,7 @@ class NodeQueryTest {
                 EncodedMessage.encodeNow(
                     new ShardSearchRequest(body, 0, null), FormatVersions.getLatest(), 64),
                 0),
-            HitQuota.createFullQuota(body.hits(), 20));
+            HitQuota.createFullQuota(body, 20));
     List<String> expectedIds =
         cluster.listExpectedIds(
             failingShards.stream()

@@ -35,8 +35,11 @@ import wulan.state.mapping.FieldType;
  * it has enough.
  */
 final class Collapser {
-  /** How many hits a pass ranks for each requested one. */
+  /** How many hits a later pass ranks for each requested one. */
   private static final int CANDIDATES_PER_HIT = 4;
+
+  /** The first pass expects few repeated groups, and ranks about this many further hits. */
+  private static final int MIN_SPARE_COUNT = 24;
 
   /** Ranks the best {@code limit} matches of a query. */
   @FunctionalInterface
@@ -111,19 +114,18 @@ final class Collapser {
   Hits findGroups(List<NodeSearcher.Shard> shards, Query query, int limit, HitSource source)
       throws IOException {
     Selection selection = new Selection(shards, limit);
-    int passLimit =
-        maxHitsPerGroup >= limit
-            ? limit
-            : (int) Math.min(Integer.MAX_VALUE, (long) limit * CANDIDATES_PER_HIT);
+    int maxPassLimit = (int) Math.min(Integer.MAX_VALUE, (long) limit * CANDIDATES_PER_HIT);
+    int spareCount = maxHitsPerGroup >= limit ? 0 : (MIN_SPARE_COUNT + limit / 4) / maxHitsPerGroup;
+    int passLimit = (int) Math.min(maxPassLimit, (long) limit + spareCount);
     Hits firstPass = source.findHits(query, passLimit);
-    for (Hits pass = firstPass;
-        ;
-        pass = source.findHits(excludeGroups(query, selection.fullGroups), passLimit)) {
+    Hits pass = firstPass;
+    selection.addHits(pass.hits());
+    while (selection.hits.size() < limit && pass.hits().size() == passLimit) {
+      passLimit = maxPassLimit;
+      pass = source.findHits(excludeGroups(query, selection.fullGroups), passLimit);
       selection.addHits(pass.hits());
-      if (selection.hits.size() == limit || pass.hits().size() < passLimit) {
-        return firstPass.withHits(selection.hits);
-      }
     }
+    return firstPass.withHits(selection.hits);
   }
 
   /** Returns the first {@code limit} of {@code rankedHits} that their groups have room for. */

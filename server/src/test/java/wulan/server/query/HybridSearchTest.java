@@ -130,6 +130,34 @@ class HybridSearchTest {
   }
 
   @Test
+  void appliesTheFilterBeforeTheNeighborCountOfAKnnQuery() {
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/vectors",
+        "{'mappings': {'properties': {'embedding': {'type': 'knn_vector', 'dimension': 1}}}, 'settings': {'number_of_replicas': 0}}");
+    for (int i = 0; i < 6; i++) {
+      cluster.sendExpecting(
+          201,
+          "PUT",
+          "/vectors/_doc/" + i,
+          "{'embedding': [%d], 'price': %d, 'title': '%s'}"
+              .formatted(i, i, i % 4 == 1 ? "bike" : "bicycle"));
+    }
+    JsonNode response =
+        sendSearch(
+            "/vectors/_search",
+            """
+            {'query': {'hybrid': {'filter': {'range': {'price': {'gt': 1}}}, 'queries': [
+               {'match': {'title': 'bike'}},
+               {'knn': {'embedding': {'vector': [0], 'k': 2, 'filter': {'range': {'price': {'gte': 3}}}}}}]}},
+             'search_pipeline': {'phase_results_processors': [{'score-ranker-processor':
+               {'combination': {'parameters': {'weights': [0.4, 0.6]}}}}]}}""");
+    assertThat(listIds(response)).containsExactly("3", "4", "5");
+    assertThat(response.at("/hits/total/value").asInt()).isEqualTo(3);
+  }
+
+  @Test
   void supportsMinScoreFieldSortsAndCounts() {
     JsonNode response = sendSearch("/listings/_search", "{%s, 'min_score': 0.2}".formatted(QUERY));
     assertThat(listIds(response)).containsExactlyInAnyOrder("a", "c", "d");

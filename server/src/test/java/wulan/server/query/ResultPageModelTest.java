@@ -19,8 +19,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 import wulan.runtime.Json;
 import wulan.server.TestCluster;
 
-/** Random composed pages on three nodes equal the list that {@link PageModel} computes. */
+/** Random composed pages on several nodes equal the list that {@link PageModel} computes. */
 class ResultPageModelTest {
+  /** A node with at most a fifth of the shards ranks only its share of the hits. */
+  private static final int NODE_COUNT = 4;
+
   private static final int SHARD_COUNT = 6;
   private static final int DOCUMENT_COUNT = 400;
   private static final int MAX_PAGE_COUNT = 8;
@@ -33,7 +36,7 @@ class ResultPageModelTest {
 
   @BeforeAll
   static void loadIndex(@TempDir Path directory) throws IOException {
-    cluster = new TestCluster(directory, 3);
+    cluster = new TestCluster(directory, NODE_COUNT);
     Random random = new Random(1);
     List<ObjectNode> documents = new ArrayList<>();
     for (int i = 0; i < DOCUMENT_COUNT; i++) {
@@ -115,7 +118,7 @@ class ResultPageModelTest {
   /** Also checks that the total and the facets are those of the plain query. */
   private static JsonNode checkPage(
       Random random, ObjectNode body, List<PageModel.Entry> expected, int offset) {
-    JsonNode response = sendSearch(random.nextInt(3), body);
+    JsonNode response = sendSearch(random.nextInt(NODE_COUNT), body);
     List<PageModel.Entry> page =
         expected.stream().skip(offset).limit(body.get("size").asInt()).toList();
     JsonNode hits = response.at("/hits/hits");

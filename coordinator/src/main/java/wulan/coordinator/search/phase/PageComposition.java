@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import wulan.api.page.ComposedPage;
 import wulan.api.page.Composition;
@@ -25,9 +26,9 @@ import wulan.runtime.WulanException;
 import wulan.state.index.IndexSettings;
 
 /**
- * The three phases that a search with a {@link Composition} adds. Nodes rank from the first hit to
- * a depth, also for a later page. If the page needs more, all shards are queried again, so that one
- * reader of each shard supplies the whole response.
+ * The three phases that a search with a {@link Composition} adds. Nodes rank from the first hit,
+ * also for a later page. A deeper query replaces all rankings of a node, so that they come from one
+ * reader of each shard.
  */
 final class PageComposition {
   /** Hits beyond the estimated need, for duplicates and for writes since the previous page. */
@@ -39,6 +40,9 @@ final class PageComposition {
   private static final int ASSUMED_PAGE_COUNT = 4;
 
   private static final int DEPTH_GROWTH_FACTOR = 4;
+
+  /** {@code page} is null if there are {@code shallowResults}, whose quota was too small. */
+  private record Selection(List<NodeResult> shallowResults, @Nullable ComposedPage page) {}
 
   private final SearchAttempt attempt;
   private int maxDepth = Integer.MAX_VALUE;
@@ -104,9 +108,15 @@ final class PageComposition {
     Hits merged = attempt.page;
     attempt.reduceResults(
         attempt.hasLargeResults(),
-        _ -> new Rankings(body).composePage(merged),
-        composed -> {
-          if (composed.lacksOrganicHits() || composed.lacksPromotedHits()) {
+        results -> createSelection(new Rankings(body), merged, results),
+        selection -> {
+          ComposedPage composed = selection.page();
+          if (composed == null) {
+            int fetchCount = body.hits().from() == 0 ? body.hits().size() : 0;
+            selection
+                .shallowResults()
+                .forEach(result -> attempt.queryPhase.requestNodeQuery(result, true, fetchCount));
+          } else if (composed.lacksOrganicHits() || composed.lacksPromotedHits()) {
             setComposition(
                 composition.withDepths(
                     growDepth(composition.organicDepth(), composed.lacksOrganicHits()),
@@ -119,6 +129,18 @@ final class PageComposition {
           }
           attempt.completePhase();
         });
+  }
+
+  /** Can run off the loop. */
+  private static Selection createSelection(
+      Rankings rankings, Hits merged, List<NodeResult> results) {
+    BiPredicate<Hits, Integer> hasOmittedHits = rankings.createOmissionTest(merged);
+    List<NodeResult> shallowResults =
+        results.stream()
+            .filter(result -> hasOmittedHits.test(result.getHits(), result.quota.limit()))
+            .toList();
+    return new Selection(
+        shallowResults, shallowResults.isEmpty() ? rankings.composePage(merged) : null);
   }
 
   private int growDepth(int depth, boolean lacksHits) {

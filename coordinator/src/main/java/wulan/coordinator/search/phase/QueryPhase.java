@@ -83,7 +83,7 @@ final class QueryPhase implements SearchPhase {
   void requestNodeQuery(NodeResult result, boolean prefersSameNode, int fetchCount) {
     attempt.nodeResults.remove(result);
     attempt.budget.releaseBytes(result.reservedBytes);
-    HitQuota quota = HitQuota.createFullQuota(attempt.request.body().hits(), fetchCount);
+    HitQuota quota = HitQuota.createFullQuota(attempt.shardRequest.body(), fetchCount);
     requestedQueries.add(
         new RequestedQuery(
             result.shards,
@@ -173,6 +173,7 @@ final class QueryPhase implements SearchPhase {
   private boolean mayHaveOmittedHits(NodeResult result, Hits merged) {
     HitsRequest hits = attempt.request.body().hits();
     return result.truncated
+        && attempt.shardRequest.body().composition() == null // PageComposition checks its rankings.
         && (merged.hits().size() < hits.getLimit()
             || new HitComparator(hits.sort())
                     .compare(result.getHits().hits().getLast(), merged.hits().getLast())

@@ -28,8 +28,8 @@ public record HitQuota(int limit, int countLimit, int fetchStart, int fetchEnd) 
   private static final double MAX_LIMITED_SHARE = 0.2;
 
   /** Returns the quota that ranks and counts everything, and fetches the first hits. */
-  public static HitQuota createFullQuota(HitsRequest hits, int fetchCount) {
-    return new HitQuota(hits.getLimit(), SearchBody.COUNT_ALL, 0, fetchCount);
+  public static HitQuota createFullQuota(SearchBody body, int fetchCount) {
+    return new HitQuota(body.getDepth(), SearchBody.COUNT_ALL, 0, fetchCount);
   }
 
   /**
@@ -43,10 +43,13 @@ public record HitQuota(int limit, int countLimit, int fetchStart, int fetchEnd) 
     double variance = share * (1 - share);
     double deviation = Math.sqrt(hits.getLimit() * variance);
     double mean = hits.getLimit() * share;
+    int depth = body.getDepth();
     int limit =
-        share > MAX_LIMITED_SHARE || body.composition() != null
-            ? hits.getLimit()
-            : Math.min(hits.getLimit(), (int) Math.ceil(mean + LIMIT_MARGIN * deviation) + 2);
+        share > MAX_LIMITED_SHARE
+            ? depth
+            : Math.min(
+                depth,
+                (int) Math.ceil(depth * share + LIMIT_MARGIN * Math.sqrt(depth * variance)) + 2);
     if (share < 1 && (hits.fetch().highlight() != null || hits.fetch().explain())) {
       return new HitQuota(limit, countLimit, 0, 0);
     }

@@ -179,7 +179,7 @@ public final class NodeQuery {
       ShardSearchRequest request = query.request().decodeRequest();
       SearchBody body = request.body();
       HitQuota quota = query.quota();
-      boolean limitsHits = quota.limit() < body.hits().getLimit();
+      boolean limitsHits = quota.limit() < body.getDepth();
       if (limitsHits || quota.countLimit() < body.totalHitsLimit()) {
         request =
             request.withBody(
