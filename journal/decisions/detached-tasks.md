@@ -40,7 +40,7 @@ The backoff reacted after the damage, and then disabled the mechanism for the sh
 
 - **Prediction.** A search is detached only if its shape has averaged up to 2 ms on the node; longer shapes are those that an idle pool splits. A task of the data loop is detached only while its executor's
   mean is up to 0.5 ms, which keeps the batches of bulks in the pools.
-- **A time share.** Detached tasks take at most half of the loop's time, so a node with many processors is not limited by one thread. A pool without an idle thread gets the task, since it needs no wake-up.
+- **A time share.** Detached tasks take at most half of the loop's time, so a node with many processors is not limited by one thread. A loop that is a third busy without them detaches none, because the hottest nodes of a large cluster get over 2,000 requests a second. A pool without an idle thread gets the task, since it needs no wake-up.
 - **Up to 4 pending tasks.** They run one after the other on warm caches. A takeover, or the end of the time share, moves them to their pools.
 
 Ten nodes in one JVM on 4 cores of their own, with 100 shards of 17,000 listings and no replica, so each search asks 10 nodes. The variants alternated in random order every 0.33 s, 30 to 35 times.

@@ -75,6 +75,33 @@ had. That second run coincided with a slowdown of its host, so it decides nothin
 ZGC replaces Shenandoah as the documented option. G1 stays the default, because ZGC costs 6 to 15% more at saturation, and because it has no compressed references, while the
 memory limits and their tests assume G1's heap use.
 
+## G1's pause goal
+
+I believed that pauses limit the highest rate within the bound. They do not. Three clusters of 4 data nodes with 4 GB heaps ran `production` on 3 million listings at the same time, each on 6 cores of
+a quiet AMD EPYC machine, and changed cores between three passes of 24 s steps. The first pass was still compiling. The cells are the higher of the two p99s in ms, for each pass.
+
+| operations a second | G1's defaults | goal 20 ms, tenuring 2, young generation from 1% | ZGC |
+|---|---|---|---|
+| 4,545 | 97; 74; 63 | 225; 42; 36 | 557; 41; 38 |
+| 5,519 | 90; 124; 71 | 117; 72; 71 | 231; 97; 53 |
+| 6,494 | 158; 289; 81 | 381; 293; 100 | 344; 328; 203 |
+| 7,468 | 270; 389; 140 | 379; 479; 150 | 348; 358; 176 |
+| CPU ms an operation at 5,519 | 0.84; 0.83; 0.80 | 0.84; 0.83; 0.79 | 0.92; 0.87; 0.82 |
+| pauses in a step at 5,519; their median | 13 to 19; 43 to 49 ms | 118 to 181; 16 ms | |
+
+Near saturation, requests wait for processors, and the cheapest collector wins. A goal that G1 cannot meet, because its threads wait for cores too, shrinks the young generation to its minimum:
+at 7,468 the second variant paused up to 500 times in a step. Below saturation, short pauses halve the p99, and a wide fan-out meets them more often.
+
+So nodes now have a goal of 30 ms and a tenuring threshold of 2, but keep the young generation's minimum of 5%, which bounds the frequency of pauses. With a threshold of 15, a pause had copied
+the same 17 MB of startup data again and again. Two single nodes at 2,000 operations a second, side by side on 2 cores each for 60 s:
+
+| | pauses | median | longest | µs an operation; of the collector |
+|---|---|---|---|---|
+| G1's defaults | 6 | 60 ms | 158 ms | 475; 7 |
+| goal 30 ms, tenuring 2 | 32 | 24 ms | 63 ms | 498; 12 |
+
+The cores differ by about as much as these CPU times. This setting was not run near saturation.
+
 ## Polling under CPU pressure
 
 A fixed poll interval delays every hop of an idle cluster, so it had been a switch. I considered turning it on

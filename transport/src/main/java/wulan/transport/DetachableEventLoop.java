@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -36,6 +38,11 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
 
   /** With fewer, the standby thread's checks would cost more wake-ups than the tasks save. */
   private static final int MIN_WINDOW_TASK_COUNT = 12;
+
+  /** A loop whose own work takes over the inverse of this of a window detaches no task. */
+  private static final int OWN_WORK_DIVISOR = 3;
+
+  private static final ThreadMXBean THREAD_CLOCK = ManagementFactory.getThreadMXBean();
 
   /** Detached tasks take at most the inverse of this of the loop's time. */
   private static final int TIME_SHARE_DIVISOR = 2;
@@ -71,7 +78,9 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
   private boolean mainThreadWaits;
   private long windowStartNanos = System.nanoTime();
   private int windowTaskCount;
-  private boolean hasFrequentTasks;
+  private long windowStartCpuNanos;
+  private long windowDetachedNanos;
+  private boolean isDetaching;
 
   /** Before this time, detached tasks have exceeded their share of the loop's time. */
   private long debtEndNanos = windowStartNanos;
@@ -96,19 +105,27 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
     }
     long nowNanos = System.nanoTime();
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      hasFrequentTasks =
-          windowTaskCount * WINDOW_NANOS >= MIN_WINDOW_TASK_COUNT * (nowNanos - windowStartNanos);
-      windowStartNanos = nowNanos;
-      windowTaskCount = 0;
+      startWindow(nowNanos);
     }
     windowTaskCount++;
-    if (pendingTasks.size() >= MAX_PENDING_COUNT
-        || !hasFrequentTasks
-        || nowNanos - debtEndNanos < 0) {
+    if (pendingTasks.size() >= MAX_PENDING_COUNT || !isDetaching || nowNanos - debtEndNanos < 0) {
       return false;
     }
     pendingTasks.add(new PendingTask(task, fallback));
     return true;
+  }
+
+  private void startWindow(long nowNanos) {
+    long elapsedNanos = nowNanos - windowStartNanos;
+    long cpuNanos = THREAD_CLOCK.getCurrentThreadCpuTime();
+    long ownWorkNanos = cpuNanos - windowStartCpuNanos - windowDetachedNanos;
+    isDetaching =
+        windowTaskCount * WINDOW_NANOS >= MIN_WINDOW_TASK_COUNT * elapsedNanos
+            && ownWorkNanos * OWN_WORK_DIVISOR <= elapsedNanos;
+    windowStartNanos = nowNanos;
+    windowStartCpuNanos = cpuNanos;
+    windowDetachedNanos = 0;
+    windowTaskCount = 0;
   }
 
   @Override
@@ -157,6 +174,7 @@ final class DetachableEventLoop extends SingleThreadIoEventLoop {
   }
 
   private void chargeTime(long startNanos, long endNanos) {
+    windowDetachedNanos += endNanos - startNanos;
     long priorDebtNanos = Math.max(debtEndNanos - startNanos, -MAX_CREDIT_NANOS);
     long debtNanos = priorDebtNanos + (TIME_SHARE_DIVISOR - 1) * (endNanos - startNanos);
     debtEndNanos = endNanos + Math.min(debtNanos, MAX_DEBT_NANOS);

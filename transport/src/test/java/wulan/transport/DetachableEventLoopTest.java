@@ -19,6 +19,9 @@ import wulan.runtime.Nanos;
 
 @Timeout(120)
 class DetachableEventLoopTest {
+  /** Frequent enough for the loop to detach tasks, and too rare to keep it busy. */
+  private static final long OFFER_INTERVAL_NANOS = Nanos.ofMillis(1);
+
   private final List<Throwable> defects = new CopyOnWriteArrayList<>();
   private final LoopScheduler loop = new LoopScheduler("detachable", 1, defects::add);
 
@@ -83,7 +86,7 @@ class DetachableEventLoopTest {
                     () -> outcome.complete("task"), () -> outcome.complete("fallback"));
     try {
       while (!callOnLoop(offerTasks)) {
-        LockSupport.parkNanos(10_000);
+        LockSupport.parkNanos(OFFER_INTERVAL_NANOS);
       }
 
       assertThat(outcome.orTimeout(60, TimeUnit.SECONDS).join()).isEqualTo("fallback");
@@ -113,10 +116,10 @@ class DetachableEventLoopTest {
             }
             return true;
           });
-      LockSupport.parkNanos(100_000);
+      LockSupport.parkNanos(OFFER_INTERVAL_NANOS);
     }
     while (runCounts.stream().anyMatch(runCount -> runCount.get() == 0)) {
-      LockSupport.parkNanos(100_000);
+      LockSupport.parkNanos(OFFER_INTERVAL_NANOS);
     }
 
     assertThat(runCounts).allSatisfy(runCount -> assertThat(runCount).hasValue(1));
@@ -132,6 +135,7 @@ class DetachableEventLoopTest {
               while (!stopped.get()) {
                 count++;
                 callOnLoop(this::incrementSlowly);
+                LockSupport.parkNanos(OFFER_INTERVAL_NANOS);
               }
               return count;
             },
@@ -172,7 +176,7 @@ class DetachableEventLoopTest {
   /** Offers {@code task} until the loop accepts it, which it does once offers are frequent. */
   private void detachTask(Runnable task) {
     while (!callOnLoop(() -> loop.tryDetachTask(task, () -> Thread.ofPlatform().start(task)))) {
-      LockSupport.parkNanos(10_000);
+      LockSupport.parkNanos(OFFER_INTERVAL_NANOS);
     }
   }
 

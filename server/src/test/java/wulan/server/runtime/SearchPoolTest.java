@@ -92,12 +92,12 @@ class SearchPoolTest {
                           && queuedTask.complete(submitTask(1, () -> "queued")),
                   Callback.createCallback(result::complete, result::completeExceptionally)));
       result.join();
-      LockSupport.parkNanos(100_000);
+      LockSupport.parkNanos(1_000_000);
     }
 
     assertThat(queuedTask.join().join()).isEqualTo("queued");
     while (pool.getThreads().getCompletedTaskCount() < taskCount) {
-      LockSupport.parkNanos(100_000);
+      LockSupport.parkNanos(1_000_000);
     }
     assertThat(pool.getThreads().getCompletedTaskCount()).isEqualTo(taskCount);
   }
