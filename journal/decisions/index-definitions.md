@@ -12,7 +12,7 @@ similarity. Each attempt named only one refused item.
 | How does a new component stay away from a node of 0.3.0? | It needs analysis version 4, which only an index from after the finalization has. | The version travels with the index, also in a snapshot. A check of the cluster's version would have to be repeated in templates, restores and settings updates. The cost is that an older index cannot add a new search analyzer. |
 | Does a field with another similarity use Lucene's scorer? | No. `TermScorer` builds the table of 256 norms for its `k1` and `b`. | Stored impacts are pairs of frequency and norm, so the bounds hold for any parameters. `boolean` is BM25 with `k1` 0 and the boost as its weight. Tiers are still chosen with the default parameters, which affects only speed. |
 | Do hints need a gate? | No. | Release 0.3.0 validates only the settings that a request changes. |
-| Phonetic codes | A filter of 60 lines on Commons Codec, which has the encoders and was already a dependency | `lucene-analysis-phonetic` 10.6.0 could not be resolved. It wraps the same encoders. `beider_morse` is absent. |
+| Phonetic codes | A filter of 60 lines on Commons Codec, which has the encoders and was already a dependency | `lucene-analysis-phonetic` 10.6.0 could not be resolved. It wraps the same encoders. `beider_morse` was added when a replay showed that ElasticSuite uses it for every French shop. |
 
 ## Check
 

@@ -65,7 +65,9 @@ final class PhoneticFilter extends TokenFilter {
             "caverphone",
             "cologne",
             "nysiis",
-            "daitch_mokotoff");
+            "daitch_mokotoff",
+            "beider_morse",
+            "beidermorse");
     return switch (name.replace("_", "")) {
       case "doublemetaphone" -> {
         DoubleMetaphone metaphone = new DoubleMetaphone();
@@ -84,6 +86,7 @@ final class PhoneticFilter extends TokenFilter {
         DaitchMokotoffSoundex soundex = new DaitchMokotoffSoundex();
         yield word -> List.of(soundex.soundex(word).split("\\|"));
       }
+      case "beidermorse" -> BeiderMorseCodes.createEncoder(options);
       case "soundex" -> wrapEncoder(new Soundex());
       case "refinedsoundex" -> wrapEncoder(new RefinedSoundex());
       case "caverphone1" -> wrapEncoder(new Caverphone1());

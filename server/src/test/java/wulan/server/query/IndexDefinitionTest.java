@@ -44,6 +44,8 @@ class IndexDefinitionTest {
       'tokenizer':'standard','filter':[{'type':'phonetic','encoder':'double_metaphone'}] | Smith | SM0 XMT
       'tokenizer':'standard','filter':[{'type':'phonetic','encoder':'soundex'}]  | Robert Müller | R163 Müller
       'tokenizer':'standard','filter':[{'type':'phonetic','encoder':'cologne'}]  | Meyer Maier | 67 67
+      'tokenizer':'standard','filter':[{'type':'phonetic','encoder':'beider_morse','languageset':'french'}] | Angelo 12 | anzilo onzilo 12
+      'tokenizer':'keyword','filter':[{'type':'phonetic','encoder':'beider_morse'}] | de de de de de x | de de de de de x
       """)
   void analyzesWithPluginComponents(String components, String text, String expectedTerms) {
     JsonNode response =
