@@ -13,7 +13,7 @@ repeat each type three times and are where field-order defects come from.
 | codecs derived from record declarations | no code for each type; varints; sealed types | a field added to a stored record changes the format |
 
 Only the last was built; the others were rejected on paper. `RecordCodec` reflects once for each class
-and then uses method handles. Subtype tags are hashes of names and not ordinals, so adding a subtype
+and then used method handles, which [generated classes](generated-codecs.md) have replaced. Subtype tags are hashes of names and not ordinals, so adding a subtype
 does not renumber the others. A class can supply a `CODEC` field where a profile asks for it.
 
 The cost of the choice is that a stored record cannot change silently. The data-directory fixture test

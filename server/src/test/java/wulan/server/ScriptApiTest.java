@@ -132,26 +132,31 @@ class ScriptApiTest {
         .isSortedAccordingTo((left, right) -> right / 10 - left / 10);
   }
 
-  @Test
-  void jobsRunTheirScriptOnceOnEachDocument() {
-    loadIndex("counted", 300);
+  /** With 100,000 iterations, the script of every seventh document runs outside of its batch. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100_000})
+  void jobsRunTheirScriptOnceOnEachDocument(int iterationCount) {
+    String source = "counted-" + iterationCount;
+    String destination = "halved-" + iterationCount;
+    String loop = "if (ctx._source.rank % 7 == 0) { int sum = 0; for (int i = 0; i < " + iterationCount + "; i++) { sum += i } } ";
+    loadIndex(source, 300);
 
     assertThat(
             sendPost(
-                    "/counted/_update_by_query?refresh=true&scroll_size=40",
-                    "{'script':'ctx._source.views++; ctx._source.added = 1'}")
+                    "/" + source + "/_update_by_query?refresh=true&scroll_size=40",
+                    "{'script':'" + loop + "ctx._source.views++; ctx._source.added = 1'}")
                 .path("updated")
                 .asInt())
         .isEqualTo(300);
     JsonNode counts =
         sendPost(
             "/_reindex?refresh=true",
-            "{'source':{'index':'counted','size':40},'dest':{'index':'halved'},"
-                + "'script':{'source':'if (ctx._source.rank % 2 == 0) { ctx.op = params.skip } ctx._source.views++','params':{'skip':'noop'}}}");
+            "{'source':{'index':'" + source + "','size':40},'dest':{'index':'" + destination + "'},"
+                + "'script':{'source':'" + loop + "if (ctx._source.rank % 2 == 0) { ctx.op = params.skip } ctx._source.views++','params':{'skip':'noop'}}}");
 
     assertThat(List.of(counts.path("created").asInt(), counts.path("noops").asInt()))
         .containsExactly(150, 150);
-    Map.of("counted", "{\"key\":1,\"doc_count\":300}", "halved", "{\"key\":2,\"doc_count\":150}")
+    Map.of(source, "{\"key\":1,\"doc_count\":300}", destination, "{\"key\":2,\"doc_count\":150}")
         .forEach(
             (index, bucket) ->
                 assertThat(

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
@@ -34,13 +34,18 @@ import wulan.state.shard.ShardRouting;
 class ScriptScenarioTest {
   private static final int CLIENT_COUNT = 8;
   private static final int REQUEST_COUNT = 400;
+  private static final String SLOW_LOOP = "int sum = 0; for (int i = 0; i < 100000; i++) { sum += i } ";
 
   private final List<WriteResult.Success> results = new ArrayList<>();
   private CheckedCluster checked;
 
+  /** The scripts of the clients with a lower index are too slow to run in a batch. */
+  private int slowClientCount;
+
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void eightClientsMake400IncrementsAcrossAFailover(long seed) {
+  @CsvSource({"1, 0", "2, 0", "3, 0", "4, 3", "5, 3", "6, 8"})
+  void eightClientsMake400IncrementsAcrossAFailover(long seed, int slowClientCount) {
+    this.slowClientCount = slowClientCount;
     startCluster(seed);
     for (int client = 0; client < CLIENT_COUNT; client++) {
       sendIncrements(client, REQUEST_COUNT / CLIENT_COUNT);
@@ -119,7 +124,7 @@ class ScriptScenarioTest {
   private void sendIncrements(int client, int remainingCount) {
     sendScript(
         client,
-        "ctx._source.views++",
+        (client < slowClientCount ? SLOW_LOOP : "") + "ctx._source.views++",
         result -> {
           results.add(result);
           if (remainingCount > 1) {
