@@ -1,9 +1,13 @@
 package wulan.faults;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import wulan.faults.history.Call;
 import wulan.server.launcher.NodeProcess;
 
 /** Partitions between nodes. Clients still reach every node. */
@@ -77,6 +81,32 @@ class PartitionTest extends FaultScenario {
     cluster.blockBothWays(pair.subList(0, 1), pair.subList(1, 2));
     runLoadAndRecover(cluster.getNodes());
     expectNoFailedRequest(cluster.getNodes(), startMicros);
+  }
+
+  /** The request, the operation and the response each pass a master in several fragments. */
+  @Test
+  void relaysLargeDocumentsBetweenTwoSeparatedDataNodes() throws Exception {
+    startWarmCluster(2);
+    List<NodeProcess> pair = cluster.getDataNodes();
+    String definition = "{\"settings\":{\"number_of_shards\":1},\"mappings\":{\"dynamic\":false}}";
+    assertThat(load.openSession(pair.getFirst()).sendRequest("PUT", "/large", definition).isOk())
+        .isTrue();
+    cluster.blockBothWays(pair.subList(0, 1), pair.subList(1, 2));
+
+    for (NodeProcess writer : pair) {
+      String text = (writer.name() + " ").repeat(300_000);
+      Call write =
+          load.openSession(writer)
+              .sendRequest("PUT", "/large/_doc/1", "{\"text\":\"" + text + "\"}")
+              .call();
+      assertThat(write.status()).as("%s", write).isIn(200, 201);
+      for (NodeProcess reader : pair) {
+        JsonNode document = load.openSession(reader).sendGet("/large/_doc/1").json();
+        assertThat(document.at("/_source/text").asText().equals(text))
+            .as("the text that %s returns, with the error %s", reader.name(), document.get("error"))
+            .isTrue();
+      }
+    }
   }
 
   @Test

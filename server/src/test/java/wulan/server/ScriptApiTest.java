@@ -138,7 +138,10 @@ class ScriptApiTest {
   void jobsRunTheirScriptOnceOnEachDocument(int iterationCount) {
     String source = "counted-" + iterationCount;
     String destination = "halved-" + iterationCount;
-    String loop = "if (ctx._source.rank % 7 == 0) { int sum = 0; for (int i = 0; i < " + iterationCount + "; i++) { sum += i } } ";
+    String loop =
+        "if (ctx._source.rank % 7 == 0) { int sum = 0; for (int i = 0; i < "
+            + iterationCount
+            + "; i++) { sum += i } } ";
     loadIndex(source, 300);
 
     assertThat(
@@ -151,8 +154,14 @@ class ScriptApiTest {
     JsonNode counts =
         sendPost(
             "/_reindex?refresh=true",
-            "{'source':{'index':'" + source + "','size':40},'dest':{'index':'" + destination + "'},"
-                + "'script':{'source':'" + loop + "if (ctx._source.rank % 2 == 0) { ctx.op = params.skip } ctx._source.views++','params':{'skip':'noop'}}}");
+            "{'source':{'index':'"
+                + source
+                + "','size':40},'dest':{'index':'"
+                + destination
+                + "'},"
+                + "'script':{'source':'"
+                + loop
+                + "if (ctx._source.rank % 2 == 0) { ctx.op = params.skip } ctx._source.views++','params':{'skip':'noop'}}}");
 
     assertThat(List.of(counts.path("created").asInt(), counts.path("noops").asInt()))
         .containsExactly(150, 150);

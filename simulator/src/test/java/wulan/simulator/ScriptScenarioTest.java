@@ -34,7 +34,8 @@ import wulan.state.shard.ShardRouting;
 class ScriptScenarioTest {
   private static final int CLIENT_COUNT = 8;
   private static final int REQUEST_COUNT = 400;
-  private static final String SLOW_LOOP = "int sum = 0; for (int i = 0; i < 100000; i++) { sum += i } ";
+  private static final String SLOW_LOOP =
+      "int sum = 0; for (int i = 0; i < 100000; i++) { sum += i } ";
 
   private final List<WriteResult.Success> results = new ArrayList<>();
   private CheckedCluster checked;
