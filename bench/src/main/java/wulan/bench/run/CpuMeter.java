@@ -14,25 +14,25 @@ import java.util.TreeMap;
  * across restarts of a node. On Linux the JDK reads it from {@code /proc/PID/stat}. Not
  * thread-safe.
  */
-final class CpuMeter {
+public final class CpuMeter {
   private final Map<String, Path> pidFilesByNode;
   private final Map<Long, Duration> previousTimesByPid = new HashMap<>();
   private final Map<String, Double> secondsByNode = new TreeMap<>();
   private final Duration initialGeneratorTime = readGeneratorTime();
 
-  CpuMeter(Map<String, Path> pidFilesByNode) {
+  public CpuMeter(Map<String, Path> pidFilesByNode) {
     this.pidFilesByNode = pidFilesByNode;
     sampleNodes();
     secondsByNode.clear();
   }
 
   /** Adds the time since the last sample. A killed node's time after its last sample is lost. */
-  void sampleNodes() {
+  public void sampleNodes() {
     pidFilesByNode.forEach(
         (node, pidFile) -> findProcess(pidFile).ifPresent(process -> sampleProcess(node, process)));
   }
 
-  Map<String, Double> getSecondsByNode() {
+  public Map<String, Double> getSecondsByNode() {
     return secondsByNode;
   }
 

@@ -8,13 +8,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 
 /** Runs blocking tasks with bounded concurrency. */
-final class ParallelTasks {
+public final class ParallelTasks {
   private ParallelTasks() {}
 
   /**
    * Runs the tasks numbered 0 to {@code taskCount - 1}. A failure stops the rest and is rethrown.
    */
-  static void runAll(int taskCount, int concurrency, IntConsumer task) {
+  public static void runAll(int taskCount, int concurrency, IntConsumer task) {
     AtomicInteger nextTask = new AtomicInteger();
     Runnable loop =
         () -> {
