@@ -48,7 +48,8 @@ import wulan.bench.workload.Traffic;
       MergeCommand.class,
       WindowsCommand.class,
       FeaturesCommand.class,
-      AlertsCommand.class, VectorsCommand.class
+      AlertsCommand.class,
+      VectorsCommand.class
     },
     description =
         "Loads generated listings into Wulan Search or OpenSearch, sends open-loop edits and searches, and checks every answer.",

@@ -47,7 +47,8 @@ public final class Embeddings {
     dimension = Integer.parseInt(header.group(3));
     long dataBytes = (long) valueBytes * rowCount * dimension;
     if (memory.byteSize() < 10 + dataBytes) {
-      throw new IllegalArgumentException(file + " is truncated: it has under " + rowCount + " rows");
+      throw new IllegalArgumentException(
+          file + " is truncated: it has under " + rowCount + " rows");
     }
     values = memory.asSlice(memory.byteSize() - dataBytes);
   }

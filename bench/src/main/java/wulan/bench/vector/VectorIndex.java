@@ -50,7 +50,8 @@ public record VectorIndex(HttpClient client, VectorCatalog catalog, String name)
   }
 
   HttpCall createWrite(int id) {
-    return createCall("PUT", "/" + name + "/_doc/" + id, catalog.appendSource(id, new StringBuilder()));
+    return createCall(
+        "PUT", "/" + name + "/_doc/" + id, catalog.appendSource(id, new StringBuilder()));
   }
 
   HttpCall createPriceUpdate(int id, int price) {

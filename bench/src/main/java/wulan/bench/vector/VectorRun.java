@@ -57,7 +57,11 @@ public final class VectorRun {
 
   /** Returns when every request has a response. With a null {@code kind}, it sends only edits. */
   public Outcome runPhase(
-      @Nullable FilterKind kind, int efSearch, double searchRate, double editRate, Duration duration) {
+      @Nullable FilterKind kind,
+      int efSearch,
+      double searchRate,
+      double editRate,
+      Duration duration) {
     outcome = new Outcome();
     double rate = editRate + (kind == null ? 0 : searchRate);
     int operationCount = (int) (rate * duration.toNanos() / 1e9);
@@ -86,8 +90,7 @@ public final class VectorRun {
 
   private void sendSearch(FilterKind kind, int efSearch, long scheduledNanos) {
     int query = nextQuery++ % VectorCatalog.QUERY_COUNT;
-    String body =
-        index.catalog().formatSearch(kind, query, NeighborChecker.HIT_COUNT, efSearch);
+    String body = index.catalog().formatSearch(kind, query, NeighborChecker.HIT_COUNT, efSearch);
     long sentNanos = System.nanoTime();
     sendRequest(
         HttpCall.createCall(

@@ -1,2 +1,4 @@
-/** The benchmark of filtered vector searches under edits, which checks them against exact search. */
+/**
+ * The benchmark of filtered vector searches under edits, which checks them against exact search.
+ */
 package wulan.bench.vector;

@@ -60,14 +60,28 @@ public final class KnnQuery extends Query {
       }
       minScore = scorer.convertDistance(knn.maxDistance());
     }
+    KnnScope scope = compilation.compiler.getKnnScope();
+    scope.fields().add(field.getPath());
     BooleanQuery.Builder filter =
-        new BooleanQuery.Builder().add(compilation.compiler.compileAliasFilter(), Occur.FILTER);
+        new BooleanQuery.Builder()
+            .add(
+                scope.aliasFilter() == null
+                    ? Compilation.MATCH_ALL
+                    : compilation.compiler.compileQuery(scope.aliasFilter()),
+                Occur.FILTER);
     if (knn.filter() != null) {
       filter.add(compilation.compileRoot(knn.filter()), Occur.FILTER);
     }
     int limit = knn.neighborCount() == 0 ? NeighborRequest.UNLIMITED : knn.neighborCount();
     return new KnnQuery(
-        new NeighborRequest(field.getPath(), format, scorer, limit, minScore, knn.minProbeCount()),
+        new NeighborRequest(
+            field.getPath(),
+            format,
+            scorer,
+            limit,
+            minScore,
+            limit != NeighborRequest.UNLIMITED && !scope.isRepeatable(),
+            knn.minProbeCount()),
         filter.build());
   }
 

@@ -44,7 +44,7 @@ public final class QueryCompiler {
   private final IndexSchema schema;
   private final long nowMillis;
   private @Nullable Set<Script> scripts;
-  private wulan.api.query.Query aliasFilter = wulan.api.query.Query.MATCH_ALL;
+  private @Nullable KnnScope knnScope;
   private volatile boolean readClock;
 
   /**
@@ -65,17 +65,18 @@ public final class QueryCompiler {
   public QueryCompiler copyCompiler() {
     QueryCompiler copy = new QueryCompiler(index, schema, nowMillis);
     copy.patterns.addUsage(patterns);
-    return copy.setAliasFilter(aliasFilter);
+    copy.knnScope = knnScope;
+    return copy;
   }
 
-  /** Sets the filter that the candidates of a {@code knn} query must match. Call it first. */
-  public QueryCompiler setAliasFilter(wulan.api.query.@Nullable Query filter) {
-    aliasFilter = filter == null ? wulan.api.query.Query.MATCH_ALL : filter;
+  /** Makes this the compiler of a search, which can have {@code knn} queries. Call it first. */
+  public QueryCompiler setKnnScope(KnnScope scope) {
+    knnScope = scope;
     return this;
   }
 
-  Query compileAliasFilter() {
-    return compileQuery(aliasFilter);
+  public KnnScope getKnnScope() {
+    return knnScope == null ? new KnnScope(null, true) : knnScope;
   }
 
   /** Compiles a query on top-level documents; throws a 400 if it does not fit the mapping. */

@@ -22,7 +22,7 @@ record CompiledQueries(
     SearchBody body = request.body();
     QueryCompiler compiler =
         new QueryCompiler(shard.index(), schemas.getSchema(shard.index()), request.nowMillis())
-            .setAliasFilter(shard.filter());
+            .setKnnScope(KnnExecutor.createScope(shard));
     return new CompiledQueries(
         compiler,
         shard.filter() == null ? null : compiler.compileQuery(shard.filter()),

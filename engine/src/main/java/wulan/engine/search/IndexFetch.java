@@ -46,7 +46,8 @@ final class IndexFetch {
     SearchBody body = job.body();
     IndexSchema schema = schemas.getSchema(shard.index());
     QueryCompiler compiler =
-        new QueryCompiler(shard.index(), schema, job.nowMillis()).setAliasFilter(shard.filter());
+        new QueryCompiler(shard.index(), schema, job.nowMillis())
+            .setKnnScope(KnnExecutor.createScope(shard));
     this.job = job;
     similarities = compiler.getSchema().getSimilarities();
     this.fetcher =

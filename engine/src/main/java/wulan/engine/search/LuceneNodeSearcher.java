@@ -122,6 +122,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
       if (queries == null) {
         queries = CompiledQueries.compileQueries(request, shard, schemas);
         queriesByIndex.put(shard.id().index(), queries);
+        if (!queries.compiler().getKnnScope().fields().isEmpty()) {
+          requiresShards = true;
+        }
       }
       return queries;
     }
@@ -193,14 +196,14 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   public ShardReader acquireLongLivedReader(Shard shard) throws IOException {
     ShardSnapshot snapshot = snapshots.acquireLongLivedSnapshot(shard.id());
     if (snapshot != null && snapshot.getVisibleSeqNo() >= getSnapshot(shard).getVisibleSeqNo()) {
-      return new SnapshotReader(snapshot, null, false);
+      return new SnapshotReader(snapshot, null, false, true);
     }
     // The copy was closed, and perhaps reopened at an earlier commit.
     if (snapshot != null) {
       snapshot.close();
     }
     getSnapshot(shard).retainReference();
-    return new SnapshotReader(getSnapshot(shard), null, false);
+    return new SnapshotReader(getSnapshot(shard), null, false, true);
   }
 
   @Override
@@ -312,7 +315,12 @@ public final class LuceneNodeSearcher implements NodeSearcher {
     if (recordDemand(preparation, confinedShards)) {
       recordFilters(search, shards);
     }
-    return search.searchShards(confinedShards, executorFactory, null);
+    KnnExecutor.recordSearch(
+        snapshots.getVectorClusters(), queries.compiler().getKnnScope(), shards);
+    PartialResult neighbors = KnnExecutor.trySearchGroup(job.body(), queries, confinedShards);
+    return neighbors != null
+        ? neighbors
+        : search.searchShards(confinedShards, executorFactory, null);
   }
 
   /**

@@ -12,9 +12,15 @@ import wulan.engineapi.search.NodeSearcher;
  *     The reference is then to that one, which keeps {@code snapshot} open
  * @param isAligned whether the shard was acquired together with others of its index, so that a
  *     shared index can serve it
+ * @param isLongLived whether the reader belongs to a scroll or a point in time
  */
-record SnapshotReader(ShardSnapshot snapshot, @Nullable SharedSnapshot shared, boolean isAligned)
+record SnapshotReader(
+    ShardSnapshot snapshot, @Nullable SharedSnapshot shared, boolean isAligned, boolean isLongLived)
     implements NodeSearcher.ShardReader {
+  SnapshotReader(ShardSnapshot snapshot, @Nullable SharedSnapshot shared, boolean isAligned) {
+    this(snapshot, shared, isAligned, false);
+  }
+
   static SnapshotReader getReader(NodeSearcher.Shard shard) {
     return (SnapshotReader) shard.reader();
   }

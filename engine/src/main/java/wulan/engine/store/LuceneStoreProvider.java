@@ -32,6 +32,7 @@ import wulan.engine.store.shared.SharedIndexes;
 import wulan.engine.store.shared.SharedLimits;
 import wulan.engine.store.transfer.CommitReceiver;
 import wulan.engine.store.transfer.ShardDirectory;
+import wulan.engine.vector.VectorClusters;
 import wulan.engineapi.store.ShardStore;
 import wulan.engineapi.store.ShardStoreProvider;
 import wulan.engineapi.store.StoreFile;
@@ -55,6 +56,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   private final Function<Path, StoreDirectory> directoryFactory;
   private final BlockCache cache;
   private final StoreMaintenance maintenance;
+  private final VectorClusters vectorClusters;
   private final StoreScrubber scrubber;
   private final SharedIndexes sharedIndexes;
   private final Map<ShardId, LuceneShardStore> openStores = new ConcurrentHashMap<>();
@@ -134,6 +136,12 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
       }
     }
     this.maintenance = maintenance;
+    vectorClusters =
+        new VectorClusters(
+            this,
+            maintenance.getBudget(),
+            maintenance.createThreadFactory("vector-clusters-"),
+            maintenance.getLimits().heapBytes() / 8);
     StoreDirectory sharedDirectory = sharedDirectoryFactory.apply(this.directory.resolve("shared"));
     sharedIndexes =
         new SharedIndexes(
@@ -186,6 +194,11 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
         : maintenance.isPinningTooMuch()
             ? store.getSearchAccess().acquireSnapshotWithoutTail()
             : store.getSearchAccess().acquireSnapshot();
+  }
+
+  @Override
+  public VectorClusters getVectorClusters() {
+    return vectorClusters;
   }
 
   @Override
@@ -316,6 +329,7 @@ public final class LuceneStoreProvider implements ShardStoreProvider, ShardSnaps
   @Override
   public void close() throws IOException {
     try (maintenance;
+        vectorClusters;
         scrubber;
         sharedIndexes) {
       IOUtils.close(List.copyOf(openStores.values()));

@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.shared.SharedIndex;
+import wulan.engine.vector.VectorClusters;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 
@@ -29,4 +30,6 @@ public interface ShardSnapshots {
 
   /** Returns null if no copy of {@code index} is open. Never blocks. */
   @Nullable SharedIndex findSharedIndex(IndexUuid index);
+
+  VectorClusters getVectorClusters();
 }

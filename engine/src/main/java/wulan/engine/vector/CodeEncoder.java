@@ -50,11 +50,15 @@ public final class CodeEncoder {
     return vectorCount >= MIN_VECTOR_COUNT && format.dimension() >= MIN_DIMENSION;
   }
 
+  static CodeEncoder createUncentered(VectorFormat format) {
+    return new CodeEncoder(format, new float[Rotation.getLength(format.dimension())]);
+  }
+
   /** Returns an encoder whose center is the mean of a sample of {@code rowCount} rows. */
   public static CodeEncoder createEncoder(
       VectorFormat format, int rowCount, IntFunction<MemorySegment> rowLoader) {
-    float[] center = new float[Rotation.getLength(format.dimension())];
-    CodeEncoder encoder = new CodeEncoder(format, center);
+    CodeEncoder encoder = createUncentered(format);
+    float[] center = encoder.center;
     int sampleCount = Math.min(rowCount, MAX_CENTER_SAMPLE_COUNT);
     for (int sample = 0; sample < sampleCount; sample++) {
       float[] rotated =

@@ -109,4 +109,17 @@ final class CodeQuery {
               + Float.intBitsToFloat((int) (bitCountAndError >>> Integer.SIZE)) * errorFactor;
     }
   }
+
+  /** Sets {@code estimates[i]} to the estimated product of the residuals, for code {@code i}. */
+  void estimateProducts(TransposedCodes codes, long[] scratch, float[] estimates) {
+    DistanceKernels.INSTANCE.multiplyTransposed(codes.words, planes, scratch);
+    for (int i = 0; i < estimates.length; i++) {
+      estimates[i] = (int) scratch[i];
+    }
+    for (int i = 0; i < estimates.length; i++) {
+      estimates[i] =
+          codes.scales[i]
+              * (productFactor * estimates[i] + bitCountFactor * codes.bitCounts[i] + signConstant);
+    }
+  }
 }

@@ -3,6 +3,7 @@ package wulan.engine.vector;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import wulan.engine.index.BlockKernels;
 
 /**
@@ -15,8 +16,11 @@ public sealed class DistanceKernels permits SimdDistanceKernels {
   public static final DistanceKernels INSTANCE =
       BlockKernels.usesVectorApi() ? new SimdDistanceKernels() : new DistanceKernels();
 
-  /** A sum adds element {@code i} to partial sum {@code i % SUM_COUNT}, and then adds those. */
-  static final int SUM_COUNT = 16;
+  /**
+   * A sum adds element {@code i} of each whole group of this many to partial sum {@code i}. It then
+   * adds those by {@link #addSums}, and last the remaining elements.
+   */
+  static final int SUM_COUNT = 32;
 
   /** The kernels on codes can read and write this many words beyond the last code. */
   public static final int PADDING_WORDS = 8;
@@ -28,11 +32,21 @@ public sealed class DistanceKernels permits SimdDistanceKernels {
 
   /** Returns the dot product of two vectors of equal dimension. */
   public float computeProduct(float[] left, float[] right) {
-    return finishProduct(left, right, 0, new float[SUM_COUNT]);
+    float[] sums = new float[SUM_COUNT];
+    int end = left.length - left.length % SUM_COUNT;
+    for (int i = 0; i < end; i++) {
+      sums[i % SUM_COUNT] += left[i] * right[i];
+    }
+    return finishProduct(left, right, end, addSums(sums));
   }
 
   public float computeSquaredDistance(float[] left, float[] right) {
-    return finishSquaredDistance(left, right, 0, new float[SUM_COUNT]);
+    float[] sums = new float[SUM_COUNT];
+    int end = left.length - left.length % SUM_COUNT;
+    for (int i = 0; i < end; i++) {
+      sums[i % SUM_COUNT] += (left[i] - right[i]) * (left[i] - right[i]);
+    }
+    return finishSquaredDistance(left, right, end, addSums(sums));
   }
 
   /** Sets each element of {@code vector} to the signed byte at its index, times {@code scale}. */
@@ -58,19 +72,34 @@ public sealed class DistanceKernels permits SimdDistanceKernels {
    * zeros to a multiple of {@link #PADDING_WORDS} words.
    */
   void multiplyCodes(long[] codes, int codeWords, int count, long[] planes, int[] products) {
-    int planeWords = planes.length / 4;
     for (int i = 0; i < count; i++) {
       int product = 0;
       for (int word = 0; word < codeWords - CodeEncoder.TERM_WORDS; word++) {
-        long bits = codes[i * codeWords + word];
-        product +=
-            Long.bitCount(bits & planes[word])
-                + 2 * Long.bitCount(bits & planes[planeWords + word])
-                + 4 * Long.bitCount(bits & planes[2 * planeWords + word])
-                + 8 * Long.bitCount(bits & planes[3 * planeWords + word]);
+        product += multiplyWord(codes[i * codeWords + word], planes, word);
       }
       products[i] = product;
     }
+  }
+
+  /**
+   * As {@link #multiplyCodes}, where {@code words[w][i]} is word {@code w} of code {@code i}. The
+   * number of codes is that of {@code products}, and a multiple of {@link #PADDING_WORDS}.
+   */
+  void multiplyTransposed(long[][] words, long[] planes, long[] products) {
+    Arrays.fill(products, 0);
+    for (int word = 0; word < words.length; word++) {
+      for (int i = 0; i < products.length; i++) {
+        products[i] += multiplyWord(words[word][i], planes, word);
+      }
+    }
+  }
+
+  private static int multiplyWord(long bits, long[] planes, int word) {
+    int planeWords = planes.length / 4;
+    return Long.bitCount(bits & planes[word])
+        + 2 * Long.bitCount(bits & planes[planeWords + word])
+        + 4 * Long.bitCount(bits & planes[2 * planeWords + word])
+        + 8 * Long.bitCount(bits & planes[3 * planeWords + word]);
   }
 
   static void scaleBytes(MemorySegment bytes, float scale, float[] vector, int start) {
@@ -79,27 +108,28 @@ public sealed class DistanceKernels permits SimdDistanceKernels {
     }
   }
 
-  /** Adds the elements from {@code start} on to the partial {@code sums}, and returns their sum. */
-  static float finishProduct(float[] left, float[] right, int start, float[] sums) {
+  /** Adds the elements from {@code start} on to {@code sum}. */
+  static float finishProduct(float[] left, float[] right, int start, float sum) {
+    float total = sum;
     for (int i = start; i < left.length; i++) {
-      sums[i % SUM_COUNT] += left[i] * right[i];
+      total += left[i] * right[i];
     }
-    return addSums(sums);
+    return total;
   }
 
-  static float finishSquaredDistance(float[] left, float[] right, int start, float[] sums) {
+  static float finishSquaredDistance(float[] left, float[] right, int start, float sum) {
+    float total = sum;
     for (int i = start; i < left.length; i++) {
-      float difference = left[i] - right[i];
-      sums[i % SUM_COUNT] += difference * difference;
+      total += (left[i] - right[i]) * (left[i] - right[i]);
     }
-    return addSums(sums);
+    return total;
   }
 
   private static float addSums(float[] sums) {
-    float total = 0;
-    for (int i = 0; i < SUM_COUNT; i += 4) {
-      total += (sums[i] + sums[i + 1]) + (sums[i + 2] + sums[i + 3]);
+    for (int i = 0; i < 8; i++) {
+      sums[i] = (sums[i] + sums[i + 8]) + (sums[i + 16] + sums[i + 24]);
     }
-    return total;
+    return ((sums[0] + sums[1]) + (sums[2] + sums[3]))
+        + ((sums[4] + sums[5]) + (sums[6] + sums[7]));
   }
 }

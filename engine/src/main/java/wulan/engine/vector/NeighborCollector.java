@@ -3,9 +3,11 @@ package wulan.engine.vector;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.LongHeap;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +27,9 @@ final class NeighborCollector {
   static final int BATCH_SIZE = DocCursor.BATCH_SIZE;
 
   /**
-   * A similarity exceeds its estimate by this many standard deviations in under 1% of all cases.
+   * A similarity exceeds its estimate by this many standard deviations in under 2% of all cases.
    */
-  private static final float DEVIATION_COUNT = 2.4f;
+  private static final float DEVIATION_COUNT = 2.1f;
 
   /** Candidates are scored once there are this many, so that the threshold rises early. */
   private static final int MAX_PENDING_COUNT = 1024;
@@ -42,7 +44,6 @@ final class NeighborCollector {
   private final float[] vector;
   private final float[] rotatedQuery;
   private final @Nullable CodeQuery[] codeQueries;
-  private final int[] rows = new int[BATCH_SIZE];
   private final float[] bounds = new float[BATCH_SIZE];
   private final long[] codes;
 
@@ -51,6 +52,8 @@ final class NeighborCollector {
 
   private final int[] pendingSegments = new int[MAX_PENDING_COUNT + BATCH_SIZE];
   private final int[] pendingDocs = new int[MAX_PENDING_COUNT + BATCH_SIZE];
+  private float[] scores = new float[0];
+  private int scoredCount;
   private float minScore;
   private float minSimilarity;
 
@@ -62,8 +65,7 @@ final class NeighborCollector {
     int dimension = request.format().dimension();
     vector = new float[dimension];
     rotatedQuery =
-        new CodeEncoder(request.format(), new float[Rotation.getLength(dimension)])
-            .rotateVector(request.scorer().getQuery());
+        CodeEncoder.createUncentered(request.format()).rotateVector(request.scorer().getQuery());
     codeQueries = new CodeQuery[columns.length];
     codes =
         new long
@@ -72,20 +74,19 @@ final class NeighborCollector {
     setMinScore(request.minScore());
   }
 
-  /** Scores the ascending {@code docs[0..count)} of a segment, which have vectors. */
-  void collectExactly(int segmentIndex, int[] docs, int count) throws IOException {
-    requireNonNull(columns[segmentIndex]).findRows(docs, count, rows);
+  /** Scores {@code docs[0..count)} of a segment, which have {@code rows}. */
+  void collectExactly(int segmentIndex, int[] docs, int[] rows, int count) throws IOException {
     for (int i = 0; i < count; i++) {
       scoreDocument(segmentIndex, docs[i], rows[i]);
     }
   }
 
   /** As {@link #collectExactly}, but scores only the documents whose codes are competitive. */
-  void collectByCodes(int segmentIndex, int[] docs, int count) throws IOException {
+  void collectByCodes(int segmentIndex, int[] docs, int[] rows, int count) throws IOException {
     VectorColumn column = requireNonNull(columns[segmentIndex]);
     float[] center = column.findCenter();
     if (center == null) {
-      collectExactly(segmentIndex, docs, count);
+      collectExactly(segmentIndex, docs, rows, count);
       return;
     }
     CodeQuery codeQuery = codeQueries[segmentIndex];
@@ -95,7 +96,6 @@ final class NeighborCollector {
       codeQueries[segmentIndex] = codeQuery;
     }
     cancellation.countSteps(count);
-    column.findRows(docs, count, rows);
     column.gatherCodes(rows, count, codes);
     codeQuery.computeBounds(codes, count, bounds);
     for (int i = 0; i < count; i++) {
@@ -118,7 +118,22 @@ final class NeighborCollector {
     return neighbors.stream().sorted().toList();
   }
 
-  private void scorePendingCandidates() throws IOException {
+  /** Do not modify. */
+  float[] getRotatedQuery() {
+    return rotatedQuery;
+  }
+
+  /** Returns how many candidates {@link #scorePendingCandidates} has scored. */
+  int getScoredCount() {
+    return scoredCount;
+  }
+
+  /** Returns the scores of those candidates, in the order in which they were computed. */
+  float[] copyScores() {
+    return Arrays.copyOf(scores, scoredCount);
+  }
+
+  void scorePendingCandidates() throws IOException {
     while (pendingCandidates.size() > 0) {
       long candidate = pendingCandidates.pop();
       if (-NumericUtils.sortableIntToFloat((int) (candidate >> Integer.SIZE)) < minSimilarity) {
@@ -126,17 +141,19 @@ final class NeighborCollector {
       }
       int segmentIndex = pendingSegments[(int) candidate];
       int doc = pendingDocs[(int) candidate];
-      scoreDocument(segmentIndex, doc, requireNonNull(columns[segmentIndex]).findRow(doc));
+      scores = ArrayUtil.grow(scores, scoredCount + 1);
+      scores[scoredCount++] =
+          scoreDocument(segmentIndex, doc, requireNonNull(columns[segmentIndex]).findRow(doc));
     }
     pendingCandidates.clear();
   }
 
-  private void scoreDocument(int segmentIndex, int doc, int row) throws IOException {
+  private float scoreDocument(int segmentIndex, int doc, int row) throws IOException {
     cancellation.countSteps(1 + vector.length / Long.SIZE);
     requireNonNull(columns[segmentIndex]).readVector(row, vector);
     float score = request.scorer().computeScore(vector);
     if (score < minScore) {
-      return;
+      return score;
     }
     SearchSegment segment = group.getSegments()[segmentIndex];
     neighbors.add(
@@ -153,6 +170,7 @@ final class NeighborCollector {
     if (neighbors.size() == request.limit()) {
       setMinScore(neighbors.element().score());
     }
+    return score;
   }
 
   private void setMinScore(float score) {

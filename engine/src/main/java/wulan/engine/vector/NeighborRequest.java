@@ -7,6 +7,7 @@ import wulan.state.mapping.VectorFormat;
  *
  * @param limit the most neighbors, or {@link #UNLIMITED}
  * @param minScore the lowest score of a neighbor
+ * @param usesClusters whether the search may skip the clusters that are far from the query
  * @param minProbeCount the fewest clusters that are searched
  */
 public record NeighborRequest(
@@ -15,10 +16,12 @@ public record NeighborRequest(
     VectorScorer scorer,
     int limit,
     float minScore,
+    boolean usesClusters,
     int minProbeCount) {
   public static final int UNLIMITED = Integer.MAX_VALUE;
 
   public NeighborRequest withLimit(int newLimit) {
-    return new NeighborRequest(field, format, scorer, newLimit, minScore, minProbeCount);
+    return new NeighborRequest(
+        field, format, scorer, newLimit, minScore, usesClusters, minProbeCount);
   }
 }

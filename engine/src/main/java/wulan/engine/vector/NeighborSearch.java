@@ -54,6 +54,8 @@ public final class NeighborSearch {
   private List<Neighbor> scanSegments(Filter filter) throws IOException {
     NeighborCollector collector = new NeighborCollector(request, group, columns);
     boolean isExact = rowCount * request.format().dimension() <= MAX_EXACT_COMPONENT_COUNT;
+    ClusterProbe probe =
+        request.usesClusters() && !isExact ? new ClusterProbe(request, collector) : null;
     Workspace workspace = Workspace.getCurrent();
     DocSet matches = workspace.acquireSet();
     Workspace.Batch batch = workspace.acquireBatch();
@@ -64,18 +66,27 @@ public final class NeighborSearch {
       }
       filter.findMatches(segmentIndex, matches);
       column.retainPresent(matches);
+      int matchCount = matches.countDocs();
+      matchCountsByShard[group.getShardIndex(segmentIndex)] += matchCount;
+      int maxDoc = group.getSegments()[segmentIndex].getMaxDoc();
+      if (probe != null && probe.tryAddSegment(segmentIndex, column, maxDoc, matches, matchCount)) {
+        continue;
+      }
       DocCursor cursor = batch.cursor.resetCursor(matches);
       for (int count = cursor.readBatch(); count > 0; count = cursor.readBatch()) {
-        matchCountsByShard[group.getShardIndex(segmentIndex)] += count;
+        column.findRows(cursor.docs, count, batch.indexes);
         if (isExact) {
-          collector.collectExactly(segmentIndex, cursor.docs, count);
+          collector.collectExactly(segmentIndex, cursor.docs, batch.indexes, count);
         } else {
-          collector.collectByCodes(segmentIndex, cursor.docs, count);
+          collector.collectByCodes(segmentIndex, cursor.docs, batch.indexes, count);
         }
       }
     }
     workspace.returnBatch(batch);
     workspace.returnSet(matches);
+    if (probe != null) {
+      probe.collectMatches();
+    }
     return collector.listNeighbors();
   }
 }

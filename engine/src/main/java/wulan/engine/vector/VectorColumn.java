@@ -7,8 +7,8 @@ import wulan.state.mapping.VectorFormat;
 
 /**
  * The vectors of one field in one segment, deleted documents included. A document has at most one
- * {@linkplain VectorRows row}, and the rows are numbered in the order of their documents. Immutable
- * and thread-safe.
+ * {@linkplain VectorRows row}, and the rows are numbered in the order of their documents.
+ * Thread-safe, and immutable except for the postings.
  */
 public interface VectorColumn {
   int NO_ROW = -1;
@@ -34,6 +34,20 @@ public interface VectorColumn {
 
   /** See {@link DistanceKernels#gatherCodes}. The column has codes. */
   void gatherCodes(int[] rows, int count, long[] target);
+
+  /** Returns false for a view of a tail. */
+  default boolean canKeepPostings() {
+    return false;
+  }
+
+  /** Returns the argument of the last {@link #setPostings}, or null. */
+  default @Nullable ClusterPostings findPostings() {
+    return null;
+  }
+
+  default void setPostings(ClusterPostings postings) {
+    throw new UnsupportedOperationException("the column cannot keep postings");
+  }
 
   default void readVector(int row, float[] vector) {
     VectorRows.decodeRow(getFormat(), loadRow(row), vector);

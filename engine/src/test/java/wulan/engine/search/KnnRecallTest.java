@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -19,22 +21,26 @@ import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.TestIndices;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.shared.SharedLimits;
+import wulan.engine.vector.VectorClusters;
 import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.runtime.IndexUuid;
 
 /** The approximate selection of {@code knn}, against {@code knn_score} on the same readers. */
 class KnnRecallTest {
   private static final int SHARD_COUNT = 2;
   private static final int DIMENSION = 200;
   private static final int ID_COUNT = 8000;
-  private static final int TOPIC_COUNT = 300;
+  private static final IndexUuid INDEX = new IndexUuid(1);
   private static final int QUERY_COUNT = 40;
   private static final String ALL = "{'exists': {'field': 'v'}}";
   private static final String FEW = "{'term': {'kind': 'k1'}}";
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<Integer, String> sourcesOfFirstShard = new HashMap<>();
   private LuceneStoreProvider provider;
   private SearchedGroup group;
   private String space;
+  private int topicCount = 300;
 
   /** The mean of every component, which makes all vectors point in nearly one direction. */
   private float mean;
@@ -47,20 +53,63 @@ class KnnRecallTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "l2, 1x, 0",
-    "l2, 4x, 20",
-    "cosinesimil, 1x, 3",
-    "innerproduct, 1x, 0",
-    "innerproduct, 4x, -1"
-  })
+  @CsvSource({"l2, 4x, 20", "cosinesimil, 1x, 3", "innerproduct, 4x, -1"})
   void findsNearlyAllNeighborsWithTheirExactScores(
       String spaceType, String compressionLevel, float componentMean) throws IOException {
     openGroup(spaceType, compressionLevel, componentMean);
 
-    for (String filter : List.of(ALL, FEW)) {
-      assertThat(measureRecall(filter, 10)).as(filter).isGreaterThan(0.97);
+    assertThat(measureRecall(FEW, 10)).isGreaterThan(0.97);
+    assertThat(measureRecall(ALL, 10)).isGreaterThan(0.95);
+    waitForPostings();
+    assertThat(measureRecall(ALL, 10)).isGreaterThan(0.95);
+  }
+
+  /** The nearest clusters of such a query have only a small part of its neighbors. */
+  @Test
+  void keepsItsRecallOnVectorsWithoutClusters() throws IOException {
+    topicCount = Integer.MAX_VALUE;
+    openGroup("l2", "1x", 0);
+    waitForPostings();
+
+    assertThat(measureRecall(ALL, 10)).isGreaterThan(0.93);
+  }
+
+  @Test
+  void assignsNoVectorToClustersAgainAfterAMerge() throws IOException {
+    openGroup("l2", "1x", 0);
+    mergeShards();
+    long assignedCount = provider.getVectorClusters().getAssignedCount(INDEX, "v");
+    for (int id = 1; id < 1000; id++) {
+      group.applyEdit(0, "id" + id, sourcesOfFirstShard.get(id).replace(": \"k", ": \"changed"));
     }
+    mergeShards();
+
+    assertThat(provider.getVectorClusters().getAssignedCount(INDEX, "v"))
+        .isEqualTo(assignedCount)
+        .isGreaterThan(ID_COUNT);
+  }
+
+  private void mergeShards() throws IOException {
+    for (int shard = 0; shard < SHARD_COUNT; shard++) {
+      group.getStore(shard).forceMerge(1);
+    }
+    group.refreshShards();
+    waitForPostings();
+  }
+
+  private void waitForPostings() throws IOException {
+    String search = formatKnn(Arrays.toString(new int[DIMENSION]).replace('0', '1'), ALL, 1);
+    TestIndices.waitUntil(
+        () -> {
+          searchGroup(search);
+          List<Shard> shards = group.acquireShards(group.listShardNumbers());
+          boolean lacksPostings =
+              shards.stream()
+                  .map(LuceneNodeSearcher::getSnapshot)
+                  .anyMatch(snapshot -> VectorClusters.lacksPostings(snapshot, "v"));
+          SearchedGroup.releaseShards(shards);
+          return !lacksPostings;
+        });
   }
 
   @Test
@@ -71,7 +120,7 @@ class KnnRecallTest {
     group.waitUntilServed();
 
     assertThat(listKeys(searchGroup(search))).isEqualTo(listKeys(expected)).hasSize(10);
-    assertThat(measureRecall(ALL, 10)).isGreaterThan(0.97);
+    assertThat(measureRecall(ALL, 10)).isGreaterThan(0.95);
   }
 
   /** Each shard has a large segment with deletions, a small one and a tail. */
@@ -103,12 +152,16 @@ class KnnRecallTest {
 
   private void writeDocument(int shard, int id) throws IOException {
     String vector = id % 11 == 0 ? "null" : createVector();
-    group.applyEdit(shard, "id" + id, "{\"kind\": \"k%d\", \"v\": %s}".formatted(id % 20, vector));
+    String source = "{\"kind\": \"k%d\", \"v\": %s}".formatted(id % 20, vector);
+    group.applyEdit(shard, "id" + id, source);
+    if (shard == 0) {
+      sourcesOfFirstShard.put(id, source);
+    }
   }
 
   /** Returns a point near one of the topics. A few components vary far more than the others. */
   private String createVector() {
-    SplittableRandom topic = new SplittableRandom(random.nextInt(TOPIC_COUNT));
+    SplittableRandom topic = new SplittableRandom(random.nextInt(topicCount));
     float[] vector = new float[DIMENSION];
     for (int i = 0; i < DIMENSION; i++) {
       double value = (topic.nextGaussian() + 0.7 * random.nextGaussian()) * (i < 4 ? 4 : 1);
@@ -128,7 +181,9 @@ class KnnRecallTest {
            'source': 'knn_score', 'params': {'field': 'v', 'space_type': '%s', 'query_value': %s}}}}}"""
               .formatted(10 * size, filter, space, vector);
       List<String> expected = listKeys(searchGroup(exactSearch));
-      Hits actual = searchGroup(formatKnn(vector, filter, size));
+      // With a min_score, each shard selects its neighbors by itself.
+      String options = i % 2 == 0 ? "{" : "{'min_score': 0, ";
+      Hits actual = searchGroup(options + formatKnn(vector, filter, size).substring(1));
       assertThat(actual.totalCount()).isEqualTo((long) SHARD_COUNT * size);
       assertThat(listKeys(actual)).hasSize(size);
       assertThat(expected).containsSubsequence(listKeys(actual));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,16 @@ class DistanceKernelsTest {
     PLAIN.multiplyCodes(codes, codeWords, rows.length, planes, expectedProducts);
     ACTUAL.multiplyCodes(codes, codeWords, rows.length, planes, products);
     assertThat(products).isEqualTo(expectedProducts);
+
+    long[][] words = new long[bitWords][padding];
+    for (int i = 0; i < bitWords * rows.length; i++) {
+      words[i % bitWords][i / bitWords] = codes[i / bitWords * codeWords + i % bitWords];
+    }
+    for (DistanceKernels kernels : List.of(PLAIN, ACTUAL)) {
+      long[] transposedProducts = random.longs(padding).toArray();
+      kernels.multiplyTransposed(words, planes, transposedProducts);
+      assertThat(transposedProducts).startsWith(Arrays.stream(products).asLongStream().toArray());
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.format.IndexLayout.VectorParts;
 import wulan.engine.store.file.Section;
+import wulan.engine.vector.ClusterPostings;
 import wulan.engine.vector.CodeEncoder;
 import wulan.engine.vector.DistanceKernels;
 import wulan.engine.vector.VectorColumn;
@@ -18,6 +19,7 @@ final class StoredVectors implements VectorColumn {
   private final DocIds docs;
   private final int rowBytes;
   private final int codeWords;
+  private volatile @Nullable ClusterPostings postings;
 
   StoredVectors(Section section, VectorParts parts) {
     this.section = section;
@@ -69,5 +71,20 @@ final class StoredVectors implements VectorColumn {
     MemorySegment memory = section.loadRange(parts.codesOffset(), Long.BYTES * wordCount);
     DistanceKernels.INSTANCE.gatherCodes(
         memory, parts.codesOffset(), codeWords, rows, count, target);
+  }
+
+  @Override
+  public boolean canKeepPostings() {
+    return true;
+  }
+
+  @Override
+  public @Nullable ClusterPostings findPostings() {
+    return postings;
+  }
+
+  @Override
+  public void setPostings(ClusterPostings newPostings) {
+    postings = newPostings;
   }
 }

@@ -1,0 +1,20 @@
+package wulan.engine.query;
+
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
+import org.jspecify.annotations.Nullable;
+import wulan.api.query.Query;
+
+/**
+ * What the {@code knn} queries of one search in one index share. Thread-safe.
+ *
+ * @param aliasFilter what every neighbor must match, or null
+ * @param isRepeatable whether several requests search the same readers, as those of a scroll do.
+ *     They must find the same neighbors, so they use no clusters, which change in the background
+ * @param fields receives the field of each compiled query
+ */
+public record KnnScope(@Nullable Query aliasFilter, boolean isRepeatable, Set<String> fields) {
+  public KnnScope(@Nullable Query aliasFilter, boolean isRepeatable) {
+    this(aliasFilter, isRepeatable, new CopyOnWriteArraySet<>());
+  }
+}
