@@ -15,4 +15,6 @@ The lock serves only progress. The result is used if the next batch reads the sa
 A regular expression calls no check while it matches, so its budget is lowered for the first run. A batch also ends after a million steps of all its scripts.
 The script keeps the update memory of the batch that read its document, or many queued scripts could fill the heap.
 
+The first version found a lock only in the resolver, which ends its batch there. A thousand waiting writes then took a thousand batches after each run, so a write that starts with a locked document now leaves the queue without one.
+
 **Test.** `SlowScriptTest`.

@@ -66,6 +66,22 @@ class SlowScriptTest extends WriteTestBase {
     assertThat(fixture.getDocument("slow")).isEqualTo("a+q+");
   }
 
+  /** Each batch takes up to 0.5 ms of virtual time, so one for each waiter would take 0.25 s. */
+  @Test
+  void startsNoBatchForTheWritesThatWaitForItsDocument() {
+    fixture.startWrite(primary, createScripted("slow", LOOP + APPEND));
+    fixture.runForMillis(100);
+    for (int i = 0; i < 1000; i++) {
+      fixture.startWrite(primary, createIndexItem("slow", "b"));
+    }
+    fixture.startWrite(primary, createIndexItem("other", "a"));
+    fixture.runForMillis(50);
+
+    assertThat(fixture.getDocument("other")).isEqualTo("a");
+    primary.machine.setPoolStalled(Pool.SCRIPT, false);
+    fixture.waitUntil(() -> primary.service.getDurableSeqNo(ShardFixture.SHARD) == 1002);
+  }
+
   @Test
   void failsOnlyItsItemAndAddsItsNewFields() {
     primary.machine.setPoolStalled(Pool.SCRIPT, false);

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import wulan.runtime.Cancellable;
 import wulan.runtime.memory.MemoryBudget;
 
@@ -29,6 +30,17 @@ final class DocumentLocks {
   /** Returns an immutable copy of the owner of each locked ID. */
   Map<String, PendingWrite> copyOwners() {
     return ownersById.isEmpty() ? Map.of() : Map.copyOf(ownersById);
+  }
+
+  /** Returns the ID of the next item of {@code write} if another write has locked it, or null. */
+  @Nullable String findBlockingLock(PendingWrite write) {
+    if (ownersById.isEmpty()
+        || write.isExecuted()
+        || write.knownResults[write.nextItemIndex] != null) {
+      return null;
+    }
+    String id = write.request.items().get(write.nextItemIndex).id();
+    return ownersById.getOrDefault(id, write) == write ? null : id;
   }
 
   /** Requires that no other write holds the lock of the document of {@code script}. */

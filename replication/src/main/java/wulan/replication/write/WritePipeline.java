@@ -298,6 +298,7 @@ public final class WritePipeline {
       }
       WriteResponse.Outcome outcome = retryFilter.filterAttempt(write);
       Failure refusal = guard.findRefusal(write);
+      String lockedId = locks.findBlockingLock(write);
       if (outcome != null) {
         completeWrite(write, outcome);
       } else if (refusal != null) {
@@ -306,6 +307,9 @@ public final class WritePipeline {
         refuseAsNotPrimary(write, "timed out in the write queue");
       } else if (!acknowledger.hasRequiredCopies(write)) {
         refuseAsNotPrimary(write, acknowledger.describeShortage(write));
+      } else if (lockedId != null && nowNanos < write.call.lastPartNanos) {
+        // The resolver would find the lock too, but with one batch for each waiting write.
+        scheduler.suspendWrite(write, resume -> locks.awaitRelease(lockedId, resume));
       } else {
         batch.add(write);
         bytes += write.bytes;
