@@ -64,7 +64,7 @@ public final class HitFetcher {
   private final Set<String> metaFields = new LinkedHashSet<>();
 
   private final StoredFields storedFields;
-  private final List<ScriptFieldFetcher> scriptFields;
+  private final List<ScriptFieldFetcher> scriptFields = new ArrayList<>(0);
   private final boolean scriptsReadSource;
 
   /** The level of the hits; null for top-level documents. */
@@ -72,6 +72,9 @@ public final class HitFetcher {
 
   /** The large values that the hits return, highlight or extract. No other one is read. */
   private final ValueSelector requiredValues;
+
+  /** Null if the hits lack their source or their ID. It has no hit with {@code _ignored}. */
+  private final @Nullable HitCache cache;
 
   /** Whether a hit can have more than its source and the metadata of its record. */
   private boolean hasExtras;
@@ -90,6 +93,10 @@ public final class HitFetcher {
     this.options = ranker.getRequest().fetch();
     this.columns = ranker.getColumns();
     this.listsIgnoredFields = nestedPath == null && options.includeId();
+    this.cache =
+        listsIgnoredFields && options.source().enabled()
+            ? HitCache.getInstance(mappingFilter, options)
+            : null;
     this.highlighter =
         options.highlight() == null
             ? null
@@ -116,11 +123,12 @@ public final class HitFetcher {
       SearchLimits.checkDocValueFieldCount(schema, docValueReaders.size());
     }
     storedFields = new StoredFields(schema, options.storedFields());
-    scriptFields =
-        options.scriptFields().stream()
-            .map(field -> new ScriptFieldFetcher(field, compiler))
-            .toList();
-    scriptsReadSource = scriptFields.stream().anyMatch(ScriptFieldFetcher::readsSource);
+    boolean readsSource = false;
+    for (var field : options.scriptFields()) {
+      scriptFields.add(new ScriptFieldFetcher(field, compiler));
+      readsSource |= scriptFields.getLast().readsSource();
+    }
+    scriptsReadSource = readsSource;
     hasExtras |= !scriptFields.isEmpty();
     requiredValues = selectRequiredValues();
     hasExtras |= nestedPath != null || parsesSource() || !options.storedFields().isEmpty();
@@ -157,6 +165,15 @@ public final class HitFetcher {
             });
   }
 
+  /** As {@link #fetchHit(ShardSnapshot, Hit)} without reading {@code hit.doc()}, or null. */
+  @Nullable Hit findCachedHit(ShardSnapshot snapshot, Hit hit) {
+    HitContent content =
+        cache == null || hasExtras
+            ? null
+            : cache.findContent(snapshot.getFeed().getStoreId(), hit.seqNo(), indexName);
+    return content == null ? null : hit.withContent(content);
+  }
+
   /** Returns {@code hit}, which was found in {@code snapshot}, with its content. */
   public Hit fetchHit(ShardSnapshot snapshot, Hit hit) throws IOException {
     if (hasExtras
@@ -168,11 +185,21 @@ public final class HitFetcher {
     ShardSnapshot.StoredDocument document =
         snapshot.readDocument(hit.doc(), options.source().enabled() ? requiredValues : null);
     byte[] source = document.source();
-    return addContent(
-        hit,
-        document.header(),
-        source == null ? null : options.source().filterSource(mappingFilter.filterSource(source)),
-        null);
+    Hit fetchedHit =
+        addContent(
+            hit,
+            document.header(),
+            source == null
+                ? null
+                : options.source().filterSource(mappingFilter.filterSource(source)),
+            null);
+    if (cache != null) {
+      cache.putContent(
+          snapshot.getFeed().getStoreId(),
+          document.header().seqNo(),
+          requireNonNull(fetchedHit.content()));
+    }
+    return fetchedHit;
   }
 
   private Hit addContent(

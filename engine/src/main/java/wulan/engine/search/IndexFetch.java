@@ -120,6 +120,13 @@ final class IndexFetch {
     return resolved;
   }
 
+  /** As {@link #fetchHit} for a hit that can be unresolved, or null if it is not cached. */
+  @Nullable Hit findCachedHit(Shard shard, Hit hit) {
+    return clauses.isEmpty() && explainer == null
+        ? fetcher.findCachedHit(LuceneNodeSearcher.getSnapshot(shard), hit)
+        : null;
+  }
+
   Hit fetchHit(Shard shard, Hit hit) throws IOException {
     ShardSnapshot snapshot = LuceneNodeSearcher.getSnapshot(shard);
     if (clauses.isEmpty() && explainer == null) {

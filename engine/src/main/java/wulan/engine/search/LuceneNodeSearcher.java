@@ -37,7 +37,6 @@ import wulan.runtime.ShardId;
 import wulan.runtime.WulanException;
 import wulan.runtime.memory.MemoryBudget;
 import wulan.runtime.memory.MemoryBudgets;
-import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.memory.TaskMemory;
 import wulan.runtime.task.BlockingExecutor;
 import wulan.state.index.IndexMetadata;
@@ -387,25 +386,12 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         shards,
         checkDeadline,
         () -> {
-          Map<IndexUuid, IndexFetch> fetches = new HashMap<>();
           List<Shard> confinedShards =
               confineShards(
                   job,
                   shards,
                   shard -> hits.stream().anyMatch(hit -> hit.shardOrdinal() == shard.ordinal()));
-          List<Hit> fetchedHits = new ArrayList<>(hits.size());
-          try (ResponseBudget budget = MemoryBudgets.getCurrent().createResponseBudget()) {
-            for (Hit hit : IndexFetch.resolveDocs(shards, hits)) {
-              checkDeadline.run();
-              Shard shard = findShard(confinedShards, hit);
-              fetchedHits.add(
-                  fetches
-                      .computeIfAbsent(shard.id().index(), _ -> new IndexFetch(job, shard, schemas))
-                      .fetchHit(shard, hit));
-              budget.reserveBytes(fetchedHits.getLast().estimateContentBytes());
-            }
-          }
-          return fetchedHits;
+          return new PageFetch(job, confinedShards, schemas).fetchHits(hits, checkDeadline);
         });
   }
 

@@ -8,7 +8,7 @@ import java.lang.management.ManagementFactory;
  *
  * <p>Request bodies, responses, aggregations, updates and tail segments reserve from the {@link
  * MemoryBudgets} tree. The rest is for the writes on the node's primaries. The verified blocks and
- * the recently read records of the stores are outside the heap.
+ * the recently fetched hits are outside the heap.
  *
  * @param heapBytes the maximum size of the heap
  * @param blockCacheBytes the memory for verified index blocks
@@ -48,8 +48,8 @@ public record NodeMemory(long heapBytes, long blockCacheBytes) {
     return heapBytes / 8;
   }
 
-  /** Returns the memory outside the heap for recently read records of the stores. */
-  public long getRecordCacheBytes() {
+  /** Returns the memory outside the heap for the contents of recently fetched hits. */
+  public long getHitCacheBytes() {
     return Math.min(heapBytes / 8, blockCacheBytes / 4);
   }
 

@@ -20,8 +20,7 @@ class NodeMemoryTest {
                 + memory.getInFlightWriteBytes()
                 + memory.getBacklogBytes())
         .isLessThan(heapBytes);
-    assertThat(memory.blockCacheBytes() + memory.getRecordCacheBytes())
-        .isLessThan(GIBIBYTE / 2 * 3);
+    assertThat(memory.blockCacheBytes() + memory.getHitCacheBytes()).isLessThan(GIBIBYTE / 2 * 3);
     assertThat(memory.blockCacheBytes()).isBetween(GIBIBYTE, GIBIBYTE / 4 * 5);
     assertThat(NodeMemory.divideMemory(heapBytes, heapBytes).blockCacheBytes())
         .isEqualTo(NodeMemory.MIN_BLOCK_CACHE_BYTES);

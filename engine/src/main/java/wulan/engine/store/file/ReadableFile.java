@@ -34,7 +34,9 @@ public final class ReadableFile implements ByteSource, Closeable {
   }
 
   public static int computeChecksum(byte[] bytes, int offset, int length) {
-    return computeChecksum(ByteBuffer.wrap(bytes, offset, length));
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
   }
 
   /** Returns the CRC32C of the remaining bytes of {@code bytes}, and consumes them. */

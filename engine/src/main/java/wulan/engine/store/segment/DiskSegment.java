@@ -33,7 +33,6 @@ import wulan.engine.store.file.LostFrames;
 import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.RedundantRead;
 import wulan.engine.store.file.ReferenceCount;
-import wulan.engine.store.file.RingCache;
 import wulan.engine.store.file.SectionEntry;
 import wulan.engine.store.file.StoreFiles;
 import wulan.engineapi.store.CorruptRecordException;
@@ -60,7 +59,6 @@ public final class DiskSegment extends Segment {
   private final CachedFrames cachedRecords;
   private final @Nullable FixedBitSet rootDocs;
   private final ReferenceCount references;
-  private final RecordCache recordCache;
   private final Set<Long> lostRecords;
   private final int lostTombstoneCount;
 
@@ -136,7 +134,6 @@ public final class DiskSegment extends Segment {
       IOUtils.closeWhileHandlingException(resources);
       throw exception;
     }
-    recordCache = new RecordCache(layout.docCount());
     references = files.retainOpenFile(name, resources);
     reportsFailures = true;
   }
@@ -364,17 +361,9 @@ public final class DiskSegment extends Segment {
 
   @Override
   public StoredRecord readDocument(int doc) throws IOException {
-    StoredRecord stored = recordCache.findRecord(doc);
-    if (stored == null) {
-      int record = getRootRecord(doc);
-      // The head is copied out of the record's bytes.
-      stored = StoredRecord.readHead(2L * getRecordLength(record), () -> readRecord(record, true));
-      if (requireNonNull(stored.getHead()).length() <= RingCache.MAX_VALUE_BYTES) {
-        stored = stored.hasCompressedHead() ? stored.decompressHead() : stored;
-        recordCache.putRecord(doc, stored);
-      }
-    }
-    return stored;
+    int record = getRootRecord(doc);
+    // The head is copied out of the record's bytes.
+    return StoredRecord.readHead(2L * getRecordLength(record), () -> readRecord(record, true));
   }
 
   @Override

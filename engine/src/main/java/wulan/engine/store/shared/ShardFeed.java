@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +29,9 @@ public final class ShardFeed {
   /** A deletion if {@code block} is null. */
   record Change(long seqNo, @Nullable List<AnalyzedDocument> block) {}
 
+  private static final AtomicLong NEXT_STORE_ID = new AtomicLong();
+
+  private final long storeId = NEXT_STORE_ID.getAndIncrement();
   private final List<Change> changes = new ArrayList<>();
   private long bufferedBytes;
   private boolean closed;
@@ -36,6 +40,11 @@ public final class ShardFeed {
   private volatile @Nullable MemberStore store;
   private volatile boolean covered;
   private volatile boolean awaitsImport;
+
+  /** Returns a number that no other opening of a store in this process has. For any thread. */
+  public long getStoreId() {
+    return storeId;
+  }
 
   /** Called once, by any thread, before the store is searched. */
   void bindIndex(SharedIndex newIndex, MemberStore newStore) {
