@@ -19,6 +19,7 @@ public final class Impacts {
   private static final int MAX_BEST_COUNT = 6;
 
   private final int[] maxFrequencyByNorm = new int[NORM_COUNT];
+  private final int[] best = new int[MAX_BEST_COUNT];
   private int minNorm = NORM_COUNT;
   private int maxNorm = -1;
 
@@ -45,7 +46,6 @@ public final class Impacts {
    * its norm, and forgets the postings.
    */
   public int[] removeBestImpacts() {
-    int[] best = new int[MAX_BEST_COUNT];
     int count = 0;
     int bestFrequency = 0;
     for (int norm = minNorm; norm <= maxNorm; norm++) {

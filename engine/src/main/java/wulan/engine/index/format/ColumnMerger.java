@@ -99,6 +99,15 @@ final class ColumnMerger implements ColumnBuffer.ValueReader {
     return term;
   }
 
+  /** Visits all terms, so that the values are ordinals among those of the live documents. */
+  void mergeTerms() throws IOException {
+    resetTerms();
+    BytesRef term;
+    do {
+      term = advanceTerm();
+    } while (term != null);
+  }
+
   /** Fills {@code buffer} with the live documents that have a value, in their new order. */
   void readDocs(ColumnBuffer buffer) throws IOException {
     boolean isSingleValued =
@@ -119,13 +128,37 @@ final class ColumnMerger implements ColumnBuffer.ValueReader {
     buffer.sortByDoc();
   }
 
-  private void addValues(int input, Column column, int count, ColumnBuffer buffer) {
+  /** Sets the element of {@code values} of each live document that has a value to its first. */
+  void readFirstValues(long[] values) {
+    for (int i = 0; i < columns.length; i++) {
+      int input = i;
+      visitBatches(
+          input,
+          (column, count) -> {
+            readBatch(input, column, count);
+            for (int index = 0; index < count; index++) {
+              values[docMaps[input][batchDocs[index]]] = batchValues[index];
+            }
+          });
+    }
+  }
+
+  /** Fills {@link #batchValues}, with new ordinals if the values are terms. */
+  private void readBatch(int input, Column column, int count) {
     column.readValues(batchDocs, count, batchValues);
+    if (liveTerms.length > 0) {
+      int[] ordinals = liveTerms[input].newOrdinals;
+      for (int i = 0; i < count; i++) {
+        batchValues[i] = ordinals[(int) batchValues[i]];
+      }
+    }
+  }
+
+  private void addValues(int input, Column column, int count, ColumnBuffer buffer) {
+    readBatch(input, column, count);
     int[] docMap = docMaps[input];
-    int[] ordinals = liveTerms.length == 0 ? null : liveTerms[input].newOrdinals;
     for (int i = 0; i < count; i++) {
-      buffer.addValue(
-          docMap[batchDocs[i]], ordinals == null ? batchValues[i] : ordinals[(int) batchValues[i]]);
+      buffer.addValue(docMap[batchDocs[i]], batchValues[i]);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.function.IntBinaryOperator;
 import org.apache.lucene.store.IndexOutput;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.DocSet;
+import wulan.engine.index.RadixSorter;
 import wulan.engine.index.ValueOrder;
 import wulan.engine.index.format.IndexLayout.ColumnParts;
 import wulan.engine.index.format.IndexLayout.DictionaryParts;
@@ -147,7 +148,7 @@ final class ColumnWriter {
   }
 
   private IndexLayout.OrderParts writeOrder() throws IOException {
-    int[] ranks = Ranks.sortByRadix(firstValues, buffer.docCount);
+    int[] ranks = RadixSorter.sortIndexes(firstValues, buffer.docCount);
     return new IndexLayout.OrderParts(
         PackedArray.writeArray(
             output,

@@ -43,7 +43,7 @@ final class DictionaryWriter {
     }
     entryStarts[termCount] = chunk.getLength();
     hashes[termCount++] = StringHelper.murmurhash3_x86_32(term, hashSeed);
-    chunk.writeVInt(term.length);
+    chunk.writeVarLong(term.length);
     chunk.writeBytes(term.bytes, term.offset, term.length);
     return chunk;
   }

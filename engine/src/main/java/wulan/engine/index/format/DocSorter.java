@@ -9,13 +9,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValuesType;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.IndexSorter;
 import org.apache.lucene.search.SortField;
-import org.apache.lucene.search.SortedNumericSortField;
-import org.apache.lucene.search.SortedSetSortField;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -46,8 +43,11 @@ final class DocSorter {
   private final List<IndexMerger.Input> inputs;
   private final List<SegmentReader> readers = new ArrayList<>();
 
-  /** For each input, its live top-level documents. Their concatenation is what is sorted. */
-  private final int[][] rootDocs;
+  /**
+   * For each input and live top-level document, its index among those of all inputs, which are what
+   * is sorted. It is {@link IndexMerger#DELETED} for any other document.
+   */
+  private final int[][] rootIndexes;
 
   private final int rootCount;
   private final List<String> sortFields = new ArrayList<>();
@@ -55,17 +55,19 @@ final class DocSorter {
 
   private DocSorter(List<IndexMerger.Input> inputs) {
     this.inputs = inputs;
-    rootDocs = new int[inputs.size()][];
-    for (int i = 0; i < rootDocs.length; i++) {
+    rootIndexes = new int[inputs.size()][];
+    int count = 0;
+    for (int i = 0; i < rootIndexes.length; i++) {
       IndexMerger.Input input = inputs.get(i);
       int maxDoc = input.index().getMaxDoc();
       readers.add(new SegmentReader(input.index(), null, maxDoc));
-      rootDocs[i] =
-          IntStream.range(0, maxDoc)
-              .filter(doc -> isSet(input.liveDocs(), doc) && isSet(input.rootDocs(), doc))
-              .toArray();
+      rootIndexes[i] = new int[maxDoc];
+      for (int doc = 0; doc < maxDoc; doc++) {
+        boolean isRoot = isSet(input.liveDocs(), doc) && isSet(input.rootDocs(), doc);
+        rootIndexes[i][doc] = isRoot ? count++ : IndexMerger.DELETED;
+      }
     }
-    rootCount = Arrays.stream(rootDocs).mapToInt(docs -> docs.length).sum();
+    rootCount = count;
     ranks = new Ranks(new int[rootCount], 1);
   }
 
@@ -126,11 +128,7 @@ final class DocSorter {
     int maxRunCount = rootCount / MIN_RUN_LENGTH;
     List<Candidate> candidates = new ArrayList<>();
     for (String field : fields.subList(0, Math.min(fields.size(), MAX_CANDIDATE_COUNT))) {
-      SortField key =
-          findValuesType(field) == DocValuesType.SORTED_SET
-              ? new SortedSetSortField(field, false)
-              : new SortedNumericSortField(field, SortField.Type.LONG);
-      Ranks fieldRanks = Ranks.rankKeys(readKeys(key));
+      Ranks fieldRanks = Ranks.rankKeys(readLowestValues(field));
       double benefit = requireNonNull(shares.get(field)) * estimateExcludedShare(fieldRanks);
       if (fieldRanks.count() <= maxRunCount && benefit >= MIN_BENEFIT) {
         candidates.add(new Candidate(field, fieldRanks, benefit));
@@ -155,7 +153,7 @@ final class DocSorter {
   }
 
   private void addPointKey(String field) throws IOException {
-    long[] keys = readKeys(new SortedNumericSortField(field, SortField.Type.LONG));
+    long[] keys = readLowestValues(field);
     for (int i = 0; i < keys.length; i++) {
       // Flipping the sign bits puts negative coordinates next to positive ones.
       int latitude = (int) (keys[i] >> Integer.SIZE) ^ Integer.MIN_VALUE;
@@ -164,15 +162,32 @@ final class DocSorter {
     addKey(field, refineRanks(Ranks.rankKeys(keys)));
   }
 
+  /**
+   * Returns the lowest number or ordinal of each top-level document. Without one, that is 0 for a
+   * number and -1 for an ordinal, as in Lucene's sorts.
+   */
+  private long[] readLowestValues(String field) throws IOException {
+    ColumnMerger values = new ColumnMerger(inputs, rootIndexes, index -> index.findColumn(field));
+    long[] keys = new long[rootCount];
+    if (findValuesType(field) == DocValuesType.SORTED_SET) {
+      values.mergeTerms();
+      Arrays.fill(keys, -1);
+    }
+    values.readFirstValues(keys);
+    return keys;
+  }
+
   /** Returns a long for each top-level document that ascends in the order of {@code key}. */
   private long[] readKeys(SortField key) throws IOException {
     IndexSorter.ComparableProvider[] providers =
         requireNonNull(key.getIndexSorter()).getComparableProviders(readers);
     long[] keys = new long[rootCount];
-    int index = 0;
     for (int input = 0; input < providers.length; input++) {
-      for (int doc : rootDocs[input]) {
-        keys[index++] = providers[input].getAsComparableLong(doc) ^ (key.getReverse() ? -1 : 0);
+      for (int doc = 0; doc < rootIndexes[input].length; doc++) {
+        if (rootIndexes[input][doc] != IndexMerger.DELETED) {
+          keys[rootIndexes[input][doc]] =
+              providers[input].getAsComparableLong(doc) ^ (key.getReverse() ? -1 : 0);
+        }
       }
     }
     return keys;
@@ -188,20 +203,23 @@ final class DocSorter {
     return Ranks.rankKeys(keys);
   }
 
+  /** Overwrites {@link #rootIndexes}, which become the maps of the result. */
   private DocOrder createOrder(Map<String, Float> shares) {
-    int[][] docMaps = new int[rootDocs.length][];
+    int[][] docMaps = rootIndexes;
     int[] inputByRoot = new int[rootCount];
-    int[] firstRoots = new int[rootDocs.length + 1];
-    for (int input = 0; input < rootDocs.length; input++) {
-      docMaps[input] = new int[readers.get(input).maxDoc()];
-      Arrays.fill(docMaps[input], IndexMerger.DELETED);
-      firstRoots[input + 1] = firstRoots[input] + rootDocs[input].length;
-      Arrays.fill(inputByRoot, firstRoots[input], firstRoots[input + 1], input);
+    int[] docByRoot = new int[rootCount];
+    for (int input = 0; input < docMaps.length; input++) {
+      for (int doc = 0; doc < docMaps[input].length; doc++) {
+        if (docMaps[input][doc] != IndexMerger.DELETED) {
+          inputByRoot[docMaps[input][doc]] = input;
+          docByRoot[docMaps[input][doc]] = doc;
+        }
+      }
     }
     int docCount = 0;
     for (int root : ranks.sortIndexes()) {
       int input = inputByRoot[root];
-      int rootDoc = rootDocs[input][root - firstRoots[input]];
+      int rootDoc = docByRoot[root];
       for (int doc = findBlockStart(input, rootDoc); doc <= rootDoc; doc++) {
         docMaps[input][doc] = docCount++;
       }

@@ -28,6 +28,10 @@ final class PackedWriter {
 
   /** Writes the remaining bits, up to a whole byte. */
   void finishArray() throws IOException {
+    if (output instanceof ByteArrayBuffer buffer) {
+      buffer.writeLowBytes(word, (bitCount + Byte.SIZE - 1) / Byte.SIZE);
+      return;
+    }
     for (; bitCount > 0; bitCount -= Byte.SIZE, word >>>= Byte.SIZE) {
       output.writeByte((byte) word);
     }

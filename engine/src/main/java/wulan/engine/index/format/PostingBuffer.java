@@ -94,7 +94,8 @@ final class PostingBuffer implements TermScanner.PostingConsumer {
     int address = repeatListsLength;
     repeatListsLength += 1 + (copiesPositions ? frequency : 2);
     if (repeatListsLength > repeatLists.length) {
-      repeatLists = ArrayUtil.grow(repeatLists, repeatListsLength);
+      repeatLists =
+          ArrayUtil.grow(repeatLists, repeatListsLength + Math.min(repeatListsLength, 1 << 18));
     }
     repeatLists[address] = frequency;
     repeatLists[address + 1] = input;

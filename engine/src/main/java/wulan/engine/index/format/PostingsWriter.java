@@ -24,6 +24,7 @@ final class PostingsWriter {
   private final byte[] normByDoc;
   private final DictionaryWriter dictionary;
   private final Impacts impacts = new Impacts();
+  private final int[] onlyImpact = new int[1];
   private final int[] lengthByDoc;
   private final ByteArrayBuffer termData = new ByteArrayBuffer();
   private final ByteArrayBuffer chunk;
@@ -121,11 +122,16 @@ final class PostingsWriter {
 
   /** Fills {@link #impactData}, and appends the top tier to {@link #termData}. */
   private void writeImpacts(PostingBuffer postings) throws IOException {
+    impactData.clearBytes();
+    if (postings.docCount == 1) { // Most terms of a small segment.
+      onlyImpact[0] = Impacts.toImpact(postings.frequencies[0], normByDoc[postings.docs[0]]);
+      TermEntry.writeImpacts(impactData, onlyImpact);
+      return;
+    }
     for (int rank = 0; rank < postings.docCount; rank++) {
       impacts.addPosting(
           postings.frequencies[rank], Byte.toUnsignedInt(normByDoc[postings.docs[rank]]));
     }
-    impactData.clearBytes();
     TermEntry.writeImpacts(impactData, impacts.removeBestImpacts());
     int topCount = tierSelector.selectTopTier(postings, impacts);
     if (topCount > 0) {

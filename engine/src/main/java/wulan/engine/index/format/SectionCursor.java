@@ -2,6 +2,7 @@ package wulan.engine.index.format;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import wulan.engine.store.file.Section;
@@ -9,6 +10,10 @@ import wulan.engine.store.file.Section;
 /** Reads bytes and Lucene's variable-length integers from a section. Used by one thread. */
 final class SectionCursor {
   private static final int LOAD_LENGTH = 64;
+
+  /** A bulk copy of a longer term is faster than copying it word by word. */
+  private static final int MAX_WORDWISE_LENGTH = 32;
+
   private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
   private final Section section;
@@ -23,6 +28,11 @@ final class SectionCursor {
 
   long getOffset() {
     return offset;
+  }
+
+  /** Moves to {@code newOffset}, which is not below the offset, and keeps the loaded range. */
+  void advanceTo(long newOffset) {
+    offset = newOffset;
   }
 
   void skipBytes(int length) {
@@ -62,16 +72,25 @@ final class SectionCursor {
   /** Reads a length and as many bytes into {@code buffer}. */
   BytesRef readTerm(BytesRefBuilder buffer) {
     int length = readVarInt();
-    buffer.growNoCopy(length);
+    if (buffer.bytes().length < length + Long.BYTES) {
+      buffer.growNoCopy(length + Long.BYTES);
+    }
     buffer.setLength(length);
-    MemorySegment.copy(
-        section.loadRange(offset, length),
-        ValueLayout.JAVA_BYTE,
-        offset,
-        buffer.bytes(),
-        0,
-        length);
-    offset += length;
+    long endOffset = offset + length;
+    if (length > MAX_WORDWISE_LENGTH) {
+      MemorySegment.copy(
+          section.loadRange(offset, length),
+          ValueLayout.JAVA_BYTE,
+          offset,
+          buffer.bytes(),
+          0,
+          length);
+    } else {
+      for (int index = 0; index < length; index += Long.BYTES, offset += Long.BYTES) {
+        BitUtil.VH_LE_LONG.set(buffer.bytes(), index, peekWord());
+      }
+    }
+    offset = endOffset;
     return buffer.get();
   }
 

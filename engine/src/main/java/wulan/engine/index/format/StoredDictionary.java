@@ -107,7 +107,7 @@ final class StoredDictionary implements TermTable {
     return -1;
   }
 
-  private long getEntryOffset(int ordinal) {
+  long getEntryOffset(int ordinal) {
     return entriesOffset + entryStarts.readElement(section, ordinal);
   }
 

@@ -18,6 +18,7 @@ final class StoredTermScanner implements TermScanner {
   private final StoredDictionary dictionary;
   private final TermEntry.Options options;
   private final long[] chunkOffsets;
+  private final SectionCursor cursor;
   private final BytesRefBuilder term = new BytesRefBuilder();
   private final int[] docs = new int[256];
   private int[] docPositions = {};
@@ -33,6 +34,7 @@ final class StoredTermScanner implements TermScanner {
     this.dictionary = dictionary;
     this.options = options;
     this.chunkOffsets = chunkOffsets;
+    cursor = new SectionCursor(section, 0);
   }
 
   @Override
@@ -40,7 +42,7 @@ final class StoredTermScanner implements TermScanner {
     if (nextOrdinal == dictionary.getTermCount()) {
       return null;
     }
-    SectionCursor cursor = dictionary.openEntry(nextOrdinal++);
+    cursor.advanceTo(dictionary.getEntryOffset(nextOrdinal++));
     cursor.readTerm(term);
     entry = TermEntry.readEntry(cursor, options, chunkOffsets);
     return term.get();

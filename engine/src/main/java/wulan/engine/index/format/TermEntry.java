@@ -2,7 +2,6 @@ package wulan.engine.index.format;
 
 import java.io.IOException;
 import org.apache.lucene.index.FieldInfo;
-import org.apache.lucene.store.DataOutput;
 
 /**
  * What a dictionary entry holds after its term, as variable-length integers:
@@ -67,42 +66,42 @@ record TermEntry(
    * Writes the entry, up to inline data. {@code docs.offset()} is the distance in the chunk, and
    * {@code impacts} is what {@link #writeImpacts} wrote.
    */
-  void writeEntry(DataOutput output, Options options, ByteArrayBuffer impacts, int chunk)
+  void writeEntry(ByteArrayBuffer output, Options options, ByteArrayBuffer impacts, int chunk)
       throws IOException {
     writeDocIds(output, docs);
     if (options.hasFrequencies()) {
-      output.writeVLong(repeatCount);
+      output.writeVarLong(repeatCount);
     }
     if (repeatCount > 0) {
-      output.writeVInt(repeatWidth);
+      output.writeVarLong(repeatWidth);
     }
     if (options != Options.DOCS) {
-      output.writeVInt(impacts.getLength());
+      output.writeVarLong(impacts.getLength());
       impacts.copyTo(output);
     }
     if (options == Options.POSITIONS) {
-      output.writeVInt(positionWidth);
-      output.writeVLong(positionsOffset);
+      output.writeVarLong(positionWidth);
+      output.writeVarLong(positionsOffset);
     }
-    output.writeVInt(chunk + 1);
+    output.writeVarLong(chunk + 1);
     if (chunk != INLINE) {
-      output.writeVLong(docs.offset());
+      output.writeVarLong(docs.offset());
     }
   }
 
-  static void writeImpacts(DataOutput output, int[] impacts) throws IOException {
-    output.writeVInt(impacts.length);
+  static void writeImpacts(ByteArrayBuffer output, int[] impacts) {
+    output.writeVarLong(impacts.length);
     for (int impact : impacts) {
-      output.writeVInt(impact);
+      output.writeVarLong(impact);
     }
   }
 
-  static void writeDocIds(DataOutput output, DocIds ids) throws IOException {
-    output.writeVInt(ids.count());
-    output.writeVInt(ids.firstDoc());
+  static void writeDocIds(ByteArrayBuffer output, DocIds ids) {
+    output.writeVarLong(ids.count());
+    output.writeVarLong(ids.firstDoc());
     if (ids.count() > 1) {
-      output.writeVInt(ids.lastDoc() - ids.firstDoc());
-      output.writeVInt(ids.encoding());
+      output.writeVarLong(ids.lastDoc() - ids.firstDoc());
+      output.writeVarLong(ids.encoding());
     }
   }
 

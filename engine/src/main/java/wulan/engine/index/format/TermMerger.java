@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefIterator;
 import org.jspecify.annotations.Nullable;
-import wulan.api.document.ByteSearch;
+import wulan.engine.index.RadixSorter;
 
 /** Visits the distinct terms of a few ascending iterators in order. Used by one thread. */
 final class TermMerger {
@@ -79,8 +79,7 @@ final class TermMerger {
   }
 
   private static long readPrefix(BytesRef term) {
-    long word = ByteSearch.readWord(term.bytes, term.offset, term.offset + term.length);
-    return Long.reverseBytes(word) ^ Long.MIN_VALUE;
+    return RadixSorter.readPrefix(term.bytes, term.offset, term.offset + term.length);
   }
 
   private static int compareEqualPrefixes(BytesRef left, BytesRef right) {

@@ -5,6 +5,7 @@ import java.util.function.IntBinaryOperator;
 import java.util.function.IntToLongFunction;
 import org.apache.lucene.util.IntroSorter;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.RadixSorter;
 
 /**
  * The sorted order of a growing sequence of items, which are identified by their indexes. It is
@@ -80,49 +81,42 @@ final class SortedOrder {
     return result;
   }
 
-  /** Returns the first 8 bytes of a range, padded with zeros, as a long that sorts as they do. */
-  static long readPrefix(byte[] bytes, int from, int to) {
-    long prefix = 0;
-    for (int index = from; index < from + Long.BYTES; index++) {
-      prefix = prefix << Byte.SIZE | (index < to ? Byte.toUnsignedLong(bytes[index]) : 0);
-    }
-    return prefix ^ Long.MIN_VALUE;
-  }
-
   private static int[] sortRange(
       int from, int to, IntToLongFunction prefixReader, IntBinaryOperator comparator) {
-    int[] items = new int[to - from];
-    Arrays.setAll(items, index -> from + index);
-    long[] prefixes = Arrays.stream(items).mapToLong(prefixReader).toArray();
-    new IntroSorter() {
-      private int pivot;
-      private long pivotPrefix;
+    long[] prefixes = new long[to - from];
+    Arrays.setAll(prefixes, index -> prefixReader.applyAsLong(from + index));
+    int[] indexes = RadixSorter.sortIndexes(prefixes, prefixes.length);
+    IntroSorter tieSorter =
+        new IntroSorter() {
+          private int pivot;
 
-      @Override
-      protected void setPivot(int index) {
-        pivot = items[index];
-        pivotPrefix = prefixes[index];
-      }
+          @Override
+          protected void setPivot(int rank) {
+            pivot = indexes[rank];
+          }
 
-      @Override
-      protected int comparePivot(int index) {
-        if (pivotPrefix != prefixes[index]) {
-          return Long.compare(pivotPrefix, prefixes[index]);
-        }
-        int order = comparator.applyAsInt(pivot, items[index]);
-        return order != 0 ? order : Integer.compare(pivot, items[index]);
-      }
+          @Override
+          protected int comparePivot(int rank) {
+            int order = comparator.applyAsInt(from + pivot, from + indexes[rank]);
+            return order != 0 ? order : Integer.compare(pivot, indexes[rank]);
+          }
 
-      @Override
-      protected void swap(int first, int second) {
-        int item = items[first];
-        items[first] = items[second];
-        items[second] = item;
-        long prefix = prefixes[first];
-        prefixes[first] = prefixes[second];
-        prefixes[second] = prefix;
+          @Override
+          protected void swap(int first, int second) {
+            int index = indexes[first];
+            indexes[first] = indexes[second];
+            indexes[second] = index;
+          }
+        };
+    for (int start = 0, end = 1; start < indexes.length; start = end++) {
+      while (end < indexes.length && prefixes[indexes[end]] == prefixes[indexes[start]]) {
+        end++;
       }
-    }.sort(0, items.length);
-    return items;
+      if (end - start > 1) {
+        tieSorter.sort(start, end);
+      }
+    }
+    Arrays.setAll(indexes, rank -> from + indexes[rank]);
+    return indexes;
   }
 }

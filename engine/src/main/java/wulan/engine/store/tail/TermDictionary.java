@@ -7,6 +7,7 @@ import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.RadixSorter;
 import wulan.engine.index.TermSignatures;
 import wulan.engine.index.TermTable;
 
@@ -93,7 +94,7 @@ public final class TermDictionary {
         result =
             order.sortItems(
                 count,
-                id -> SortedOrder.readPrefix(bytes, offsets[id], offsets[id + 1]),
+                id -> RadixSorter.readPrefix(bytes, offsets[id], offsets[id + 1]),
                 (first, second) -> compareTerms(bytes, offsets, first, second));
         permutation = result;
       }
