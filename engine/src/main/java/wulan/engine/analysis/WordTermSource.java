@@ -41,7 +41,8 @@ final class WordTermSource implements TermSource {
   /** A longer text is streamed, so that it is not copied. */
   private static final int MAX_TEXT_LENGTH = 64 << 10;
 
-  private static final int INITIAL_WORD_COUNT = 16;
+  /** Most texts have fewer words than their length over this, so their arrays never grow. */
+  private static final int MIN_MEAN_WORD_BYTES = 5;
 
   private final TermSource analyzer;
   private final WordCache cache;
@@ -77,7 +78,7 @@ final class WordTermSource implements TermSource {
       return analyzer.emitTerms(text, consumer);
     }
     byte[] bytes = text.getBytes(UTF_8);
-    Words words = new Words();
+    Words words = new Words(bytes.length / MIN_MEAN_WORD_BYTES + 2);
     // An unpaired surrogate has become a question mark.
     if (!words.splitText(bytes)
         || (words.hasQuestionMark && !new String(bytes, UTF_8).equals(text))) {
@@ -109,13 +110,18 @@ final class WordTermSource implements TermSource {
   /** The words of one text. */
   private final class Words {
     /** The start and the end of each word. */
-    int[] bounds = new int[2 * INITIAL_WORD_COUNT];
+    int[] bounds;
 
     /** The cache slot of each word, or -1 if it only has to be lowercased. */
-    int[] slots = new int[INITIAL_WORD_COUNT];
+    int[] slots;
 
     int count;
     boolean hasQuestionMark;
+
+    Words(int capacity) {
+      bounds = new int[2 * capacity];
+      slots = new int[capacity];
+    }
 
     /** Returns false for a text with a long word, as in scripts without spaces. */
     boolean splitText(byte[] bytes) {

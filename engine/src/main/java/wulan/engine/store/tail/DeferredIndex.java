@@ -21,6 +21,12 @@ public final class DeferredIndex {
 
   private static final long MAX_PENDING_BYTES = 256 << 10;
 
+  /**
+   * After a reader has had to invert, this many documents are inverted as they are added. Searches
+   * of a shard that is searched often then rarely wait for an inversion.
+   */
+  private static final int EAGER_DOC_COUNT = 256;
+
   /** The documents that were added before {@link #createView}. */
   public final class View {
     private final int docCount;
@@ -33,7 +39,7 @@ public final class DeferredIndex {
     /** The first call can invert up to one batch. */
     public SegmentIndex getIndex() {
       if (index == null) {
-        invertDocuments(docCount);
+        invertForReader(docCount);
       }
       return requireNonNull(index);
     }
@@ -45,6 +51,8 @@ public final class DeferredIndex {
   private final Queue<View> pendingViews = new ArrayDeque<>();
   private long pendingBytes;
   private long indexBytes;
+  private int measuredDocCount;
+  private int eagerEndDoc;
 
   /** Stays true if an error has left {@link #index} with a part of a document. */
   private boolean inverting;
@@ -57,6 +65,7 @@ public final class DeferredIndex {
     pendingBytes += document.getMemoryBytes();
     docCount++;
     if (inverting
+        || docCount <= eagerEndDoc
         || pendingDocuments.size() >= MAX_PENDING_DOC_COUNT
         || pendingBytes >= MAX_PENDING_BYTES) {
       invertDocuments(docCount);
@@ -71,14 +80,28 @@ public final class DeferredIndex {
   public synchronized View createView() {
     View view = new View(docCount);
     pendingViews.add(view);
-    if (pendingViews.size() > MAX_PENDING_DOC_COUNT) {
+    if (docCount <= eagerEndDoc || pendingViews.size() > MAX_PENDING_DOC_COUNT) {
       invertDocuments(docCount);
     }
     return view;
   }
 
   public synchronized long getMemoryBytes() {
+    if (measuredDocCount != index.getDocCount()) {
+      measuredDocCount = index.getDocCount();
+      indexBytes = index.getMemoryBytes();
+    }
     return indexBytes + pendingBytes;
+  }
+
+  /** Returns how many documents no reader or batch has inverted yet. */
+  synchronized int getPendingDocCount() {
+    return pendingDocuments.size();
+  }
+
+  private synchronized void invertForReader(int endDoc) {
+    eagerEndDoc = docCount + EAGER_DOC_COUNT;
+    invertDocuments(endDoc);
   }
 
   /** Inverts the documents below {@code endDoc}, and completes each view of only those. */
@@ -92,7 +115,6 @@ public final class DeferredIndex {
       index.addDocument(document);
       completeViews();
     }
-    indexBytes = index.getMemoryBytes();
     inverting = false;
   }
 
