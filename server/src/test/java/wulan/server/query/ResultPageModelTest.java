@@ -1,5 +1,6 @@
 package wulan.server.query;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,6 +33,7 @@ class ResultPageModelTest {
       "{'phase_results_processors': [{'score-ranker-processor': {}}]}";
 
   private static TestCluster cluster;
+  private static List<JsonNode> shardHits;
   private static PageModel model;
 
   @BeforeAll
@@ -64,7 +66,7 @@ class ResultPageModelTest {
                         .formatted(SHARD_COUNT))
                 .toString(),
             documents);
-    List<JsonNode> shardHits =
+    shardHits =
         IntStream.range(0, SHARD_COUNT)
             .mapToObj(shard -> "/listings/_search?size=1000&preference=_shards:" + shard)
             .map(path -> cluster.sendOk("GET", path, "").at("/hits/hits"))
@@ -111,6 +113,20 @@ class ResultPageModelTest {
       for (int offset = 0; offset < Math.min(expected.size(), 15 * 7); offset += 7) {
         JsonNode hits = checkPage(random, afterBody, expected, offset).at("/hits/hits");
         afterBody.set("search_after", hits.get(hits.size() - 1).get("sort"));
+      }
+    }
+  }
+
+  /** The best hits are all on one shard, whose node has first ranked only its share of them. */
+  @Test
+  void queriesANodeAgainThatHasTheWholePage() {
+    for (JsonNode hits : shardHits) {
+      String ids = Json.MAPPER.valueToTree(hits.findValuesAsText("_id")).toString();
+      String query = "{'bool': {'must': {'match_all': {}}, 'should': {'ids': {'values': %s}}}}".formatted(ids);
+      for (String text :
+          List.of(query, "{'hybrid': {'queries': [%s], 'pagination_depth': 40}}".formatted(query))) {
+        ObjectNode body = (ObjectNode) parseJson("{'query': %s, 'size': 40, 'cursor': '*'}".formatted(text));
+        checkPage(new Random(0), body, model.listEntries(body), 0);
       }
     }
   }
