@@ -1,6 +1,5 @@
 package wulan.server.query;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,6 +13,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -122,10 +122,13 @@ class ResultPageModelTest {
   void queriesANodeAgainThatHasTheWholePage() {
     for (JsonNode hits : shardHits) {
       String ids = Json.MAPPER.valueToTree(hits.findValuesAsText("_id")).toString();
-      String query = "{'bool': {'must': {'match_all': {}}, 'should': {'ids': {'values': %s}}}}".formatted(ids);
+      String query =
+          "{'bool': {'must': {'match_all': {}}, 'should': {'ids': {'values': %s}}}}".formatted(ids);
       for (String text :
-          List.of(query, "{'hybrid': {'queries': [%s], 'pagination_depth': 40}}".formatted(query))) {
-        ObjectNode body = (ObjectNode) parseJson("{'query': %s, 'size': 40, 'cursor': '*'}".formatted(text));
+          List.of(
+              query, "{'hybrid': {'queries': [%s], 'pagination_depth': 40}}".formatted(query))) {
+        ObjectNode body =
+            (ObjectNode) parseJson("{'query': %s, 'size': 40, 'cursor': '*'}".formatted(text));
         checkPage(new Random(0), body, model.listEntries(body), 0);
       }
     }
