@@ -69,6 +69,9 @@ public final class KernelBenchmark implements Callable<Integer> {
   @Option(names = "--kinds", split = ",", description = "Names, mix, site or other.")
   private List<String> kindNames = List.of("mix");
 
+  @Option(names = "--repeat-queries", description = "Uses the queries of the profile production.")
+  private boolean repeatsQueries;
+
   @Option(names = "--count-limit", description = "NAME=LIMIT: a build's track_total_hits.")
   private Map<String, Integer> countLimits = Map.of();
 
@@ -101,7 +104,7 @@ public final class KernelBenchmark implements Callable<Integer> {
   public Integer call() throws Exception {
     listings = new ListingGenerator(new Dataset(1, "listings", 1, shardCount, listingCount));
     histories = IntStream.range(0, shardCount).mapToObj(this::createHistory).toList();
-    kinds = SearchKinds.listKinds(listings, histories.getFirst()::getNowMillis);
+    kinds = SearchKinds.listKinds(listings, repeatsQueries, histories.getFirst()::getNowMillis);
     for (Map.Entry<String, Path> checkout : checkouts.entrySet()) {
       Path directory = dataDirectory.resolve(checkout.getKey());
       ShardGroup group = openGroup(checkout.getValue(), directory.resolve("shards"));

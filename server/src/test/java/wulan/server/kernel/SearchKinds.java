@@ -30,13 +30,13 @@ final class SearchKinds {
   private final QueryGenerator queries;
   private final List<Kind> kinds = new ArrayList<>();
 
-  private SearchKinds(ListingGenerator listings) {
+  private SearchKinds(ListingGenerator listings, boolean repeatsQueries) {
     this.listings = listings;
-    queries = new QueryGenerator(listings, true);
+    queries = new QueryGenerator(listings, !repeatsQueries);
   }
 
-  static List<Kind> listKinds(ListingGenerator listings, LongSupplier nowMillis) {
-    SearchKinds all = new SearchKinds(listings);
+  static List<Kind> listKinds(ListingGenerator listings, boolean repeatsQueries, LongSupplier nowMillis) {
+    SearchKinds all = new SearchKinds(listings, repeatsQueries);
     all.addBuyerKind("keywords", 0.4, OperationKind.KEYWORDS);
     all.addBuyerKind("by-date", 0.2, OperationKind.BROWSE_BY_DATE);
     all.addBuyerKind("by-price", 0.1, OperationKind.BROWSE_BY_PRICE);
