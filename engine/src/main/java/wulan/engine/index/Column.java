@@ -13,7 +13,7 @@ public abstract class Column {
   /** The value index of a document without a value. */
   public static final int NO_VALUE = -1;
 
-  /** A <em>group</em> has 2 to the power of this many blocks; see {@link #findGroupBoxes}. */
+  /** A <em>group</em> has 2 to the power of this many blocks; see {@link #findGroupBounds}. */
   public static final int GROUP_SHIFT = 4;
 
   /** What {@link #getBlockMin} and {@link #getBlockMax} return. */
@@ -89,10 +89,10 @@ public abstract class Column {
   }
 
   /**
-   * Returns for each group of blocks the two corners of a box around its points, or null unless the
-   * column is large and has {@link Bounds#BOX}. It covers the segment. Do not modify.
+   * Returns the lower and the upper bound of each group of blocks, as {@link #getBounds} defines
+   * them, or null unless the column is large and has bounds. It covers the segment. Do not modify.
    */
-  public long @Nullable [] findGroupBoxes() {
+  public long @Nullable [] findGroupBounds() {
     return null;
   }
 

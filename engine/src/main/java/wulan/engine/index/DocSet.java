@@ -301,6 +301,14 @@ public final class DocSet {
     }
   }
 
+  /** Adds all documents of the blocks {@code [fromBlock, toBlock)}, which are in the span. */
+  public void addBlocks(int fromBlock, int toBlock) {
+    Arrays.fill(words, fromBlock, toBlock, -1L);
+    for (int block = beginMarks() ? fromBlock : toBlock; block < toBlock; block++) {
+      marks[block >> BLOCK_SHIFT] |= 1L << block;
+    }
+  }
+
   /** Stops tracking the blocks if {@code docCount} additions would fill too many of them. */
   public void expectDocs(long docCount) {
     if (docCount * MIN_BLOCKS_PER_MARKED_DOC > end - start) {

@@ -8,10 +8,11 @@ import wulan.engine.index.Column;
 import wulan.engine.index.DocSet;
 
 /**
- * Keeps the groups of blocks whose {@linkplain Column#findGroupBoxes box} overlaps that of an area.
- * It keeps every match of the area's {@link PointFilter}, and is as cheap as a filter on postings.
+ * Keeps the groups of blocks whose {@linkplain Column#findGroupBounds box} overlaps that of an
+ * area. It keeps every match of the area's {@link PointFilter}, and is as cheap as a filter on
+ * postings.
  */
-public final class PointGroupFilter extends Matcher {
+final class PointGroupFilter extends Matcher {
   private final String field;
   private final EncodedBox box;
 
@@ -21,7 +22,7 @@ public final class PointGroupFilter extends Matcher {
   }
 
   /** Removes from {@code docs} the groups whose box in {@code boxes} is outside {@code box}. */
-  public static void retainGroups(long[] boxes, EncodedBox box, DocSet docs) {
+  private static void retainGroups(long[] boxes, EncodedBox box, DocSet docs) {
     trimGroups(boxes, box, docs);
     long[] words = docs.getShrinkableWords();
     if (docs.isSparse()) {
@@ -79,6 +80,8 @@ public final class PointGroupFilter extends Matcher {
 
   private long @Nullable [] findBoxes(PlanContext context) throws IOException {
     Column column = context.segment.getIndex().findColumn(field);
-    return column == null ? null : column.findGroupBoxes();
+    return column == null || column.getBounds() != Column.Bounds.BOX
+        ? null
+        : column.findGroupBounds();
   }
 }

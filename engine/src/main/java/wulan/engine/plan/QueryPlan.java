@@ -221,8 +221,14 @@ public final class QueryPlan {
 
   /** Removes from {@code docs} all but the matches among a segment's live top-level documents. */
   public void retainMatches(int segmentIndex, DocSet docs) throws IOException {
+    retainCandidates(segmentIndex, docs, null);
+  }
+
+  /** As {@link #retainMatches}, and also removes the matches that {@code filter} removes. */
+  public void retainCandidates(int segmentIndex, DocSet docs, @Nullable CandidateFilter filter)
+      throws IOException {
     bindSegment(segmentIndex);
-    retainCandidates(root, docs, null);
+    retainCandidates(root, docs, filter);
   }
 
   /** Returns about which share of the documents of the last segment match, or more. */

@@ -2,6 +2,7 @@ package wulan.engine.query;
 
 import java.util.function.Function;
 import org.apache.lucene.document.LatLonDocValuesField;
+import org.apache.lucene.geo.Circle;
 import org.apache.lucene.geo.GeoEncodingUtils;
 import org.apache.lucene.geo.Polygon;
 import org.apache.lucene.search.BooleanClause.Occur;
@@ -37,20 +38,19 @@ record GeoQueries(Compilation compilation) {
   }
 
   Query compileDistance(GeoDistance geo) {
-    Query query =
-        compileGeo(
-            geo.field(),
-            geo.ignoreUnmapped(),
-            name ->
-                LatLonDocValuesField.newSlowDistanceQuery(
-                    name, geo.latitude(), geo.longitude(), geo.meters()));
-    SchemaField field = compilation.findLeafField(geo.field());
-    return field == null
-        ? query
-        : new ColumnQuery(
-            field.getPath(),
-            new ColumnQuery.Circle(geo.latitude(), geo.longitude(), geo.meters()),
-            () -> query);
+    return compileGeo(
+        geo.field(),
+        geo.ignoreUnmapped(),
+        path -> {
+          // The circle validates the parameters. Lucene's query takes about 20 µs to build.
+          Circle circle = new Circle(geo.latitude(), geo.longitude(), geo.meters());
+          return new ColumnQuery(
+              path,
+              new ColumnQuery.Circle(circle.getLat(), circle.getLon(), circle.getRadius()),
+              () ->
+                  LatLonDocValuesField.newSlowDistanceQuery(
+                      path, geo.latitude(), geo.longitude(), geo.meters()));
+        });
   }
 
   /** Matches the points in {@code box}, including those on its four edges. */

@@ -22,7 +22,7 @@ import wulan.engine.index.DocSet;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.ValueOrder;
 import wulan.engine.index.Workspace;
-import wulan.engine.plan.PointGroupFilter;
+import wulan.engine.plan.CandidateFilter;
 import wulan.engine.plan.QueryPlan;
 
 /**
@@ -33,7 +33,19 @@ final class ColumnRanker extends TopHits {
   /** Up to this many matches are all read, which costs less than ordering their blocks. */
   private static final int MAX_UNPRUNED_COUNT = 16;
 
+  /** The groups of blocks that set the first threshold of a sort by distance. */
   private static final int NEAREST_GROUP_COUNT = 2;
+
+  /**
+   * The same for a sort by value, for each hit of the page. Each group has about one good value.
+   */
+  private static final int GROUPS_PER_HIT = 2;
+
+  /** Groups are selected only while they are at most one in this many of the span's. */
+  private static final int GROUP_DIVISOR = 3;
+
+  /** An ordered scan gets this many windows before the bounds of the groups are tried. */
+  private static final int FIRST_SCAN_WINDOW_COUNT = 2;
 
   private final NumericSortColumn sortColumn;
   private final NumericSortColumn.@Nullable Reducer reducer;
@@ -84,12 +96,15 @@ final class ColumnRanker extends TopHits {
 
   @Override
   public void findCandidates(QueryPlan plan, int segmentIndex, DocSet docs) throws IOException {
+    plan.findCandidates(segmentIndex, docs, createThresholdFilter());
+  }
+
+  /** Returns null if a document without a value can be competitive. */
+  private @Nullable CandidateFilter createThresholdFilter() throws IOException {
     Column column = getSegment().getIndex().findColumn(sortColumn.path());
-    if (column == null || hasCompetitiveGaps(column)) {
-      plan.findMatches(segmentIndex, docs);
-    } else {
-      plan.findCandidates(segmentIndex, docs, candidates -> retainCompetitive(column, candidates));
-    }
+    return column == null || hasCompetitiveGaps(column)
+        ? null
+        : candidates -> retainCompetitive(column, candidates);
   }
 
   @Override
@@ -122,22 +137,89 @@ final class ColumnRanker extends TopHits {
   public long rankStep(QueryPlan plan, int segmentIndex) throws IOException {
     Column column = getSegment().getIndex().findColumn(sortColumn.path());
     ValueOrder order = column == null || reducer != null ? null : column.getValueOrder();
-    OrderedScan scan = order == null ? null : new OrderedScan(order, sortColumn.descending());
-    if (scan != null && scanSegment(scan, requireNonNull(column), plan, segmentIndex)) {
+    OrderedScan scan =
+        column == null || order == null
+            ? null
+            : new OrderedScan(
+                order, sortColumn.descending(), plan, segmentIndex, createWindowRanker(column));
+    if (scan != null
+        && scan.scanWindows(getLimit(), FIRST_SCAN_WINDOW_COUNT)
+        && !hasCompetitiveGaps(requireNonNull(column))) {
       return FINISHED;
     }
     DocSet docs = Workspace.getCurrent().acquireSet();
-    DocSet visited = Workspace.getCurrent().acquireSet();
-    visited.resetSpan(0, 0);
-    if (column != null
-        && distanceBounds != null
-        && competitiveBox == null
-        && hasUsableBounds(column)) {
-      rankNearestGroups(plan, segmentIndex, column, distanceBounds, visited);
+    GroupSelector groups =
+        column == null ? null : rankBestGroups(plan, segmentIndex, column, scan, docs);
+    if (groups != null
+        && !hasCompetitiveGaps(requireNonNull(column))
+        && groups.selectGroups(
+            this::computeBlockBound, getBoundLimit(), groups.getGroupCount() / GROUP_DIVISOR)) {
+      rankGroups(plan, segmentIndex, groups, scan, docs);
+    } else if (groups != null
+        || scan == null
+        || !scan.scanWindows(getLimit(), Integer.MAX_VALUE)
+        || hasCompetitiveGaps(requireNonNull(column))) {
+      findCandidates(plan, segmentIndex, docs);
+      if (groups != null) {
+        groups.removeSelected(docs);
+      }
+      rankUnvisited(plan, scan, docs);
     }
-    findCandidates(plan, segmentIndex, docs);
-    docs.subtractSet(visited);
-    Workspace.getCurrent().returnSet(visited);
+    Workspace.getCurrent().returnSet(docs);
+    return FINISHED;
+  }
+
+  /**
+   * Ranks the few groups of blocks that probably have the best hits, so that the threshold rules
+   * out most others before they are filtered. Returns null, and ranks nothing, if the bounds of the
+   * groups do not tell which those are.
+   */
+  private @Nullable GroupSelector rankBestGroups(
+      QueryPlan plan, int segmentIndex, Column column, @Nullable OrderedScan scan, DocSet docs)
+      throws IOException {
+    long[] bounds = hasUsableBounds(column) ? column.findGroupBounds() : null;
+    if (bounds == null || !plan.findSpan(segmentIndex, docs)) {
+      return null;
+    }
+    GroupSelector groups = new GroupSelector(bounds, docs);
+    DistanceBounds distances = distanceBounds;
+    long seedCount = distances != null ? NEAREST_GROUP_COUNT : (long) GROUPS_PER_HIT * getLimit();
+    int maxCount = groups.getGroupCount() / GROUP_DIVISOR;
+    if (seedCount > maxCount) {
+      return null;
+    }
+    GroupSelector.KeyFunction keys =
+        distances == null
+            ? this::computeBlockBound
+            : (min, max) ->
+                NumericUtils.doubleToSortableLong(distances.computeUpperBound(min, max));
+    long maxKey = Math.min(groups.findKey(keys, (int) seedCount), getBoundLimit());
+    long bestKey =
+        sortColumn.descending() ? ~getMaxCompetitiveValue(column) : getMinCompetitiveValue(column);
+    if ((distances == null && maxKey < bestKey) || !groups.selectGroups(keys, maxKey, maxCount)) {
+      return null;
+    }
+    rankGroups(plan, segmentIndex, groups, scan, docs);
+    return groups;
+  }
+
+  /** Ranks the last selection of {@code groups}. */
+  private void rankGroups(
+      QueryPlan plan,
+      int segmentIndex,
+      GroupSelector groups,
+      @Nullable OrderedScan scan,
+      DocSet docs)
+      throws IOException {
+    groups.readDocs(docs);
+    if (docs.trimSpan()) {
+      plan.retainCandidates(segmentIndex, docs, createThresholdFilter());
+      rankUnvisited(plan, scan, docs);
+    }
+  }
+
+  private void rankUnvisited(QueryPlan plan, @Nullable OrderedScan scan, DocSet docs)
+      throws IOException {
     if (scan != null) {
       scan.removeVisited(docs);
     }
@@ -145,61 +227,21 @@ final class ColumnRanker extends TopHits {
     if (count > 0) {
       rankMatches(plan, docs, count);
     }
-    Workspace.getCurrent().returnSet(docs);
-    return FINISHED;
   }
 
-  /**
-   * Ranks the few groups of blocks that probably have the nearest hits, so that the threshold rules
-   * out most others before they are filtered. Sets {@code visited} to their documents.
-   */
-  private void rankNearestGroups(
-      QueryPlan plan, int segmentIndex, Column column, DistanceBounds bounds, DocSet visited)
-      throws IOException {
-    long[] boxes = column.findGroupBoxes();
-    if (boxes == null || !plan.findSpan(segmentIndex, visited)) {
-      return;
-    }
-    // An entry is the bits of a float, which order like its value, and a group.
-    LongHeap nearest = new LongHeap(NEAREST_GROUP_COUNT);
-    int lastGroup = (visited.getEnd() - 1) >> Column.GROUP_SHIFT;
-    for (int group = visited.getStart() >> Column.GROUP_SHIFT; group <= lastGroup; group++) {
-      float farthest = (float) bounds.computeUpperBound(boxes[2 * group], boxes[2 * group + 1]);
-      nearest.insertWithOverflow(~((long) Float.floatToIntBits(farthest) << Integer.SIZE | group));
-    }
-    DocSet docs = Workspace.getCurrent().acquireSet();
-    while (nearest.size() > 0) {
-      int group = (int) ~nearest.pop();
-      docs.clearWithSpan(visited)
-          .narrowSpan(group << Column.GROUP_SHIFT, (group + 1) << Column.GROUP_SHIFT);
-      docs.fillSpan();
-      visited.unionSet(docs);
-    }
-    plan.retainMatches(segmentIndex, docs.copyFrom(visited));
-    int count = docs.countDocs();
-    if (count > 0) {
-      rankMatches(plan, docs, count);
-    }
-    Workspace.getCurrent().returnSet(docs);
-  }
+  private OrderedScan.WindowRanker createWindowRanker(Column column) {
+    return new OrderedScan.WindowRanker() {
+      @Override
+      public ColumnQuery.Range getCompetitiveValues() {
+        return new ColumnQuery.Range(
+            getMinCompetitiveValue(column), getMaxCompetitiveValue(column));
+      }
 
-  /** Returns whether the scan has ranked all competitive matches of the segment. */
-  private boolean scanSegment(OrderedScan scan, Column column, QueryPlan plan, int segmentIndex)
-      throws IOException {
-    OrderedScan.WindowRanker ranker =
-        new OrderedScan.WindowRanker() {
-          @Override
-          public ColumnQuery.Range getCompetitiveValues() {
-            return new ColumnQuery.Range(
-                getMinCompetitiveValue(column), getMaxCompetitiveValue(column));
-          }
-
-          @Override
-          public void rankWindow(DocSet docs, int count) throws IOException {
-            rankPresent(column, docs, 0);
-          }
-        };
-    return scan.scanSegment(plan, segmentIndex, getLimit(), ranker) && !hasCompetitiveGaps(column);
+      @Override
+      public void rankWindow(DocSet docs, int count) throws IOException {
+        rankPresent(column, docs, 0);
+      }
+    };
   }
 
   /** Returns whether a document of the segment without a value can be competitive. */
@@ -214,10 +256,6 @@ final class ColumnRanker extends TopHits {
     } else if (reducer == null) {
       column.retainRange(docs, getMinCompetitiveValue(column), getMaxCompetitiveValue(column));
     } else if (competitiveBox != null && hasUsableBounds(column)) {
-      long[] boxes = column.findGroupBoxes();
-      if (boxes != null) {
-        PointGroupFilter.retainGroups(boxes, competitiveBox, docs);
-      }
       column.retainPresent(docs);
       Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
       long[] words = docs.getShrinkableWords();

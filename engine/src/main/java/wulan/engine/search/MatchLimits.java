@@ -87,8 +87,9 @@ final class MatchLimits {
       for (; segmentIndex < shard.getSegments().length; segmentIndex++) {
         SearchSegment segment = shard.getSegments()[segmentIndex];
         ValueOrder order = plan.isIncremental() ? segment.getSeqNos().getValueOrder() : null;
-        OrderedScan scan = order == null ? null : new OrderedScan(order, false);
-        if (scan == null || !scan.scanSegment(plan, segmentIndex, maxHitCount + 1, this)) {
+        OrderedScan scan =
+            order == null ? null : new OrderedScan(order, false, plan, segmentIndex, this);
+        if (scan == null || !scan.scanWindows(maxHitCount + 1, Integer.MAX_VALUE)) {
           findCandidates(plan, segmentIndex, segment, docs, getLastSeqNo());
           if (scan != null) {
             scan.removeVisited(docs);

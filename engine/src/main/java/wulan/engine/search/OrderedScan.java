@@ -10,8 +10,8 @@ import wulan.engine.plan.QueryPlan;
 /**
  * Ranks a segment by visiting its documents in the order of a column's values, from the best
  * competitive one on, in growing windows. That finds a page after few documents unless the query's
- * matches are rare, in which case the scan stops at the cost of filtering the whole span. Used
- * once.
+ * matches are rare, in which case the scan stops at the cost of filtering the whole span. Used for
+ * one segment.
  */
 final class OrderedScan {
   /** The ranker that the scan feeds. */
@@ -31,27 +31,36 @@ final class OrderedScan {
 
   private final ValueOrder order;
   private final boolean descending;
+  private final QueryPlan plan;
+  private final int segmentIndex;
+  private final WindowRanker ranker;
 
   /** The runs {@code [visitedFrom, visitedTo)} have been ranked. */
   private int visitedFrom;
 
   private int visitedTo;
 
-  OrderedScan(ValueOrder order, boolean descending) {
+  /** The runs of the next window, or 0 before the first. */
+  private double windowLength;
+
+  OrderedScan(
+      ValueOrder order, boolean descending, QueryPlan plan, int segmentIndex, WindowRanker ranker) {
     this.order = order;
     this.descending = descending;
+    this.plan = plan;
+    this.segmentIndex = segmentIndex;
+    this.ranker = ranker;
   }
 
   /**
-   * Returns whether all competitive matches with a value have been ranked.
+   * Continues the scan, and returns whether all competitive matches with a value have been ranked.
    *
    * @param hitCount the size of the page
    */
-  boolean scanSegment(QueryPlan plan, int segmentIndex, int hitCount, WindowRanker ranker)
-      throws IOException {
+  boolean scanWindows(int hitCount, int maxWindowCount) throws IOException {
     DocSet docs = Workspace.getCurrent().acquireSet();
     boolean isComplete =
-        !plan.findSpan(segmentIndex, docs) || scanSpan(plan, segmentIndex, hitCount, ranker, docs);
+        !plan.findSpan(segmentIndex, docs) || scanSpan(hitCount, maxWindowCount, docs);
     Workspace.getCurrent().returnSet(docs);
     return isComplete;
   }
@@ -66,23 +75,29 @@ final class OrderedScan {
     }
   }
 
-  private boolean scanSpan(
-      QueryPlan plan, int segmentIndex, int hitCount, WindowRanker ranker, DocSet docs)
-      throws IOException {
+  private boolean scanSpan(int hitCount, int maxWindowCount, DocSet docs) throws IOException {
     int start = docs.getStart();
     int end = docs.getEnd();
-    int budget = MIN_RUN_COUNT + order.countAffordableRuns(end - start);
-    ColumnQuery.Range range = ranker.getCompetitiveValues();
-    visitedFrom =
-        descending
-            ? order.findEndRun(range.max(), 0, order.getRunCount())
-            : order.findFirstRun(range.min(), 0, order.getRunCount());
-    visitedTo = visitedFrom;
-    double windowLength =
+    // The span can be narrower than in an earlier call, because the plan reorders its clauses.
+    int budget =
         Math.max(
-            MIN_RUN_COUNT,
-            (double) FIRST_WINDOW_FACTOR * hitCount / plan.estimateShare() / ValueOrder.RUN_LENGTH);
-    for (;
+            0, MIN_RUN_COUNT + order.countAffordableRuns(end - start) - (visitedTo - visitedFrom));
+    ColumnQuery.Range range = ranker.getCompetitiveValues();
+    if (windowLength == 0) {
+      visitedFrom =
+          descending
+              ? order.findEndRun(range.max(), 0, order.getRunCount())
+              : order.findFirstRun(range.min(), 0, order.getRunCount());
+      visitedTo = visitedFrom;
+      windowLength =
+          Math.max(
+              MIN_RUN_COUNT,
+              (double) FIRST_WINDOW_FACTOR
+                  * hitCount
+                  / plan.estimateShare()
+                  / ValueOrder.RUN_LENGTH);
+    }
+    for (int windowCount = 0;
         range.min() <= range.max();
         windowLength *= WINDOW_GROWTH, range = ranker.getCompetitiveValues()) {
       int maxLength = (int) Math.min(windowLength, budget + 1);
@@ -95,7 +110,7 @@ final class OrderedScan {
               ? visitedFrom
               : order.findEndRun(
                   range.max(), from, Math.min(order.getRunCount(), from + maxLength));
-      if (from == to || to - from > budget) {
+      if (from == to || to - from > budget || windowCount++ == maxWindowCount) {
         return from == to;
       }
       budget -= to - from;

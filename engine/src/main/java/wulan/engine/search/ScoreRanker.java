@@ -88,7 +88,6 @@ final class ScoreRanker extends TopHits implements ScoreCollector {
     // All matches tie, so the best ones have the lowest sequence numbers.
     long rankKey = toRankKey(plan.getConstantScore());
     ValueOrder order = hasOneKey() ? getSeqNos().getValueOrder() : null;
-    OrderedScan scan = order == null ? null : new OrderedScan(order, false);
     OrderedScan.WindowRanker ranker =
         new OrderedScan.WindowRanker() {
           @Override
@@ -101,7 +100,9 @@ final class ScoreRanker extends TopHits implements ScoreCollector {
             offerAll(docs, rankKey);
           }
         };
-    if (scan == null || !scan.scanSegment(plan, segmentIndex, getLimit(), ranker)) {
+    OrderedScan scan =
+        order == null ? null : new OrderedScan(order, false, plan, segmentIndex, ranker);
+    if (scan == null || !scan.scanWindows(getLimit(), Integer.MAX_VALUE)) {
       DocSet docs = Workspace.getCurrent().acquireSet();
       plan.findCandidates(
           segmentIndex,

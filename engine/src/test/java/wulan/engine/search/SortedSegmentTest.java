@@ -28,12 +28,13 @@ import wulan.runtime.IndexUuid;
 /**
  * A shared segment that is large and sorted by several keys, with many equal scores, returns what
  * Lucene's collectors return from the shards. Only such a segment has runs of documents, bitmaps of
- * ranges and boxes of groups, and ends its windows early.
+ * ranges, bounds of groups and tracked terms, and ends its windows early.
  */
 class SortedSegmentTest {
   private static final int SHARD_COUNT = 4;
   private static final int ID_COUNT = 9_000;
   private static final int SEARCH_COUNT = 800;
+  private static final int SEARCHES_PER_OLD_SNAPSHOT = 10;
   private static final SharedLimits LIMITS =
       new SharedLimits(256 << 20, 256 << 20, 300, 1, Long.MAX_VALUE, 5, 0, 20);
 
@@ -57,23 +58,34 @@ class SortedSegmentTest {
       }
       group.waitUntilServed();
       LuceneNodeSearcher lucene = new LuceneNodeSearcher(provider, schemas, LuceneExecutor::new);
+      List<Shard> oldShards = group.acquireShards(group.listShardNumbers());
       for (int i = 0; i < SEARCH_COUNT; i++) {
         for (int id : random.ints(4, 0, SHARD_COUNT * ID_COUNT).toArray()) {
           group.applyEdit(id % SHARD_COUNT, "id" + id, id % 7 == 0 ? null : generateListing());
         }
         group.refreshShards();
-        compareResults(group, lucene, generateBody().replace('\'', '"'));
+        List<Shard> shards = group.acquireShards(group.listShardNumbers());
+        compareResults(group, lucene, shards);
+        if (i % SEARCHES_PER_OLD_SNAPSHOT == 0) {
+          // Later searches have applied more deletions to the statistics.
+          compareResults(group, lucene, oldShards);
+          SearchedGroup.releaseShards(oldShards);
+          oldShards = shards;
+        } else {
+          SearchedGroup.releaseShards(shards);
+        }
       }
+      SearchedGroup.releaseShards(oldShards);
       SharedIndexes.Stats stats = provider.getSharedIndexes().computeStats();
       assertThat(stats.lastFailure()).isNull();
       assertThat(stats.servedSearchCount()).isGreaterThanOrEqualTo(SEARCH_COUNT);
     }
   }
 
-  private static void compareResults(SearchedGroup group, LuceneNodeSearcher lucene, String json)
+  private void compareResults(SearchedGroup group, LuceneNodeSearcher lucene, List<Shard> shards)
       throws IOException {
+    String json = generateBody().replace('\'', '"');
     ShardSearchRequest job = SearchedGroup.parseJob(json);
-    List<Shard> shards = group.acquireShards(group.listShardNumbers());
     List<PartialResult> parts = new ArrayList<>();
     for (Shard shard : shards) {
       parts.add(lucene.searchShards(job, List.of(shard), () -> {}));
@@ -84,7 +96,6 @@ class SortedSegmentTest {
         PartialResult.mergeResults(job.body(), parts),
         actual.withHits(IndexFetch.resolveDocs(shards, actual.hits().hits())),
         json);
-    SearchedGroup.releaseShards(shards);
   }
 
   private String generateListing() {
@@ -102,7 +113,7 @@ class SortedSegmentTest {
             generateWords(random.nextInt(1, 4)),
             generateWords(random.nextInt(3, 12)),
             sampleRank(3_000),
-            random.nextInt(100_000 << kind),
+            random.nextInt(40_000 * (5 - kind), 300_000),
             random.nextInt(3) == 0 ? time += 1_000 : random.nextLong(time + 1),
             generatePoint(city));
   }
@@ -125,7 +136,7 @@ class SortedSegmentTest {
     fields.add(
         "'query':{'bool':{'must':[%s],'filter':[%s]}}"
             .formatted(hasText ? generateTextQuery() : "", String.join(",", filters)));
-    fields.add("'size':" + (random.nextInt(10) == 0 ? 300 : 10));
+    fields.add("'size':" + List.of(1, 1, 2, 3, 10, 10, 10, 300).get(random.nextInt(8)));
     fields.add("'track_total_hits':" + random.nextInt(1, 3_000));
     List<String> sortKeys =
         List.of("'price'", "{'time':'desc'}", "{'_geo_distance':{'place':" + point + "}}");

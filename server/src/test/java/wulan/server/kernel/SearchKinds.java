@@ -35,7 +35,8 @@ final class SearchKinds {
     queries = new QueryGenerator(listings, !repeatsQueries);
   }
 
-  static List<Kind> listKinds(ListingGenerator listings, boolean repeatsQueries, LongSupplier nowMillis) {
+  static List<Kind> listKinds(
+      ListingGenerator listings, boolean repeatsQueries, LongSupplier nowMillis) {
     SearchKinds all = new SearchKinds(listings, repeatsQueries);
     all.addBuyerKind("keywords", 0.4, OperationKind.KEYWORDS);
     all.addBuyerKind("by-date", 0.2, OperationKind.BROWSE_BY_DATE);

@@ -42,6 +42,9 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
   /** Finding a document in a list costs as much as decoding this many of its members. */
   private static final int DOCS_PER_PROBE = 12;
 
+  /** One unaligned read holds the low bits of four members up to this width. */
+  private static final int MAX_QUAD_WIDTH = 14;
+
   /** The mean size of a list's buckets is at most this. */
   private static final int MAX_DOCS_PER_BUCKET = 16;
 
@@ -464,7 +467,19 @@ record DocIds(int count, int firstDoc, int lastDoc, int encoding, long offset) {
     }
     long bit = lowBits.offset() * Byte.SIZE + (long) rank * width;
     int mask = (int) ((1L << width) - 1);
-    for (int i = 0; i < length; i++, bit += width) {
+    int i = 0;
+    for (; width <= MAX_QUAD_WIDTH && i + 4 <= length; i += 4, bit += 4L * width) {
+      long quad = memory.get(PackedArray.WORD, bit >>> 3) >>> (bit & 7);
+      int first = base + result[i];
+      int second = first + result[i + 1];
+      int third = second + result[i + 2];
+      base = third + result[i + 3];
+      result[i] = first + ((int) quad & mask);
+      result[i + 1] = second + ((int) (quad >>> width) & mask);
+      result[i + 2] = third + ((int) (quad >>> (2 * width)) & mask);
+      result[i + 3] = base + ((int) (quad >>> (3 * width)) & mask);
+    }
+    for (; i < length; i++, bit += width) {
       base += result[i];
       result[i] = base + ((int) (memory.get(PackedArray.WORD, bit >>> 3) >>> (bit & 7)) & mask);
     }

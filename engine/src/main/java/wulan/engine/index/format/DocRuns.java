@@ -13,8 +13,15 @@ import wulan.engine.index.SortedDocs;
  *
  * @param boundaries ascending: the first document of a run, the one after its last, and so on;
  *     empty if the term has too many runs
+ * @param blockKinds with many runs, 2 bits for each block up to the last run's: the lower is set if
+ *     its first document is in a run, and the higher if it has a later boundary. Otherwise empty
  */
-record DocRuns(long termId, int[] boundaries) {
+record DocRuns(long termId, int[] boundaries, long[] blockKinds) {
+  /** Searching fewer boundaries takes no longer than reading a block's kind. */
+  private static final int MIN_KIND_BOUNDARY_COUNT = 64;
+
+  private static final int KINDS_PER_WORD = Long.SIZE / 2;
+
   /** A run costs about as much as intersecting this many blocks of a bitmap. */
   private static final int MIN_BLOCKS_PER_RUN = 4;
 
@@ -31,7 +38,7 @@ record DocRuns(long termId, int[] boundaries) {
       for (int i = 0, count = postings.readDocs(nextDoc, docs); i < count; i++) {
         if (length == 0 || docs[i] != nextDoc) {
           if (length == 2 * maxRunCount) {
-            return new DocRuns(postings.getTermId(), new int[0]);
+            return new DocRuns(postings.getTermId(), new int[0], new long[0]);
           }
           length += 2;
           boundaries = ArrayUtil.grow(boundaries, length);
@@ -41,7 +48,25 @@ record DocRuns(long termId, int[] boundaries) {
         boundaries[length - 1] = nextDoc;
       }
     }
-    return new DocRuns(postings.getTermId(), Arrays.copyOf(boundaries, length));
+    boundaries = Arrays.copyOf(boundaries, length);
+    boolean hasKinds =
+        length >= MIN_KIND_BOUNDARY_COUNT
+            && postings.getDocFreq() > postings.getLastDoc() >> DocSet.BLOCK_SHIFT;
+    return new DocRuns(
+        postings.getTermId(), boundaries, hasKinds ? computeKinds(boundaries) : new long[0]);
+  }
+
+  private static long[] computeKinds(int[] boundaries) {
+    int blockCount = DocSet.countBlocks(boundaries[boundaries.length - 1]);
+    long[] kinds = new long[Math.ceilDiv(blockCount, KINDS_PER_WORD)];
+    for (int block = 0, index = 0; block < blockCount; block++) {
+      index =
+          SortedDocs.findIndex(
+              boundaries, index, boundaries.length, 1, (block << DocSet.BLOCK_SHIFT) + 1);
+      long kind = (index & 1L) + (boundaries[index] >> DocSet.BLOCK_SHIFT == block ? 2 : 0);
+      kinds[block / KINDS_PER_WORD] |= kind << (2 * block);
+    }
+    return kinds;
   }
 
   /** Returns the number of boundaries up to {@code doc}, which is odd if it is in a run. */
@@ -82,6 +107,12 @@ record DocRuns(long termId, int[] boundaries) {
   private void retainListed(int count, int[] blocks, long[] words) {
     int index = 0;
     for (int i = 0; i < count; i++) {
+      long kind =
+          blockKinds.length == 0 ? 2 : blockKinds[blocks[i] / KINDS_PER_WORD] >>> (2 * blocks[i]);
+      if ((kind & 2) == 0) {
+        words[blocks[i]] &= -(kind & 1);
+        continue;
+      }
       int firstDoc = blocks[i] << DocSet.BLOCK_SHIFT;
       index = countBoundaries(index, firstDoc);
       long mask = -(index & 1);

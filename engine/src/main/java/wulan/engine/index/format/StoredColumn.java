@@ -53,8 +53,8 @@ final class StoredColumn extends Column {
   private final @Nullable StoredDictionary terms;
   private final @Nullable RangeBitmaps bitmaps;
 
-  /** Built by the first search of an area, with one byte for each block. */
-  private volatile long @Nullable [] groupBoxes;
+  /** Built by the first search that needs them, with one byte for each block. */
+  private volatile long @Nullable [] groupBounds;
 
   StoredColumn(Section section, IndexLayout.ColumnParts parts) {
     this.section = section;
@@ -176,28 +176,36 @@ final class StoredColumn extends Column {
   }
 
   @Override
-  public long @Nullable [] findGroupBoxes() {
-    long[] boxes = groupBoxes;
-    if (boxes == null && hasBoxes && bounds != null && docs.count() >= MIN_BITMAP_DOC_COUNT) {
-      boxes = computeGroupBoxes(bounds.length() / 2);
-      groupBoxes = boxes;
+  public long @Nullable [] findGroupBounds() {
+    long[] result = groupBounds;
+    if (result == null && bounds != null && docs.count() >= MIN_BITMAP_DOC_COUNT) {
+      result = computeGroupBounds(bounds.length() / 2);
+      groupBounds = result;
     }
-    return boxes;
+    return result;
   }
 
-  /** A block without a point adds the point 0, which only enlarges its group's box. */
-  private long[] computeGroupBoxes(int blockCount) {
-    long[] boxes = new long[2 * Math.ceilDiv(blockCount, 1 << GROUP_SHIFT)];
+  /** A block without a value has the bounds {@link #minValue}, which only widen its group's. */
+  private long[] computeGroupBounds(int blockCount) {
+    long[] result = new long[2 * Math.ceilDiv(blockCount, 1 << GROUP_SHIFT)];
     for (int block = 0; block < blockCount; block++) {
       int index = 2 * (block >> GROUP_SHIFT);
       long min = getBlockMin(block);
       long max = getBlockMax(block);
-      boolean isFirst = block % (1 << GROUP_SHIFT) == 0;
-      boxes[index] = isFirst ? min : ColumnWriter.combinePoints(boxes[index], min, Math::min);
-      boxes[index + 1] =
-          isFirst ? max : ColumnWriter.combinePoints(boxes[index + 1], max, Math::max);
+      if (block % (1 << GROUP_SHIFT) > 0) {
+        min =
+            hasBoxes
+                ? ColumnWriter.combinePoints(result[index], min, Math::min)
+                : Math.min(result[index], min);
+        max =
+            hasBoxes
+                ? ColumnWriter.combinePoints(result[index + 1], max, Math::max)
+                : Math.max(result[index + 1], max);
+      }
+      result[index] = min;
+      result[index + 1] = max;
     }
-    return boxes;
+    return result;
   }
 
   @Override

@@ -1,66 +1,77 @@
 package wulan.engine.store.shared;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import wulan.engine.index.BlockKernels;
 import wulan.engine.index.DocSet;
 
 /**
- * The deleted documents of a shared segment, as bits in copy-on-write pages and as a log in the
- * order of their deletion. A view copies only the table of pages. A <em>position</em> is a number
- * of deletions. The caller excludes concurrent writes; views and {@link #getLog} are thread-safe.
+ * The deleted documents of a shared segment, as bits and as a log in the order of their deletion. A
+ * <em>position</em> is a number of deletions. Consecutive views share one copy of the bits, and
+ * read the later deletions from the log. The caller excludes concurrent writes; views and {@link
+ * #getLog} are thread-safe.
  */
 final class DeletedDocs {
-  private static final int PAGE_SHIFT = 7;
-  private static final int PAGE_LENGTH = 1 << PAGE_SHIFT;
-  private static final long[] EMPTY_PAGE = new long[PAGE_LENGTH];
+  /** The bits are copied once for each deletion in so many blocks, which is 2 KiB for each. */
+  private static final int BLOCKS_PER_RECENT_DOC = 256;
 
-  /** The first {@code position} deletions. {@code pages} covers the segment and is immutable. */
-  record View(long[][] pages, int position) {
-    /** Returns 1 if {@code doc} is deleted, or else 0. */
-    int countDeleted(int doc) {
-      return (int) (getWord(pages, doc >> DocSet.BLOCK_SHIFT) >>> doc) & 1;
+  /**
+   * The first {@code position} deletions.
+   *
+   * @param words the first {@code copiedCount} deletions as bits; covers the segment
+   * @param log has the other deletions, by position
+   */
+  record View(long[] words, int copiedCount, int[] log, int position) {
+    /** Sets {@code flags[i]} to 1 if the ascending {@code docs[i]} is deleted, or else to 0. */
+    void markDeleted(int[] docs, int count, int[] flags) {
+      for (int i = 0; i < count; i++) {
+        flags[i] = (int) (words[docs[i] >> DocSet.BLOCK_SHIFT] >>> docs[i]) & 1;
+      }
+      for (int next = copiedCount; next < position; next++) {
+        int doc = log[next];
+        int index =
+            doc < docs[0] || doc > docs[count - 1] ? -1 : Arrays.binarySearch(docs, 0, count, doc);
+        if (index >= 0) {
+          flags[index] = 1;
+        }
+      }
     }
 
     void removeFrom(DocSet docs) {
-      long[] words = docs.getShrinkableWords();
+      long[] target = docs.getShrinkableWords();
       if (docs.isSparse()) {
         int[] blocks = docs.getBlocks();
         for (int i = 0, count = docs.listBlocks(); i < count; i++) {
-          words[blocks[i]] &= ~getWord(pages, blocks[i]);
+          target[blocks[i]] &= ~words[blocks[i]];
         }
-        return;
+      } else {
+        BlockKernels.INSTANCE.intersectArray(target, docs.getStart(), docs.getEnd(), words, 0, -1L);
       }
-      for (int start = docs.getStart(), end; start < docs.getEnd(); start = end) {
-        long[] page = pages[start >> PAGE_SHIFT];
-        int base = start & -PAGE_LENGTH;
-        end = Math.min(docs.getEnd(), base + PAGE_LENGTH);
-        if (page != EMPTY_PAGE) {
-          BlockKernels.INSTANCE.intersectArray(words, start, end, page, base, -1L);
+      int start = docs.getStart();
+      int length = docs.getEnd() - start;
+      for (int next = copiedCount; next < position; next++) {
+        if (Integer.compareUnsigned((log[next] >> DocSet.BLOCK_SHIFT) - start, length) < 0) {
+          docs.removeDoc(log[next]);
         }
       }
     }
 
     FixedBitSet createLiveDocs(int maxDoc) {
-      FixedBitSet docs = new FixedBitSet(maxDoc);
-      Arrays.setAll(docs.getBits(), block -> getWord(pages, block));
+      FixedBitSet docs = new FixedBitSet(Arrays.copyOf(words, DocSet.countBlocks(maxDoc)), maxDoc);
+      for (int next = copiedCount; next < position; next++) {
+        docs.set(log[next]);
+      }
       docs.flip(0, maxDoc);
       return docs;
     }
   }
 
-  /** The pages that no view has, and that can therefore be written. */
-  private final BitSet privatePages = new BitSet();
-
-  private long[][] pages = {};
+  private long[] words = {};
+  private long[] copiedWords = {};
+  private int copiedCount;
   private volatile int[] log = {};
   private int position;
-
-  private static long getWord(long[][] pages, int block) {
-    return pages[block >> PAGE_SHIFT][block & (PAGE_LENGTH - 1)];
-  }
 
   int getPosition() {
     return position;
@@ -73,17 +84,12 @@ final class DeletedDocs {
 
   /** Returns false if {@code doc} is already deleted. */
   boolean addDoc(int doc) {
-    growPages(doc + 1);
     int block = doc >> DocSet.BLOCK_SHIFT;
-    if ((getWord(pages, block) & 1L << doc) != 0) {
+    words = ArrayUtil.grow(words, block + 1);
+    if ((words[block] & 1L << doc) != 0) {
       return false;
     }
-    int pageIndex = block >> PAGE_SHIFT;
-    if (!privatePages.get(pageIndex)) {
-      privatePages.set(pageIndex);
-      pages[pageIndex] = pages[pageIndex].clone();
-    }
-    pages[pageIndex][block & (PAGE_LENGTH - 1)] |= 1L << doc;
+    words[block] |= 1L << doc;
     int[] docs = log;
     if (position == docs.length) {
       docs = ArrayUtil.grow(docs);
@@ -94,17 +100,12 @@ final class DeletedDocs {
   }
 
   View createView(int maxDoc) {
-    growPages(maxDoc);
-    privatePages.clear();
-    return new View(pages.clone(), position);
-  }
-
-  private void growPages(int maxDoc) {
-    int oldCount = pages.length;
-    int pageCount = Math.ceilDiv(DocSet.countBlocks(maxDoc), PAGE_LENGTH);
-    if (pageCount > oldCount) {
-      pages = Arrays.copyOf(pages, pageCount);
-      Arrays.fill(pages, oldCount, pageCount, EMPTY_PAGE);
+    int blockCount = DocSet.countBlocks(maxDoc);
+    if (copiedWords.length < blockCount
+        || position - copiedCount > blockCount / BLOCKS_PER_RECENT_DOC) {
+      copiedWords = Arrays.copyOf(words, blockCount);
+      copiedCount = position;
     }
+    return new View(copiedWords, copiedCount, log, position);
   }
 }

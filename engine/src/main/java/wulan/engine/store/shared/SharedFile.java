@@ -83,6 +83,7 @@ final class SharedFile extends SharedSegment {
       keys = requireNonNull(index.findColumn(MetaFields.SHARED_KEY));
       content = readContent();
       computeFieldTotals();
+      statistics.trackTerms(content);
     } catch (IOException | RuntimeException exception) {
       IOUtils.closeWhileHandlingException(resource);
       throw exception;

@@ -3,6 +3,7 @@ package wulan.engine.store.shared;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,19 +30,11 @@ final class SlotStatistics {
    */
   private static final int MIN_TOTALS_DOC_FREQ = 256;
 
-  // The costs of the ways to update a term's counts, in nanoseconds.
+  /** Testing one deleted document costs as much as counting this many postings again. */
+  private static final int POSTINGS_PER_TEST = 2;
 
-  /** Looking one deleted document up in the postings. */
-  private static final int PROBE_COST = 35;
-
-  /** Adding one posting to a {@link DocFilter}. */
-  private static final int FILTER_POSTING_COST = 3;
-
-  /** Testing one deleted document in that filter. */
-  private static final int FILTER_TEST_COST = 3;
-
-  /** Testing whether one posting is deleted. */
-  private static final int SCAN_COST = 15;
+  /** A smaller segment is soon merged, and its terms are cheap to count. */
+  private static final int MIN_TRACKED_DOC_COUNT = 32_768;
 
   /** A term's counts are replaced after this many deletions, which bounds the garbage. */
   private static final int MIN_REPLACEMENT_DISTANCE = 8;
@@ -67,8 +60,21 @@ final class SlotStatistics {
   /** A term is in one of two adjacent elements. Created on first use. */
   private volatile @Nullable AtomicReferenceArray<@Nullable TermCounts> termTable;
 
+  /** The garbage collector can discard it, after which its terms are counted like the others. */
+  private volatile SoftReference<@Nullable LiveTermCounts> trackedTerms = new SoftReference<>(null);
+
   SlotStatistics(DeletedDocs deletedDocs) {
     this.deletedDocs = deletedDocs;
+  }
+
+  /**
+   * Builds the {@link LiveTermCounts} of a large file. It takes about 0.15 s for a million
+   * listings.
+   */
+  void trackTerms(SharedSegment.Content content) throws IOException {
+    if (content.index().getMaxDoc() >= MIN_TRACKED_DOC_COUNT) {
+      trackedTerms = new SoftReference<>(LiveTermCounts.countTerms(content));
+    }
   }
 
   /** See {@link SharedView#addDocFreqs}. */
@@ -76,6 +82,10 @@ final class SlotStatistics {
     if (postings.getDocFreq() < MIN_CACHED_DOC_FREQ
         || postings.getTermId() == Postings.NO_TERM_ID) {
       countPostings(view, postings, counts, null);
+      return;
+    }
+    LiveTermCounts tracked = trackedTerms.get();
+    if (tracked != null && tracked.tryAddDocFreqs(view, postings.getTermId(), counts)) {
       return;
     }
     AtomicReferenceArray<@Nullable TermCounts> table = getTermTable(view);
@@ -87,13 +97,8 @@ final class SlotStatistics {
     int distance = isCached ? position - requireNonNull(cached).position : Integer.MAX_VALUE;
     int[] totals = isCached ? requireNonNull(cached).totalsBySlot : null;
     int[] liveCounts;
-    long probeCost = (long) PROBE_COST * Math.abs(distance);
-    long filterCost =
-        (long) FILTER_POSTING_COST * postings.getDocFreq()
-            + (long) FILTER_TEST_COST * Math.abs(distance);
-    if (isCached && Math.min(probeCost, filterCost) <= (long) SCAN_COST * postings.getDocFreq()) {
-      DocFilter filter = filterCost < probeCost ? DocFilter.fillCurrent(postings) : null;
-      liveCounts = correctCounts(view, postings, requireNonNull(cached), filter);
+    if (Math.abs(distance) <= postings.getDocFreq() / POSTINGS_PER_TEST) {
+      liveCounts = correctCounts(view, postings, requireNonNull(cached));
     } else if (totals != null) {
       liveCounts = totals.clone();
       subtractDeleted(view, postings, liveCounts);
@@ -135,27 +140,16 @@ final class SlotStatistics {
         : index;
   }
 
-  /** Only the deleted documents that pass {@code filter} are looked up in {@code postings}. */
-  private int[] correctCounts(
-      SharedView view, Postings postings, TermCounts cached, @Nullable DocFilter filter) {
+  private int[] correctCounts(SharedView view, Postings postings, TermCounts cached) {
     int position = view.getDeletions().position();
     int[] counts = cached.countsBySlot;
     int[] log = deletedDocs.getLog();
     int end = Math.max(position, cached.position);
     Workspace.Batch batch = Workspace.getCurrent().acquireBatch();
     int[] docs = batch.integers;
-    for (int next = Math.min(position, cached.position); next < end; ) {
-      int length = 0;
-      while (next < end && length <= docs.length / 2) {
-        int limit = Math.min(end, next + docs.length - length);
-        if (filter == null) {
-          System.arraycopy(log, next, docs, length, limit - next);
-          length += limit - next;
-        } else {
-          length = filter.appendCandidates(log, next, limit, docs, length);
-        }
-        next = limit;
-      }
+    for (int next = Math.min(position, cached.position); next < end; next += docs.length) {
+      int length = Math.min(docs.length, end - next);
+      System.arraycopy(log, next, docs, 0, length);
       int count = postings.selectMembers(docs, length);
       if (count > 0) {
         counts = counts == cached.countsBySlot ? counts.clone() : counts;
@@ -177,9 +171,7 @@ final class SlotStatistics {
     int[] deleted = batch.indexes;
     for (int doc = 0; doc <= postings.getLastDoc(); ) {
       int count = postings.readDocs(doc, docs);
-      for (int i = 0; i < count; i++) {
-        deleted[i] = deletions.countDeleted(docs[i]);
-      }
+      deletions.markDeleted(docs, count, deleted);
       int deletedCount = 0;
       for (int i = 0; i < count; i++) {
         int increment = deleted[i];
@@ -205,8 +197,9 @@ final class SlotStatistics {
     for (int doc = 0; doc <= postings.getLastDoc(); ) {
       int count = postings.readDocs(doc, docs);
       view.getSlots().readValues(docs, count, slots);
+      deletions.markDeleted(docs, count, batch.indexes);
       for (int i = 0; i < count; i++) {
-        counts[(int) slots[i]] += 1 - deletions.countDeleted(docs[i]);
+        counts[(int) slots[i]] += 1 - batch.indexes[i];
       }
       for (int i = 0; totals != null && i < count; i++) {
         totals[(int) slots[i]]++;
