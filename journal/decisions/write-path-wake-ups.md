@@ -28,6 +28,19 @@ Two clusters ran at the same time on the same 8 cores, three times for 15 s.
 | data loop | 528, 566, 611 | 450, 486, 518 |
 | all threads | 2,210, 2,203, 2,172 | 2,037, 2,066, 2,052 |
 
+On a quiet machine with 32 AMD EPYC vCPUs, 16 data nodes then ran with and without the changes, alternately, about a minute after their start. There the data loop's time includes the detached lookups and indexing.
+
+| for each operation | before | after |
+|---|---|---|
+| `wide` with 300 listings a shard, `--mix 12:5:0 --rate 3400`: µs of the data loop | 703, 666, 615 | 631, 556, 595 |
+| the same: µs of all threads | 2,264, 2,049, 1,897 | 2,113, 1,799, 1,917 |
+| the same: wake-ups | 10.4, 10.4, 10.6 | 10.3, 10.7, 10.5 |
+| the same: packets between nodes, of which 7.3 have data | 11.9, 11.8, 11.5 | 11.9, 11.7, 11.6 |
+| `production-small` with 10,000 listings a shard, `--mix 200:1:0 --rate 20000`: µs of the data loop | 139, 136, 142 | 133, 131, 135 |
+| the same: µs of all threads | 312, 285, 306 | 296, 289, 284 |
+
+The totals overlap, so only the data loop's gain is established: about 10% with single writes, and 4% with bulks. The targets are missed. The searches of that run ask more than the 5 nodes that the packet target assumes.
+
 | change | its share of the node's time before, from the profile |
 |---|---|
 | [Generated codecs](generated-codecs.md) | 7%, of which they remove about a third |
