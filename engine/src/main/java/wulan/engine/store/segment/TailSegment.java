@@ -3,7 +3,6 @@ package wulan.engine.store.segment;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -166,11 +165,7 @@ public final class TailSegment extends Segment {
       Operation operation, List<Document> block, IndexSchema schema) throws IOException {
     MetaFields.addFields(block, operation);
     block.getLast().add(new NumericDocValuesField(MetaFields.INDEXING_STAMP, indexingStamp));
-    List<AnalyzedDocument> analyzed = new ArrayList<>(block.size());
-    for (Document document : block) {
-      analyzed.add(AnalyzedDocument.analyzeDocument(document, schema.getIndexAnalyzer()));
-    }
-    return analyzed;
+    return AnalyzedDocument.analyzeBlock(block, schema.getIndexAnalyzer());
   }
 
   /** Adds the documents of the next record. */

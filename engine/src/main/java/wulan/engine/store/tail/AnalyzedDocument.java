@@ -11,19 +11,20 @@ import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 import wulan.engine.analysis.TermSource;
 import wulan.engine.document.AnalyzedField;
 import wulan.engine.vector.VectorField;
 
 /**
- * The terms and numbers of one Lucene document, in one array. Any number of {@link TailIndex}es can
- * add it, at any later time, without an analyzer. Immutable.
+ * The terms and numbers of one Lucene document, in an array that the documents of its block share.
+ * Any number of {@link TailIndex}es can add it, at any later time, without an analyzer. Immutable.
  *
  * <p>Each value starts with the code of its {@link ValueKind}. A keyword is one term. Any other
  * value has its tokens, if it has postings, and then its term or number, if it has doc values. A
  * token is its position increment plus 1, and a term. A zero and the increment before the field's
- * next value end the tokens. A term is its length and its bytes, and a number has 8 bytes. The
- * other integers have a variable length.
+ * next value end the tokens. A term is twice its length and its bytes, or twice the offset of an
+ * equal term plus 1. A number has 8 bytes. The other integers have a variable length.
  */
 public final class AnalyzedDocument {
   /** This object, two arrays and the list that holds it. */
@@ -35,23 +36,38 @@ public final class AnalyzedDocument {
   private final String[] fieldNames;
 
   private final byte[] data;
+  private final int startOffset;
+  private final int endOffset;
   private final List<VectorField> vectors;
 
-  private AnalyzedDocument(String[] fieldNames, byte[] data, List<VectorField> vectors) {
-    this.fieldNames = fieldNames;
+  private AnalyzedDocument(Slice slice, byte[] data) {
+    fieldNames = slice.fieldNames();
+    startOffset = slice.startOffset();
+    endOffset = slice.endOffset();
+    vectors = slice.vectors();
     this.data = data;
-    this.vectors = vectors;
   }
 
-  /** Runs {@code analyzer} on the texts of {@code document}, and throws what that throws. */
-  public static AnalyzedDocument analyzeDocument(
-      Iterable<IndexableField> document, Analyzer analyzer) throws IOException {
+  /** A document whose block is still being encoded. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Slice(
+      String[] fieldNames, int startOffset, int endOffset, List<VectorField> vectors) {}
+
+  /** Runs {@code analyzer} on the texts of {@code block}, and throws what that throws. */
+  public static List<AnalyzedDocument> analyzeBlock(
+      List<? extends Iterable<IndexableField>> block, Analyzer analyzer) throws IOException {
     Encoder encoder = ENCODER.get();
     try {
-      return encoder.encodeDocument(document, analyzer);
+      return encoder.encodeBlock(block, analyzer);
     } finally {
       encoder.clearArrays();
     }
+  }
+
+  /** Like {@link #analyzeBlock}, for one document. */
+  static AnalyzedDocument analyzeDocument(Iterable<IndexableField> document, Analyzer analyzer)
+      throws IOException {
+    return analyzeBlock(List.of(document), analyzer).getFirst();
   }
 
   public int getValueCount() {
@@ -63,7 +79,8 @@ public final class AnalyzedDocument {
   }
 
   public long getMemoryBytes() {
-    long byteCount = OVERHEAD_BYTES + (long) Integer.BYTES * fieldNames.length + data.length;
+    long byteCount =
+        OVERHEAD_BYTES + (long) Integer.BYTES * fieldNames.length + endOffset - startOffset;
     for (VectorField vector : vectors) {
       byteCount += OVERHEAD_BYTES + vector.getRowLength();
     }
@@ -87,7 +104,7 @@ public final class AnalyzedDocument {
     private final BytesRef term = new BytesRef();
 
     Reader(AnalyzedDocument document) {
-      input.reset(document.data);
+      input.reset(document.data, document.startOffset, document.endOffset - document.startOffset);
       term.bytes = document.data;
     }
 
@@ -107,9 +124,16 @@ public final class AnalyzedDocument {
 
     /** The result is valid until the next call; its bytes never change. */
     BytesRef readTerm() {
-      term.length = readCount();
+      int code = readCount();
+      int nextOffset = input.getPosition() + (code >> 1);
+      if ((code & 1) != 0) {
+        nextOffset = input.getPosition();
+        input.setPosition(code >>> 1);
+        code = readCount();
+      }
+      term.length = code >> 1;
       term.offset = input.getPosition();
-      input.skipBytes(term.length);
+      input.setPosition(nextOffset);
       return term;
     }
 
@@ -142,6 +166,9 @@ public final class AnalyzedDocument {
     private static final int RETAINED_BYTES = 32 << 10;
     private static final int RETAINED_VALUE_COUNT = 512;
 
+    /** A shorter term takes no more bytes than a reference to it. */
+    private static final int MIN_REFERENCED_LENGTH = 4;
+
     /** A code, two integers and a number. */
     private static final int MAX_OVERHEAD_BYTES = 20;
 
@@ -149,9 +176,32 @@ public final class AnalyzedDocument {
     private String[] names = new String[RETAINED_VALUE_COUNT];
     private int length;
 
-    AnalyzedDocument encodeDocument(Iterable<IndexableField> document, Analyzer analyzer)
+    /**
+     * The terms after the first {@link #RETAINED_BYTES}, and their offsets by ID. The limit of a
+     * document's indexing cost counts the bytes of a term once, however often it occurs.
+     */
+    private @Nullable TermDictionary knownTerms;
+
+    private int[] termOffsets = {};
+
+    List<AnalyzedDocument> encodeBlock(
+        List<? extends Iterable<IndexableField>> block, Analyzer analyzer) throws IOException {
+      Slice[] slices = new Slice[block.size()];
+      for (int index = 0; index < slices.length; index++) {
+        slices[index] = encodeDocument(block.get(index), analyzer);
+      }
+      byte[] data = Arrays.copyOf(bytes, length);
+      List<AnalyzedDocument> documents = new ArrayList<>(slices.length);
+      for (Slice slice : slices) {
+        documents.add(new AnalyzedDocument(slice, data));
+      }
+      return documents;
+    }
+
+    private Slice encodeDocument(Iterable<IndexableField> document, Analyzer analyzer)
         throws IOException {
       List<VectorField> vectors = List.of();
+      int startOffset = length;
       int valueCount = 0;
       for (IndexableField value : document) {
         if (value instanceof VectorField vector) {
@@ -165,8 +215,7 @@ public final class AnalyzedDocument {
         names[valueCount++] = value.name();
         encodeValue(value, analyzer);
       }
-      return new AnalyzedDocument(
-          Arrays.copyOf(names, valueCount), Arrays.copyOf(bytes, length), vectors);
+      return new Slice(Arrays.copyOf(names, valueCount), startOffset, length, vectors);
     }
 
     /** Also releases the arrays that a large document has grown. */
@@ -175,6 +224,8 @@ public final class AnalyzedDocument {
       if (bytes.length > RETAINED_BYTES || names.length > RETAINED_VALUE_COUNT) {
         bytes = new byte[RETAINED_BYTES];
         names = new String[RETAINED_VALUE_COUNT];
+        knownTerms = null;
+        termOffsets = new int[0];
       }
     }
 
@@ -227,14 +278,36 @@ public final class AnalyzedDocument {
     }
 
     private void writeTerm(BytesRef term) {
-      writeCount(term.length);
+      int offset =
+          length > RETAINED_BYTES && term.length >= MIN_REFERENCED_LENGTH
+              ? findFirstOffset(term)
+              : length;
+      if (offset < length) {
+        writeCount(offset << 1 | 1);
+        return;
+      }
+      writeCount(term.length << 1);
       System.arraycopy(term.bytes, term.offset, bytes, length, term.length);
       length += term.length;
     }
 
+    /** Returns the offset of a known term. A new one is about to be written at {@link #length}. */
+    private int findFirstOffset(BytesRef term) {
+      if (knownTerms == null) {
+        knownTerms = new TermDictionary();
+      }
+      int termId = knownTerms.addTerm(term);
+      termOffsets = TailArrays.growArray(termOffsets, termId + 1);
+      if (termOffsets[termId] == 0) {
+        termOffsets[termId] = length;
+      }
+      return termOffsets[termId];
+    }
+
+    /** {@code count} is unsigned. */
     private void writeCount(int count) {
       int remainder = count;
-      for (; remainder > 0x7F; remainder >>>= 7) {
+      for (; remainder >>> 7 != 0; remainder >>>= 7) {
         bytes[length++] = (byte) (remainder | 0x80);
       }
       bytes[length++] = (byte) remainder;

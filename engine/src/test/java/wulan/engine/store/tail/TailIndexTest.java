@@ -3,19 +3,24 @@ package wulan.engine.store.tail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
+import org.apache.lucene.document.Document;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.index.Column;
 import wulan.engine.index.SegmentIndex;
 
@@ -57,6 +62,34 @@ class TailIndexTest {
     SegmentIndex view = index.createView();
     assertThat(view.getFieldInfos()).extracting(FieldInfo::getName).containsExactly("city");
     assertThat(readCity(view, 0)).isEqualTo(longTerm);
+  }
+
+  /** The limit of a document's indexing cost counts the bytes of a term only once. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2_000})
+  void keepsARepeatedTermOnceInALargeBlock(int docCount) throws IOException {
+    int tokenCount = 40_000;
+    String first = "a".repeat(250);
+    String second = "b".repeat(250);
+    Document document = new Document();
+    String text = (first + " " + second + " ").repeat(tokenCount / docCount / 2);
+    document.add(new TextField("text", text, Field.Store.NO));
+    document.add(new KeywordField("city", second, Field.Store.NO));
+    List<AnalyzedDocument> block =
+        AnalyzedDocument.analyzeBlock(Collections.nCopies(docCount, document), analyzer);
+    assertThat(block.stream().mapToLong(AnalyzedDocument::getMemoryBytes).sum())
+        .isLessThan(16L * tokenCount);
+
+    block.forEach(index::addDocument);
+    SegmentIndex view = index.createView();
+    assertThat(readCity(view, docCount - 1)).isEqualTo(second);
+    TermsEnum terms = view.findTerms("text").iterator();
+    for (String expected : List.of(first, second)) {
+      assertThat(terms.next().utf8ToString()).isEqualTo(expected);
+      assertThat(terms.docFreq()).isEqualTo(docCount);
+      assertThat(terms.totalTermFreq()).isEqualTo(tokenCount / 2);
+    }
+    assertThat(terms.next()).isNull();
   }
 
   private static String readCity(SegmentIndex view, int doc) throws IOException {
