@@ -46,6 +46,7 @@ public class IndexSchema {
   private final SchemaField root;
   private final Map<String, SchemaField> fields = new HashMap<>();
   private final List<SchemaField> constantFields = new ArrayList<>();
+  private final List<SchemaField> vectorFields = new ArrayList<>();
   private final List<String> leafPaths;
   private final boolean nestedFields;
   private final int maxNestedObjectCount;
@@ -72,6 +73,8 @@ public class IndexSchema {
       field.multiFields.forEach(implicit -> fields.put(implicit.getPath(), implicit));
       if (definition.findVariant() == TypeVariant.CONSTANT_KEYWORD) {
         constantFields.add(field);
+      } else if (definition.type() == FieldType.KNN_VECTOR) {
+        vectorFields.add(field);
       }
     }
     leafPaths =
@@ -302,6 +305,10 @@ public class IndexSchema {
       earlierSchema = schema;
     }
     return schema;
+  }
+
+  public List<SchemaField> getVectorFields() {
+    return vectorFields;
   }
 
   List<SchemaField> getConstantFields() {

@@ -44,7 +44,10 @@ public final class VectorHandler extends FieldHandler {
   public boolean parseValue(
       JsonParser parser, SchemaField field, ValueParser values, @Nullable Document document)
       throws IOException {
-    float[] vector = parseVector(parser);
+    float[] vector = parseVector(parser, document != null);
+    if (vector.length == 0) {
+      return false;
+    }
     values.countSingleValue(field, VectorRows.getRowBytes(format) / Float.BYTES);
     if (document != null) {
       document.add(new VectorField(field.getPath(), format, VectorRows.encodeRow(format, vector)));
@@ -57,7 +60,7 @@ public final class VectorHandler extends FieldHandler {
     ArrayNode numbers = Json.MAPPER.createArrayNode();
     try (JsonParser parser = value.traverse()) {
       parser.nextToken();
-      for (float component : parseVector(parser)) {
+      for (float component : parseVector(parser, false)) {
         numbers.add(component);
       }
     } catch (IOException exception) {
@@ -66,8 +69,12 @@ public final class VectorHandler extends FieldHandler {
     return numbers;
   }
 
-  /** Consumes a whole array also if it is invalid, so that the walk of the source can continue. */
-  private float[] parseVector(JsonParser parser) throws IOException {
+  /**
+   * Consumes a whole array also if it is invalid, so that the walk of the source can continue.
+   *
+   * @param allowsPlaceholder whether an empty array stands for a value that the store has omitted
+   */
+  private float[] parseVector(JsonParser parser, boolean allowsPlaceholder) throws IOException {
     if (parser.currentToken() != JsonToken.START_ARRAY) {
       throw WulanException.createIllegalArgument(
           "expected an array of " + format.dimension() + " numbers");
@@ -79,6 +86,9 @@ public final class VectorHandler extends FieldHandler {
         vector[count] = parseComponent(parser);
       }
       parser.skipChildren();
+    }
+    if (count == 0 && allowsPlaceholder) {
+      return new float[0];
     }
     VectorRows.checkDimension(format, count);
     VectorRows.checkVector(format, vector);

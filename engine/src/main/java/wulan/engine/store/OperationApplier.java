@@ -1,5 +1,6 @@
 package wulan.engine.store;
 
+import wulan.engine.store.segment.UnchangedVectors;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,7 +54,7 @@ record OperationApplier(
    * @param source the operation's source, which omits only {@code values}; null for a delete
    * @param values the large values of the previous version
    */
-  private record Base(@Nullable PartialSource source, List<StoredValue> values) {}
+  private record Base(@Nullable PartialSource source, List<StoredValue> values, UnchangedVectors vectors) {}
 
   /** Returns {@code operations} without those that the next one of their ID does not depend on. */
   static List<Operation> coalesceOperations(List<Operation> operations) {
@@ -75,7 +76,7 @@ record OperationApplier(
     SegmentList.Location previous = segments.get().findRecord(operation.id());
     Base base;
     try {
-      base = readBase(operation, previous);
+      base = readBase(operation, previous, schema);
     } catch (CorruptRecordException | ReadFailedException exception) {
       boolean mayLoseValues =
           exception instanceof CorruptRecordException
@@ -95,7 +96,7 @@ record OperationApplier(
       List<AnalyzedDocument> block =
           tail.addWrite(
               record,
-              new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues));
+              new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues, base.vectors()));
       feed.recordWrite(operation, block, schema);
     }
     if (previous != null && previous.segment().deleteRecord(previous.record())) {
@@ -104,14 +105,17 @@ record OperationApplier(
     return countDroppedBytes(base.values(), record.getValues());
   }
 
-  private Base readBase(Operation operation, SegmentList.@Nullable Location previous)
+  private Base readBase(Operation operation, SegmentList.@Nullable Location previous, IndexSchema schema)
       throws IOException {
     List<StoredValue> values =
         previous == null || segments.get().getValues().getFiles().isEmpty()
             ? List.of()
             : previous.readRecord(false).getValues();
-    return new Base(
-        operation.isDelete() ? null : resolvePatch(operation, previous, values), values);
+    if (operation.isDelete()) {
+      return new Base(null, values, UnchangedVectors.NONE);
+    }
+    PartialSource source = resolvePatch(operation, previous, values);
+    return new Base(source, values, UnchangedVectors.findVectors(schema, source, previous));
   }
 
   /**
@@ -120,7 +124,7 @@ record OperationApplier(
    */
   private Base recoverBase(Operation operation) throws IOException {
     if (operation.isDelete()) {
-      return new Base(null, List.of());
+      return new Base(null, List.of(), UnchangedVectors.NONE);
     }
     Map<ValueDigest, ValueReference> references =
         new ValueScanner(directory, appender, operation.getPartialSource().collectDigests())
@@ -131,7 +135,7 @@ record OperationApplier(
       ValueReference reference = found != null ? found : appender.appendLostValue(operation.id());
       values.add(new StoredValue(omitted, reference, operation.seqNo()));
     }
-    return new Base(operation.getPartialSource(), values);
+    return new Base(operation.getPartialSource(), values, UnchangedVectors.NONE);
   }
 
   private static boolean omitsAllValuesOf(Operation operation, Operation successor) {

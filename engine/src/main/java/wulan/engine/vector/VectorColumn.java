@@ -35,6 +35,11 @@ public interface VectorColumn {
   /** See {@link DistanceKernels#gatherCodes}. The column has codes. */
   void gatherCodes(int[] rows, int count, long[] target);
 
+  /** Returns whether no method will read a file. */
+  default boolean isInMemory() {
+    return true;
+  }
+
   /** Returns false for a view of a tail. */
   default boolean canKeepPostings() {
     return false;

@@ -74,6 +74,11 @@ final class StoredVectors implements VectorColumn {
   }
 
   @Override
+  public boolean isInMemory() {
+    return section.findMemory() != null;
+  }
+
+  @Override
   public boolean canKeepPostings() {
     return true;
   }

@@ -22,7 +22,7 @@ import wulan.engineapi.store.Operation;
  *     that is only unreadable is never omitted
  */
 public record IndexedSourceReader(
-    IndexSchema schema, ValueFileSet values, boolean skipsCorruptValues) {
+    IndexSchema schema, ValueFileSet values, boolean skipsCorruptValues, UnchangedVectors unchangedVectors) {
   /** A write with those of its large values that its mapping version indexes, and what it lacks. */
   record IndexedWrite(Operation write, Set<Defect> defects, List<String> unindexedPaths) {}
 
@@ -37,7 +37,7 @@ public record IndexedSourceReader(
     ValueSelector selector =
         record.getValues().isEmpty()
             ? ValueSelector.NONE
-            : schema.selectIndexedValues(header.mappingVersion());
+            : unchangedVectors.excludeFrom(schema.selectIndexedValues(header.mappingVersion()));
     try {
       return new IndexedWrite(
           header.withSource(record.readSource(values, selector)), defects, List.of());

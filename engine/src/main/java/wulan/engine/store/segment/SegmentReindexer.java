@@ -61,7 +61,7 @@ public record SegmentReindexer(
     StoredRecord split =
         StoredRecord.storeSource(header, record.decodeHead(), record.getValues(), appender);
     try (ValueFileSet values = new ValueFileSet(valueFiles)) {
-      tail.addWrite(split, new IndexedSourceReader(schema, values, skipsCorruptValues));
+      tail.addWrite(split, new IndexedSourceReader(schema, values, skipsCorruptValues, UnchangedVectors.NONE));
     }
   }
 

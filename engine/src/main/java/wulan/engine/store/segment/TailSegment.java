@@ -101,7 +101,7 @@ public final class TailSegment extends Segment {
     IndexedSourceReader.IndexedWrite write = reader.readWrite(record);
     List<AnalyzedDocument> block;
     try {
-      block = analyzeBlock(header, parseWrite(write, schema), schema);
+      block = analyzeBlock(header, parseWrite(write, reader), schema);
     } catch (RuntimeException | StackOverflowError failure) {
       LOGGER.error(
           "document [{}] is stored, but its fields cannot be indexed", header.id(), failure);
@@ -118,8 +118,10 @@ public final class TailSegment extends Segment {
   }
 
   private static List<Document> parseWrite(
-      IndexedSourceReader.IndexedWrite write, IndexSchema schema) {
+      IndexedSourceReader.IndexedWrite write, IndexedSourceReader reader) {
+    IndexSchema schema = reader.schema();
     List<Document> block = schema.parseDocument(write.write());
+    reader.unchangedVectors().addTo(block.getLast());
     write.defects().forEach(defect -> MetaFields.addDefect(block, defect));
     write
         .unindexedPaths()
