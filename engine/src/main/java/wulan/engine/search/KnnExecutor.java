@@ -1,5 +1,6 @@
 package wulan.engine.search;
 
+import wulan.runtime.memory.TaskMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +48,9 @@ final class KnnExecutor {
   static Query searchShard(KnnQuery query, ShardSnapshot snapshot) throws IOException {
     SearchGroup group = new SearchGroup(List.of(SearchShard.getShard(snapshot)));
     NeighborSearch search = new NeighborSearch(query.getRequest(), group);
-    return new NeighborsQuery(query.getRequest().field(), findNeighbors(search, query, group));
+    List<Neighbor> neighbors = findNeighbors(search, query, group);
+    TaskMemory.reserveBytes((long) (Integer.BYTES + Float.BYTES) * neighbors.size());
+    return new NeighborsQuery(query.getRequest().field(), neighbors);
   }
 
   /**

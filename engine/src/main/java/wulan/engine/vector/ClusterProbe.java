@@ -55,23 +55,32 @@ final class ClusterProbe {
     }
 
     void collectClusters(int[] order, int firstRank, int endRank) throws IOException {
-      int[] postedDocs = postings.docs;
       prefetchPostings(order, firstRank, endRank);
       int count = 0;
       for (int rank = firstRank; rank < endRank; rank++) {
-        int end = postings.starts[order[rank] + 1];
-        for (int i = postings.starts[order[rank]]; i < end; i++) {
-          int doc = postedDocs[i];
-          long word = words[doc >>> DocSet.BLOCK_SHIFT];
-          words[doc >>> DocSet.BLOCK_SHIFT] = word & ~(1L << doc);
-          docs[count] = doc;
-          count += (int) (word >>> doc) & 1;
-          if (count == docs.length) {
+        int clusterEnd = postings.starts[order[rank] + 1];
+        for (int start = postings.starts[order[rank]], end; start < clusterEnd; start = end) {
+          end = Math.min(clusterEnd, start + docs.length - count);
+          count = takeMatches(start, end, count);
+          if (count > docs.length - DocSet.BLOCK_SIZE) {
             count = collectDocs(count);
           }
         }
       }
       collectDocs(count);
+    }
+
+    /** Moves the matches among the postings {@code [start, end)} to {@link #docs}, without a branch. */
+    private int takeMatches(int start, int end, int initialCount) {
+      int count = initialCount;
+      for (int i = start; i < end; i++) {
+        int doc = postings.docs[i];
+        long word = words[doc >>> DocSet.BLOCK_SHIFT];
+        words[doc >>> DocSet.BLOCK_SHIFT] = word & ~(1L << doc);
+        docs[count] = doc;
+        count += (int) (word >>> doc) & 1;
+      }
+      return count;
     }
 
     /** Independent loads in short loops overlap their cache misses. */

@@ -43,7 +43,7 @@ public final class NeighborSearch {
 
   /** Returns the neighbors, the best one first. */
   public List<Neighbor> findNeighbors(Filter filter) throws IOException {
-    return TaskMemory.runStep(() -> scanSegments(filter));
+    return TaskMemory.runTask(() -> scanSegments(filter));
   }
 
   /** Returns how many matches of the filter have a vector, after {@link #findNeighbors}. */
