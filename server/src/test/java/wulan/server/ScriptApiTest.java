@@ -392,6 +392,9 @@ class ScriptApiTest {
                       400, "POST", "/cars/_search", "{'query':{'rank_feature':{'field':'a'}}}")
                   .toString())
           .contains("a [rank_feature] query needs cluster format version 4");
+      String knn = "{'query':{'knn':{'a':{'k':1,'vector':[1]}}}}";
+      assertThat(upgraded.sendExpecting(400, "POST", "/cars/_search", knn).toString())
+          .contains("a [knn] query needs cluster format version 4");
 
       upgraded.sendOk("POST", "/_cluster/upgrade/_finalize", null);
 

@@ -1,6 +1,5 @@
 package wulan.engine.search;
 
-import wulan.runtime.memory.TaskMemory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +23,7 @@ import wulan.engine.vector.NeighborsQuery;
 import wulan.engine.vector.VectorClusters;
 import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
+import wulan.runtime.memory.TaskMemory;
 
 /** Runs a {@link KnnQuery}: the executor evaluates its filter for a {@link NeighborSearch}. */
 final class KnnExecutor {

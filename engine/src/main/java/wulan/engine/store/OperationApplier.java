@@ -1,6 +1,5 @@
 package wulan.engine.store;
 
-import wulan.engine.store.segment.UnchangedVectors;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import wulan.engine.store.segment.SegmentList;
 import wulan.engine.store.segment.StoredRecord;
 import wulan.engine.store.segment.StoredValue;
 import wulan.engine.store.segment.TailSegment;
+import wulan.engine.store.segment.UnchangedVectors;
 import wulan.engine.store.shared.ShardFeed;
 import wulan.engine.store.tail.AnalyzedDocument;
 import wulan.engine.store.value.ValueAppender;
@@ -54,7 +54,8 @@ record OperationApplier(
    * @param source the operation's source, which omits only {@code values}; null for a delete
    * @param values the large values of the previous version
    */
-  private record Base(@Nullable PartialSource source, List<StoredValue> values, UnchangedVectors vectors) {}
+  private record Base(
+      @Nullable PartialSource source, List<StoredValue> values, UnchangedVectors vectors) {}
 
   /** Returns {@code operations} without those that the next one of their ID does not depend on. */
   static List<Operation> coalesceOperations(List<Operation> operations) {
@@ -96,7 +97,8 @@ record OperationApplier(
       List<AnalyzedDocument> block =
           tail.addWrite(
               record,
-              new IndexedSourceReader(schema, segments.get().getValues(), skipsCorruptValues, base.vectors()));
+              new IndexedSourceReader(
+                  schema, segments.get().getValues(), skipsCorruptValues, base.vectors()));
       feed.recordWrite(operation, block, schema);
     }
     if (previous != null && previous.segment().deleteRecord(previous.record())) {
@@ -105,7 +107,8 @@ record OperationApplier(
     return countDroppedBytes(base.values(), record.getValues());
   }
 
-  private Base readBase(Operation operation, SegmentList.@Nullable Location previous, IndexSchema schema)
+  private Base readBase(
+      Operation operation, SegmentList.@Nullable Location previous, IndexSchema schema)
       throws IOException {
     List<StoredValue> values =
         previous == null || segments.get().getValues().getFiles().isEmpty()

@@ -70,7 +70,9 @@ final class ClusterProbe {
       collectDocs(count);
     }
 
-    /** Moves the matches among the postings {@code [start, end)} to {@link #docs}, without a branch. */
+    /**
+     * Moves the matches among the postings {@code [start, end)} to {@link #docs}, without a branch.
+     */
     private int takeMatches(int start, int end, int initialCount) {
       int count = initialCount;
       for (int i = start; i < end; i++) {
@@ -174,8 +176,8 @@ final class ClusterProbe {
       return;
     }
     Centroids centroids = segments.getFirst().postings.clustering.centroids;
-    // Ranking the clusters costs about as much as scanning two codes for each.
-    if (matchCount < 4L * centroids.getClusterCount() || !probeClusters(centroids)) {
+    // Ranking the clusters costs about as much as scanning one code for each.
+    if (matchCount < 2L * centroids.getClusterCount() || !probeClusters(centroids)) {
       for (Segment segment : segments) {
         segment.collectRemainder();
       }

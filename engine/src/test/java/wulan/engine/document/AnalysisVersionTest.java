@@ -64,6 +64,7 @@ class AnalysisVersionTest {
       strings = {
         "{'_source':{'excludes':['a']}}",
         "{'properties':{'a':{'type':'flat_object'}}}",
+        "{'properties':{'a':{'type':'knn_vector','dimension':2}}}",
         "{'properties':{'a':{'type':'nested','include_in_root':true}}}"
       })
   void refusesALaterMappingOptionInAnIndexOfVersion3(String mapping) {

@@ -25,6 +25,7 @@ class AliasConfinementTest {
       """
       {'settings':{'number_of_shards':3},'mappings':{'properties':{'id':{'type':'keyword'},
        'seller':{'type':'keyword'},'title':{'type':'text'},'body':{'type':'text'},
+       'embedding':{'type':'knn_vector','dimension':2},
        'offers':{'type':'nested','properties':{'note':{'type':'text'}}}}}}""";
   private static final List<String> OWN_WORDS =
       List.of("sepeda", "sepeta", "murah", "merah", "meja", "baru");
@@ -45,6 +46,8 @@ class AliasConfinementTest {
           "'query':{'multi_match':{'query':'meja baru','fields':['title','body'],'type':'cross_fields'}}",
           "'query':{'more_like_this':{'like':'sepeda sepatu meja merah','fields':['title'],'min_term_freq':1,'min_doc_freq':1,'max_query_terms':2}}",
           "'query':{'nested':{'path':'offers','query':{'match':{'offers.note':'murah'}},'inner_hits':{}}}",
+          "'query':{'knn':{'embedding':{'k':3,'vector':[7,7]}}}",
+          "'query':{'knn':{'embedding':{'k':100,'vector':[7,7]}}}",
           "'rescore':{'window_size':100,'query':{'rescore_query':{'match':{'body':'baru'}}}}",
           "'query':{'match':{'title':'meja'}},'aggs':{'a':{'top_hits':{'size':5}}}");
 
@@ -98,6 +101,7 @@ class AliasConfinementTest {
               .put("title", generateText(vocabulary, 4))
               .put("body", generateText(vocabulary, seller.equals("own") ? 60 : 9));
       document.putArray("offers").addObject().put("note", generateText(vocabulary, 3));
+      document.putArray("embedding").add(i).add(document.get("body").asText().length());
       documents.add(document);
     }
     return documents;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -78,15 +79,40 @@ class KnnRecallTest {
   void assignsNoVectorToClustersAgainAfterAMerge() throws IOException {
     openGroup("l2", "1x", 0);
     mergeShards();
+    waitForPostings();
     long assignedCount = provider.getVectorClusters().getAssignedCount(INDEX, "v");
     for (int id = 1; id < 1000; id++) {
       group.applyEdit(0, "id" + id, sourcesOfFirstShard.get(id).replace(": \"k", ": \"changed"));
     }
     mergeShards();
+    waitForPostings();
 
     assertThat(provider.getVectorClusters().getAssignedCount(INDEX, "v"))
         .isEqualTo(assignedCount)
         .isGreaterThan(ID_COUNT);
+  }
+
+  @Test
+  void findsTheSameNeighborsInAPointInTimeOnceItHasClusters() throws IOException {
+    topicCount = 3000;
+    openGroup("l2", "1x", 0);
+    mergeShards();
+    List<Shard> readers = new ArrayList<>();
+    for (Shard shard : group.acquireShards(group.listShardNumbers())) {
+      readers.add(shard.withReader(group.getSearcher().acquireLongLivedReader(shard)));
+      shard.reader().releaseReference();
+    }
+    Map<String, Hits> expectedBySearch = new HashMap<>();
+    for (int i = 0; i < QUERY_COUNT; i++) {
+      String search = formatKnn(createVector(), ALL, 10);
+      expectedBySearch.put(search, searchShards(search, readers));
+    }
+    waitForPostings();
+
+    for (String search : expectedBySearch.keySet()) {
+      assertThat(searchShards(search, readers)).isEqualTo(expectedBySearch.get(search));
+    }
+    SearchedGroup.releaseShards(readers);
   }
 
   private void mergeShards() throws IOException {
@@ -94,7 +120,6 @@ class KnnRecallTest {
       group.getStore(shard).forceMerge(1);
     }
     group.refreshShards();
-    waitForPostings();
   }
 
   private void waitForPostings() throws IOException {
@@ -115,11 +140,12 @@ class KnnRecallTest {
   @Test
   void returnsTheSameHitsWhileASharedIndexServes() throws IOException {
     openGroup("l2", "1x", 0);
-    String search = formatKnn(createVector(), FEW, 10);
+    // With more neighbors than matches, no merge can change the selection.
+    String search = formatKnn(createVector(), FEW, 1000);
     Hits expected = searchGroup(search);
     group.waitUntilServed();
 
-    assertThat(listKeys(searchGroup(search))).isEqualTo(listKeys(expected)).hasSize(10);
+    assertThat(listKeys(searchGroup(search))).isEqualTo(listKeys(expected)).hasSizeGreaterThan(500);
     assertThat(measureRecall(ALL, 10)).isGreaterThan(0.95);
   }
 
@@ -201,13 +227,17 @@ class KnnRecallTest {
   private Hits searchGroup(String search) throws IOException {
     List<Shard> shards = group.acquireShards(group.listShardNumbers());
     try {
-      return group
-          .getSearcher()
-          .searchShards(SearchedGroup.parseJob(search.replace('\'', '"')), shards, () -> {})
-          .hits();
+      return searchShards(search, shards);
     } finally {
       SearchedGroup.releaseShards(shards);
     }
+  }
+
+  private Hits searchShards(String search, List<Shard> shards) throws IOException {
+    return group
+        .getSearcher()
+        .searchShards(SearchedGroup.parseJob(search.replace('\'', '"')), shards, () -> {})
+        .hits();
   }
 
   private static List<String> listKeys(Hits hits) {

@@ -3,19 +3,11 @@ package wulan.engine.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.TreeMap;
-import wulan.engineapi.store.Operation;
-import wulan.engineapi.store.ShardStore;
-import wulan.runtime.IndexUuid;
-import wulan.runtime.Json;
-import wulan.runtime.ShardId;
-import wulan.state.index.IndexMetadata;
-import wulan.state.mapping.Mapping;
-import wulan.state.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +19,14 @@ import wulan.engine.index.SegmentReader;
 import wulan.engine.vector.VectorColumn;
 import wulan.engineapi.source.PartialSource;
 import wulan.engineapi.source.ValueSelector;
+import wulan.engineapi.store.Operation;
+import wulan.engineapi.store.ShardStore;
+import wulan.runtime.IndexUuid;
+import wulan.runtime.Json;
+import wulan.runtime.ShardId;
+import wulan.state.index.IndexMetadata;
+import wulan.state.mapping.Mapping;
+import wulan.state.settings.Settings;
 
 /** A patch that keeps a vector takes its row from the previous version of the document. */
 class UnchangedVectorsTest {
@@ -104,7 +104,15 @@ class UnchangedVectorsTest {
     long mappingVersion = INDEX.mapping().version();
     Operation write =
         new Operation(
-            1, seqNo, "1", null, seqNo + 1, source, mappingVersion, Operation.NO_EXTERNAL_VERSION, 0);
+            1,
+            seqNo,
+            "1",
+            null,
+            seqNo + 1,
+            source,
+            mappingVersion,
+            Operation.NO_EXTERNAL_VERSION,
+            0);
     Operation previous = store.readOperation("1", ValueSelector.NONE);
     if (previous != null) {
       write = write.withSource(write.getPartialSource().omitValuesOf(previous.getPartialSource()));

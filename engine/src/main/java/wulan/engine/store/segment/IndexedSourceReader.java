@@ -22,7 +22,10 @@ import wulan.engineapi.store.Operation;
  *     that is only unreadable is never omitted
  */
 public record IndexedSourceReader(
-    IndexSchema schema, ValueFileSet values, boolean skipsCorruptValues, UnchangedVectors unchangedVectors) {
+    IndexSchema schema,
+    ValueFileSet values,
+    boolean skipsCorruptValues,
+    UnchangedVectors unchangedVectors) {
   /** A write with those of its large values that its mapping version indexes, and what it lacks. */
   record IndexedWrite(Operation write, Set<Defect> defects, List<String> unindexedPaths) {}
 

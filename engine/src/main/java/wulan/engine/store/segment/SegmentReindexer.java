@@ -61,7 +61,9 @@ public record SegmentReindexer(
     StoredRecord split =
         StoredRecord.storeSource(header, record.decodeHead(), record.getValues(), appender);
     try (ValueFileSet values = new ValueFileSet(valueFiles)) {
-      tail.addWrite(split, new IndexedSourceReader(schema, values, skipsCorruptValues, UnchangedVectors.NONE));
+      tail.addWrite(
+          split,
+          new IndexedSourceReader(schema, values, skipsCorruptValues, UnchangedVectors.NONE));
     }
   }
 
