@@ -155,7 +155,7 @@ public final class NodeOptions {
       paramLabel = "TIME",
       description =
           "How long the node serves generated requests before it joins, so that the JVM compiles its code."
-              + " auto is 10s for a data node that has 256 MB of shards or a master on another machine, unless it is the only master.")
+              + " auto is 3,000 requests or 30s for a data node that has 256 MB of shards or a master on another machine, unless it is the only master.")
   String warmUp = "auto";
 
   /** No option: only the temporary nodes of a {@link WarmUp} use other sockets. */

@@ -25,6 +25,7 @@ import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import wulan.bench.http.ClientSettings;
+import wulan.engine.index.KernelTrainer;
 import wulan.rest.security.CredentialGuard;
 import wulan.runtime.Nanos;
 import wulan.runtime.memory.NodeMemory;
@@ -46,7 +47,15 @@ final class WarmUp {
   private static final String HOST = "127.0.0.1";
   private static final int NODE_COUNT = 3;
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration AUTOMATIC_DURATION = Duration.ofSeconds(10);
+  private static final Duration MAX_AUTOMATIC_DURATION = Duration.ofSeconds(30);
+
+  /**
+   * An automatic warm-up ends after this many operations, whatever processors the node has. By
+   * then, the code that each request runs once has left the interpreter.
+   */
+  private static final long AUTOMATIC_OPERATION_COUNT = 3000;
+
+  private static final Duration KERNEL_TIMEOUT = Duration.ofSeconds(3);
 
   /** A local node with less data is taken for a developer's, which should start at once. */
   private static final long MIN_LOCAL_STORE_BYTES = 256L << 20;
@@ -72,8 +81,8 @@ final class WarmUp {
   }
 
   /**
-   * Blocks for the time of {@code --warm-up}. Logs a failure and returns false; the node then
-   * starts cold.
+   * Blocks for at most about the time of {@code --warm-up}. Logs a failure and returns false; the
+   * node then starts cold.
    */
   boolean runWarmUp() {
     try {
@@ -84,9 +93,18 @@ final class WarmUp {
       } else if (Files.getFileStore(options.dataDirectory).getUsableSpace() < MIN_FREE_BYTES) {
         throw new IOException("the disk has less than " + MIN_FREE_BYTES + " bytes free");
       }
-      LOG.info("warming up for {} s before joining; see --warm-up", duration.toSeconds());
+      LOG.info("warming up for at most {} s before joining; see --warm-up", duration.toSeconds());
       long startNanos = System.nanoTime();
+      // The optimizing compiler is idle while the temporary nodes load their classes.
+      Thread trainer =
+          Thread.ofPlatform()
+              .name("warm-up-kernels")
+              .daemon()
+              .start(() -> KernelTrainer.trainKernels(duration));
       long operationCount = runSilently(duration);
+      trainer.join();
+      // A class that the load has initialized can have invalidated a compiled kernel.
+      KernelTrainer.trainKernels(KERNEL_TIMEOUT);
       LOG.info(
           "the warm-up has served {} operations in {} ms",
           operationCount,
@@ -108,7 +126,7 @@ final class WarmUp {
     return options.isDataNode()
             && !soleMaster
             && (options.hasRemotePeers() || measureStoreBytes() >= MIN_LOCAL_STORE_BYTES)
-        ? AUTOMATIC_DURATION
+        ? MAX_AUTOMATIC_DURATION
         : Duration.ZERO;
   }
 
@@ -140,7 +158,10 @@ final class WarmUp {
       Sockets sockets = new Sockets(socketDirectory);
       ClientSettings settings = createClientSettings(sockets);
       Closeable lastNode = startNodes(sockets, resources);
-      WarmUpLoad load = new WarmUpLoad(settings);
+      WarmUpLoad load =
+          new WarmUpLoad(
+              settings,
+              options.getWarmUpDuration() == null ? AUTOMATIC_OPERATION_COUNT : Long.MAX_VALUE);
       resources.push(load::close);
       FutureTask<Long> task = new FutureTask<>(() -> load.sendLoad(end, lastNode));
       Thread.ofPlatform().name("warm-up").daemon().start(task);

@@ -42,6 +42,7 @@ final class WarmUpLoad implements AutoCloseable {
   private static final Dataset LARGE_INDEX = new Dataset(1, "warm-up-large-", 1, 1, 2200);
 
   private final ClientSettings settings;
+  private final long maxSuccessCount;
   private final Benchmark singleWrites;
   private final Benchmark bulks;
   private final Benchmark largeSearches;
@@ -50,7 +51,9 @@ final class WarmUpLoad implements AutoCloseable {
   private long successCount;
   private long operationCount;
 
-  WarmUpLoad(ClientSettings settings) {
+  /** The load ends early once {@code maxSuccessCount} operations have succeeded. */
+  WarmUpLoad(ClientSettings settings, long maxSuccessCount) {
+    this.maxSuccessCount = maxSuccessCount;
     this.settings = settings;
     singleWrites = createBenchmark(WIDE_INDEX, "4:5:1", 1);
     bulks = createBenchmark(WIDE_INDEX, "12:5:1", 10);
@@ -96,9 +99,15 @@ final class WarmUpLoad implements AutoCloseable {
     List.of(singleWrites, bulks, largeSearches, reads).forEach(Benchmark::close);
   }
 
-  /** Sends a round of each of {@code benchmarks} in turn, until {@code end} and at least once. */
+  /**
+   * Sends a round of each of {@code benchmarks} in turn, at least once, and until {@code end} or
+   * {@link #maxSuccessCount}.
+   */
   private void sendRounds(Instant end, List<Benchmark> benchmarks) {
-    for (int index = 0; index < benchmarks.size() || Instant.now().isBefore(end); index++) {
+    for (int index = 0;
+        index < benchmarks.size()
+            || (successCount < maxSuccessCount && Instant.now().isBefore(end));
+        index++) {
       Benchmark benchmark =
           operationCount < MAX_WRITING_OPERATION_COUNT
               ? benchmarks.get(index % benchmarks.size())

@@ -352,7 +352,7 @@ final class StoreMaintenance implements Closeable {
       return new Pacer(
           budget,
           () ->
-              tick < urgentUntilTick || mergeBacklog || needsRepair()
+              (tick < urgentUntilTick && !budget.isDeferringWork()) || mergeBacklog || needsRepair()
                   ? WorkClass.URGENT
                   : workClass,
           abortCheck);

@@ -18,13 +18,17 @@ public final class BackgroundBudget {
     /** Bytes are limited, because writes wait for the disk. CPU time is left to imports' merges. */
     WRITES,
     /** Bytes and CPU time are limited. */
-    SEARCHES
+    SEARCHES,
+    /** As {@link #SEARCHES} with a fifth of the CPU time, because most searches are slow. */
+    SLOW_SEARCHES
   }
+
+  private static final int SLOW_SEARCHES_CPU_DIVISOR = 5;
 
   private final LongSupplier clock;
   private final PriorityBucket byteBucket = new PriorityBucket();
   private final PriorityBucket cpuBucket = new PriorityBucket();
-  private Traffic traffic = Traffic.NONE;
+  private volatile Traffic traffic = Traffic.NONE;
 
   /** {@code clock} returns monotonic nanoseconds on any thread. */
   public BackgroundBudget(LongSupplier clock) {
@@ -40,7 +44,19 @@ public final class BackgroundBudget {
     this.traffic = traffic;
     long nowNanos = clock.getAsLong();
     byteBucket.setRate(nowNanos, bytesPerSecond);
-    cpuBucket.setRate(nowNanos, traffic == Traffic.SEARCHES ? (long) (processorCount * 1e9) : 0);
+    long cpuNanosPerSecond = (long) (processorCount * 1e9);
+    cpuBucket.setRate(
+        nowNanos,
+        switch (traffic) {
+          case NONE, WRITES -> 0;
+          case SEARCHES -> cpuNanosPerSecond;
+          case SLOW_SEARCHES -> cpuNanosPerSecond / SLOW_SEARCHES_CPU_DIVISOR;
+        });
+  }
+
+  /** Returns whether work that can wait should leave the processors to searches. */
+  public boolean isDeferringWork() {
+    return traffic == Traffic.SLOW_SEARCHES;
   }
 
   /** Records work that {@code workClass} has done, or starts now. */

@@ -84,6 +84,17 @@ class BackgroundBudgetTest {
   }
 
   @Test
+  void slowSearchesLeaveAFifthOfTheCpuTime() {
+    budget.setLimits(Traffic.SLOW_SEARCHES, BYTES_PER_SECOND, 0.5);
+    nowNanos += Nanos.ofSeconds(10); // Each class collects its burst.
+    budget.chargeWork(WorkClass.MERGE, 0, Nanos.ofSeconds(1));
+    nowNanos += Nanos.ofMillis(9800);
+    assertThat(budget.computeDelayNanos(WorkClass.MERGE)).isPositive();
+    nowNanos += Nanos.ofMillis(400);
+    assertThat(budget.computeDelayNanos(WorkClass.MERGE)).isZero();
+  }
+
+  @Test
   void raisedRateAppliesToAnExistingDebt() {
     budget.setLimits(Traffic.WRITES, 1, 1);
     budget.chargeWork(WorkClass.TRANSFER, STEP_BYTES, 0);
