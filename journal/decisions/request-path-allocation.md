@@ -56,6 +56,20 @@ Two builds at the same time, in three windows. The bytes include every thread of
 - **A compiled query is thread-safe,** as the compiler's comment suggested. `SharedFuzzyQuery` had a plain field for its automata. And tasks cannot share a compiler, because each would count its aggregations' patterns
   toward one limit, so that a refusal would depend on the split.
 
+## Work for each node instead of each shard
+
+With 4 nodes of 50 shards and writes in between, acquiring readers was 203 of a search's 2,380 µs: for each shard, a chain of 8 objects from the map of stores to a reference count that the refresh threads also write.
+A snapshot of the shared index already has each member's latest snapshot, because a store updates the shared index first, and leaves it before it is closed. So a search now takes all readers from there.
+It still visits the stores every 250 ms, which keeps them preloaded, and ends the searches of a failed store that is not yet closed. Each copy's readability is checked before and after, as before.
+
+In profiles of separate runs, the acquisition with the submission of the task fell from 203 to 121 µs.
+
+Searches by score no longer choose their copies by a hash of the query, which only nodes of 0.2.0 had needed. On 4 nodes, half of them had avoided the local node for that.
+
+Alternating in one process, 50 times on a busy machine, the first change gave 0.994 of the CPU time of the loops and pools, and both gave 0.980. The standard errors of 0.024 and 0.029 resolve neither.
+
+On 403 nodes with 20 state versions a second, rebuilding each index's list of copies took 12% of the search loop. `CopyDirectory` now rebuilds only the shards whose routing or nodes have changed. That was not measured again.
+
 ## What is left
 
 | share of the path's CPU time | 4 nodes | 20 nodes |

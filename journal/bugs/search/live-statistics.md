@@ -15,7 +15,7 @@ Lucene's keyword comparator pairs doc-value ordinals with indexed terms, and fai
 segment with its deleted documents.
 
 The choice of copies by a hash of the query stays. During a rolling upgrade, nodes of 0.2.0 still count deleted documents, and
-format 2 contains that rule. It can go when 0.2.0 is no longer a source of upgrades.
+format 2 contains that rule. Release 0.4.0, which upgrades only from 0.3.0, keeps it only for `knn` queries.
 
 **Tests.** `LiveStatisticsTest` compares an edited index with a new index of its live documents. `ReferenceIndex` now compares snapshots with a
 Lucene index of only their live documents. `keepsTermStatisticsAcrossTheMergeAfterTheLastWrite` covers the background merge, and

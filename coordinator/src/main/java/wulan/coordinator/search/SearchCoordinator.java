@@ -410,8 +410,7 @@ public final class SearchCoordinator {
           task.getTrace().enterPhase(SearchTrace.Phase.QUERY, lane.scheduler().getNanos());
           action.runSearch(
               task,
-              targets.withPreference(
-                  targets.preference().adaptToSearch(request.body(), request.source())),
+              targets.withPreference(targets.preference().adaptToSearch(request.source())),
               services
                   .tasks()
                   .trackTask(

@@ -8,12 +8,11 @@ import static wulan.coordinator.search.SimulatedSearchCluster.createFacetRequest
 import static wulan.coordinator.search.SimulatedSearchCluster.createPageRequest;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import wulan.api.query.Query;
-import wulan.api.search.Rescore;
-import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
@@ -39,6 +38,31 @@ class SearchConsistencyTest {
         };
     node.searchShards(createPageRequest(5));
     assertThat(node.mappingVersions).hasSizeGreaterThan(1).containsOnly(1L);
+  }
+
+  @Test
+  void searchesAlignedReadersWithAMappingThatIsAppliedDuringTheirAcquisition() {
+    cluster.nodes.getFirst().alignedStore = new Object();
+
+    searchesAllShardsWithAMappingThatIsAppliedBetweenTheirReaders();
+  }
+
+  @Test
+  void discardsAlignedReadersIfAStoreIsReopenedDuringTheirAcquisition() {
+    Node node = cluster.nodes.getFirst();
+    node.alignedStore = new Object();
+    node.acquisitionListener =
+        () -> {
+          node.alignedStore = new Object();
+          IntStream.range(0, SimulatedSearchCluster.SHARD_COUNT)
+              .forEach(node.unreadableShards::add);
+        };
+
+    assertThat(node.searchShards(createPageRequest(5)).failures()).isEmpty();
+
+    assertThat(node.readWaitCount).isPositive();
+    assertThat(node.searchCount).isZero();
+    assertThat(node.readerReferenceCount).isZero();
   }
 
   @Test
@@ -127,21 +151,23 @@ class SearchConsistencyTest {
   }
 
   @Test
-  void sendsEveryPageOfARescoredMatchAllToTheSameCopies() {
-    SearchBody body =
-        new SearchBody(
-            Query.MATCH_ALL,
-            null,
-            null,
-            createPageRequest(5).body().hits(),
-            null,
-            null,
-            SearchBody.COUNT_ALL,
-            0,
-            List.of(),
-            new Rescore(List.of(), 10, false));
-    assertThat(Preference.NONE.adaptToSearch(body, Json.createObject()).rule())
-        .isEqualTo(Preference.Rule.BY_QUERY);
+  void choosesCopiesByTheQueryOnlyIfItCanHaveAKnnClause() {
+    assertThat(
+            Stream.of(
+                    "{'query':{'match':{'title':'sofa'}}}",
+                    "{'query':{'bool':{'must':[{'knn':{}}]}}}",
+                    "{'rescore':{'query':{'rescore_query':{'knn':{}}}}}",
+                    "{'query':{'wrapper':{'query':'e30='}}}")
+                .map(
+                    json ->
+                        Preference.NONE
+                            .adaptToSearch(Json.parseJson(json.replace('\'', '"')))
+                            .rule()))
+        .containsExactly(
+            Preference.Rule.NONE,
+            Preference.Rule.BY_QUERY,
+            Preference.Rule.BY_QUERY,
+            Preference.Rule.BY_QUERY);
   }
 
   @Test

@@ -416,18 +416,22 @@ class SearchCoordinatorTest {
   }
 
   @Test
-  void sendsEveryPageOfAScoredQueryToTheSameCopies() {
+  void sendsEveryPageOfAKnnQueryToTheSameCopies() {
+    // The simulated network encodes in a format version that has no knn query.
+    cluster.simulation.getNetwork().setEncodingMessages(false);
     int from = 0;
     for (Node node : cluster.nodes) {
       HitsRequest page = new HitsRequest(from++, 1, List.of(), false, FetchOptions.DEFAULT);
       node.searchShards(
           new SearchRequest(
               SearchScope.createScope(List.of()),
-              SearchBody.createBody(new Query.Term("title", "sepeda", false), page),
+              SearchBody.createBody(
+                  new Query.Knn("photo", new float[] {1}, 10, null, null, null, 0, false), page),
               Nanos.ofSeconds(10),
               false,
               false,
-              Json.parseJson("{\"query\":{\"term\":{\"title\":\"sepeda\"}},\"from\":" + from + "}"),
+              Json.parseJson(
+                  "{\"query\":{\"knn\":{\"photo\":{\"vector\":[1]}}},\"from\":" + from + "}"),
               null));
     }
     assertThat(cluster.nodes)

@@ -145,6 +145,10 @@ final class SimulatedSearchCluster {
         Collections.newSetFromMap(new IdentityHashMap<>());
 
     Runnable acquisitionListener = () -> {};
+
+    /** If set, it identifies the store of every shard, and their readers are acquired together. */
+    @Nullable Object alignedStore;
+
     boolean readersPinMemory;
     boolean leaseExpired;
 
@@ -189,6 +193,13 @@ final class SimulatedSearchCluster {
           assertThat(--readerReferenceCount).isNotNegative();
         }
       };
+    }
+
+    @Override
+    public @Nullable List<ShardReader> tryAcquireAligned(IndexUuid index, int[] shardNumbers) {
+      return alignedStore == null
+          ? null
+          : IntStream.of(shardNumbers).mapToObj(n -> acquireReader(new ShardId(index, n))).toList();
     }
 
     @Override
@@ -273,6 +284,9 @@ final class SimulatedSearchCluster {
     /** Leaves the odd shards to the data loop. */
     @Override
     public @Nullable Object findReadableStore(ShardId shardId) {
+      if (alignedStore != null) {
+        return isReadable(shardId) ? alignedStore : null;
+      }
       return shardId.number() % 2 == 0 && isReadable(shardId) ? this : null;
     }
 

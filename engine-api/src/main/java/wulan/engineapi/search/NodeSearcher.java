@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import wulan.api.aggregation.DeferredHit;
 import wulan.api.query.Query;
 import wulan.api.search.Hit;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.ShardId;
 import wulan.state.index.IndexMetadata;
 
@@ -83,6 +84,15 @@ public interface NodeSearcher {
    * open.
    */
   @Nullable ShardReader acquireReader(ShardId shardId);
+
+  /**
+   * A shortcut for {@link #acquireReader} of each of {@code shardNumbers} and {@link
+   * #alignReaders}. Returns their readers in that order, or null if the caller has to use those
+   * methods. Never blocks.
+   */
+  default @Nullable List<ShardReader> tryAcquireAligned(IndexUuid index, int[] shardNumbers) {
+    return null;
+  }
 
   /**
    * Can replace readers in {@code shards} with the same or later ones of the same stores, which are

@@ -179,6 +179,12 @@ public final class LuceneNodeSearcher implements NodeSearcher {
   }
 
   @Override
+  public @Nullable List<ShardReader> tryAcquireAligned(IndexUuid index, int[] shardNumbers) {
+    SharedIndex shared = shardNumbers.length < 2 ? null : snapshots.findSharedIndex(index);
+    return shared == null ? null : SharedSearch.tryAcquireMembers(shared, shardNumbers);
+  }
+
+  @Override
   public void alignReaders(List<Shard> shards) {
     for (List<Shard> indexShards : groupByIndex(shards)) {
       SharedIndex index =

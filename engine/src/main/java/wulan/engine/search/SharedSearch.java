@@ -15,6 +15,7 @@ import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.shared.SharedIndex;
 import wulan.engine.store.shared.SharedSnapshot;
 import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.NodeSearcher.ShardReader;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ShardSearchRequest;
 
@@ -53,6 +54,7 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
    * {@code index}, as far as that has the same stores.
    */
   static void alignReaders(SharedIndex index, List<Shard> shards) {
+    long nowNanos = System.nanoTime();
     try (SharedSnapshot shared = index.acquireSnapshot()) {
       for (int i = 0; i < shards.size(); i++) {
         Shard shard = shards.get(i);
@@ -60,6 +62,7 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
         ShardSnapshot member =
             shared == null ? null : shared.findMember(shard.id().number(), own.getFeed());
         if (shared != null && member != null && member.getVisibleSeqNo() >= own.getVisibleSeqNo()) {
+          shared.recordStoreAccess(shard.id().number(), nowNanos);
           shared.retainReference();
           shards.set(i, shard.withReader(new SnapshotReader(member, shared, true)));
           shard.reader().releaseReference();
@@ -67,6 +70,31 @@ record SharedSearch(SharedSnapshot snapshot, List<Shard> members, List<Shard> ot
           shards.set(i, shard.withReader(new SnapshotReader(own, null, true)));
         }
       }
+    }
+  }
+
+  /**
+   * Returns readers of {@code shardNumbers} without a visit to their stores, or null unless each is
+   * a {@linkplain SharedSnapshot#findAccessedMember recently accessed member}. They are the latest
+   * readers, because a store updates the shared index before it publishes a snapshot, and leaves
+   * the index before it is closed.
+   */
+  static @Nullable List<ShardReader> tryAcquireMembers(SharedIndex index, int[] shardNumbers) {
+    long nowNanos = System.nanoTime();
+    try (SharedSnapshot shared = index.acquireSnapshot()) {
+      if (shared == null) {
+        return null;
+      }
+      List<ShardReader> readers = new ArrayList<>(shardNumbers.length);
+      for (int number : shardNumbers) {
+        ShardSnapshot member = shared.findAccessedMember(number, nowNanos);
+        if (member == null) {
+          return null;
+        }
+        readers.add(new SnapshotReader(member, shared, true));
+      }
+      readers.forEach(ShardReader::retainReference);
+      return readers;
     }
   }
 

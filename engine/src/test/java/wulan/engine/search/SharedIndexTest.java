@@ -27,12 +27,16 @@ import wulan.api.search.Hit;
 import wulan.dsl.query.QueryParser;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.store.LuceneStoreProvider;
+import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.TestIndices;
 import wulan.engine.store.file.StoreDirectory;
 import wulan.engine.store.shared.SharedLimits;
 import wulan.engineapi.search.NodeSearcher.Shard;
+import wulan.engineapi.search.NodeSearcher.ShardReader;
 import wulan.engineapi.search.ShardSearchRequest;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Json;
+import wulan.runtime.ShardId;
 import wulan.runtime.memory.MemoryBudgets;
 
 /** How a shared index is built and dropped, and that searches have the right answer meanwhile. */
@@ -145,6 +149,35 @@ class SharedIndexTest {
 
   private boolean hasNoSharedFile() throws IOException {
     return !Files.exists(sharedPath) || new StoreDirectory(sharedPath).listFiles().isEmpty();
+  }
+
+  @Test
+  void acquiresTheLatestReadersWithoutTheStoresUntilOneIsClosed() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    searchUntilServed(SHARD_COUNT);
+    int[] numbers = {0, 1, 2};
+    List<Shard> staleShards = group.acquireShards(group.listShardNumbers());
+    IndexUuid index = staleShards.getFirst().id().index();
+    SearchedGroup.releaseShards(staleShards);
+    for (int comparedCount = 0; comparedCount < 50; ) {
+      SearchedGroup.releaseShards(group.acquireShards(group.listShardNumbers()));
+      int number = random.nextInt(SHARD_COUNT);
+      editShard(number, 2);
+      List<ShardReader> readers = group.getSearcher().tryAcquireAligned(index, numbers);
+      if (readers != null) {
+        try (ShardSnapshot own = provider.acquireSnapshot(new ShardId(index, number))) {
+          assertThat(((SnapshotReader) readers.get(number)).snapshot().getVisibleSeqNo())
+              .isEqualTo(own.getVisibleSeqNo());
+        }
+        readers.forEach(ShardReader::releaseReference);
+        comparedCount++;
+      }
+    }
+
+    SearchedGroup.releaseShards(group.acquireShards(group.listShardNumbers()));
+    group.getStore(1).close();
+
+    assertThat(group.getSearcher().tryAcquireAligned(index, numbers)).isNull();
   }
 
   /** Each shard has its own 3 or 50 most similar terms, and its own blended frequency. */

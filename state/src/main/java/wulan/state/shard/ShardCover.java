@@ -41,9 +41,11 @@ public final class ShardCover {
     Map<N, Group> groups = new HashMap<>();
     int[] wholeCounts = new int[candidates.size()];
     for (int i = 0; i < candidates.size(); i++) {
-      wholeCounts[i] = candidates.get(i).size();
-      for (N node : candidates.get(i)) {
-        groups.computeIfAbsent(node, _ -> new Group()).shardIndices.set(i);
+      // The loops over all shards use no iterator, which would be allocated for each shard.
+      List<N> nodes = candidates.get(i);
+      wholeCounts[i] = nodes.size();
+      for (int n = 0; n < nodes.size(); n++) {
+        groups.computeIfAbsent(nodes.get(n), _ -> new Group()).shardIndices.set(i);
       }
     }
     BitSet unassigned = new BitSet();
@@ -71,8 +73,9 @@ public final class ShardCover {
       cover.put(bestNode, taken);
       unassigned.andNot(taken);
       for (int i = taken.nextSetBit(0); i >= 0; i = taken.nextSetBit(i + 1)) {
-        for (N node : candidates.get(i)) {
-          Group group = requireNonNull(groups.get(node));
+        List<N> nodes = candidates.get(i);
+        for (int n = 0; n < nodes.size(); n++) {
+          Group group = requireNonNull(groups.get(nodes.get(n)));
           if (group.whole) {
             group.whole = false;
             BitSet members = group.shardIndices;

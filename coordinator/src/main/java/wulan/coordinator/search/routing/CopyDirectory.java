@@ -2,7 +2,9 @@ package wulan.coordinator.search.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +38,25 @@ public final class CopyDirectory {
     }
   }
 
-  private record Layout(IndexState index, List<ShardCopies> copiesByShard) {}
+  /** {@code changedNodeIds} are the nodes that have changed since the layout was built. */
+  private record Layout(
+      IndexState index, List<ShardCopies> copiesByShard, Set<NodeId> changedNodeIds) {
+    /** Returns the copies of {@code shard} if they are still valid for {@code routing}. */
+    @Nullable ShardCopies findValidCopies(int shard, ShardRouting routing) {
+      if (index.shards().get(shard) != routing) {
+        return null;
+      }
+      for (ShardCopy copy : routing.copies()) {
+        if (changedNodeIds.contains(copy.nodeId())) {
+          return null;
+        }
+      }
+      return copiesByShard.get(shard);
+    }
+  }
+
+  /** After more changes of nodes than this, a layout is dropped, which bounds its heap. */
+  private static final int MAX_CHANGED_NODE_COUNT = 64;
 
   private final NodeId localNodeId;
   private final ClusterView clusterView;
@@ -72,14 +92,21 @@ public final class CopyDirectory {
       return List.of();
     }
     Layout layout = layouts.get(uuid);
-    if (layout == null || layout.index() != index) {
-      layout =
-          new Layout(
-              index,
-              index.shards().stream().map(this::listActiveCopies).map(ShardCopies::new).toList());
+    if (layout == null || layout.index() != index || !layout.changedNodeIds().isEmpty()) {
+      layout = createLayout(index, layout);
       layouts.put(uuid, layout);
     }
     return layout.copiesByShard();
+  }
+
+  private Layout createLayout(IndexState index, @Nullable Layout previous) {
+    List<ShardCopies> copiesByShard = new ArrayList<>(index.shards().size());
+    for (ShardRouting routing : index.shards()) {
+      ShardCopies copies =
+          previous == null ? null : previous.findValidCopies(copiesByShard.size(), routing);
+      copiesByShard.add(copies != null ? copies : new ShardCopies(listActiveCopies(routing)));
+    }
+    return new Layout(index, copiesByShard, new HashSet<>());
   }
 
   /** Returns whether the latest state has the process of {@code peer} online. */
@@ -141,36 +168,62 @@ public final class CopyDirectory {
   private void dropOutdatedEntries() {
     ClusterState latest = clusterView.getState();
     if (latest.nodes() != state.nodes()) {
-      updatePeers(latest);
-      delaysByHost
-          .values()
-          .retainAll(
-              peers.values().stream().map(SearchPeer::getHostDelay).collect(Collectors.toSet()));
-      layouts.clear();
-    } else if (latest.indexNames() != state.indexNames()) {
+      updateNodes(latest);
+    }
+    if (latest.indexNames() != state.indexNames()) {
       layouts.keySet().removeIf(uuid -> latest.getIndex(uuid) == null);
     }
     state = latest;
   }
 
-  private void updatePeers(ClusterState latest) {
-    for (NodeInfo node : latest.nodes().values()) {
-      if (!state.nodes().isEmpty() && state.findProcess(node.identity()) == null) {
-        coldNodeIds.add(node.getId());
+  private void updateNodes(ClusterState latest) {
+    List<NodeId> changedIds = listChangedNodes(latest);
+    boolean hasRemovedPeer = false;
+    for (NodeId id : changedIds) {
+      NodeInfo node = latest.getNode(id);
+      if (node == null) {
+        coldNodeIds.remove(id);
+      } else if (!state.nodes().isEmpty() && state.findProcess(node.identity()) == null) {
+        coldNodeIds.add(id);
+      }
+      SearchPeer peer = peers.get(id);
+      NodeInfo process = peer == null ? null : latest.findProcess(peer.getNode().identity());
+      if (peer != null && process != null) {
+        peer.updateNode(process);
+      }
+      if (process == null || !process.online()) {
+        hasRemovedPeer |= peers.remove(id) != null;
       }
     }
     firstWaitNanosByProcess.keySet().removeIf(process -> latest.findProcess(process) == null);
-    coldNodeIds.retainAll(latest.nodes().keySet());
-    peers
-        .values()
-        .removeIf(
-            peer -> {
-              NodeInfo node = latest.findProcess(peer.getNode().identity());
-              if (node != null) {
-                peer.updateNode(node);
-              }
-              return node == null || !node.online();
-            });
+    if (hasRemovedPeer) {
+      delaysByHost
+          .values()
+          .retainAll(
+              peers.values().stream().map(SearchPeer::getHostDelay).collect(Collectors.toSet()));
+    }
+    layouts.values().forEach(layout -> layout.changedNodeIds().addAll(changedIds));
+    layouts.values().removeIf(layout -> layout.changedNodeIds().size() > MAX_CHANGED_NODE_COUNT);
+  }
+
+  /** Returns the nodes that {@code latest} has added, removed or replaced. Both maps are sorted. */
+  private List<NodeId> listChangedNodes(ClusterState latest) {
+    List<NodeId> changedIds = new ArrayList<>();
+    Deque<NodeInfo> oldNodes = new ArrayDeque<>(state.nodes().values());
+    for (NodeInfo node : latest.nodes().values()) {
+      while (!oldNodes.isEmpty()
+          && oldNodes.getFirst() != node
+          && oldNodes.getFirst().getId().compareTo(node.getId()) <= 0) {
+        changedIds.add(oldNodes.removeFirst().getId());
+      }
+      if (oldNodes.peekFirst() == node) {
+        oldNodes.removeFirst();
+      } else if (changedIds.isEmpty() || !changedIds.getLast().equals(node.getId())) {
+        changedIds.add(node.getId());
+      }
+    }
+    oldNodes.forEach(node -> changedIds.add(node.getId()));
+    return changedIds;
   }
 
   private SearchPeer createPeer(NodeId id) {

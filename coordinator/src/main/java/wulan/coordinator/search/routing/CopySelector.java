@@ -43,8 +43,8 @@ public final class CopySelector {
   /** Returns whether avoiding a candidate matters more than using the same copies for each page. */
   public static boolean isCongested(List<List<SearchPeer>> candidates, long nowNanos) {
     for (List<SearchPeer> peers : candidates) {
-      for (SearchPeer peer : peers) {
-        if (peer.getCongestion(nowNanos) >= MAX_STICKY_CONGESTION) {
+      for (int i = 0; i < peers.size(); i++) {
+        if (peers.get(i).getCongestion(nowNanos) >= MAX_STICKY_CONGESTION) {
           return true;
         }
       }

@@ -6,12 +6,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import wulan.api.aggregation.Aggregation;
-import wulan.api.aggregation.AggregationType;
-import wulan.api.query.Query;
-import wulan.api.search.HitsRequest;
-import wulan.api.search.SearchBody;
-import wulan.api.search.SortKey;
 import wulan.coordinator.search.SearchRequest;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
@@ -90,40 +84,23 @@ public record Preference(List<Integer> shardNumbers, Rule rule, List<String> arg
   }
 
   /**
-   * Returns the preference for a search of {@code body}. Copies drop deleted documents at different
-   * times, so their scores differ slightly. The pages of one query therefore go to the same copies,
-   * through any coordinating node, unless the client has chosen otherwise.
+   * Returns the preference for a search. Each node has its own clusters of vectors, so two copies
+   * can select different neighbors. The pages of a {@code knn} query therefore go to the same
+   * copies, through any coordinating node, unless the client has chosen otherwise. All copies agree
+   * on any other query.
    *
    * @param source as {@link SearchRequest#source}
    */
-  public Preference adaptToSearch(SearchBody body, @Nullable JsonNode source) {
-    boolean dependsOnStatistics =
-        body.rescore() != null
-            || (!(body.query() instanceof Query.MatchAll)
-                && (isSortedByScore(body.hits()) || hasScoredHits(body.aggregations())));
-    if (rule != Rule.NONE || source == null || !dependsOnStatistics) {
+  public Preference adaptToSearch(@Nullable JsonNode source) {
+    // The encoded query of a wrapper can be a knn query.
+    if (rule != Rule.NONE
+        || source == null
+        || (source.findValue("knn") == null && source.findValue("wrapper") == null)) {
       return this;
     }
     // Unlike that of a record with an enum, the hash code of JSON is the same in every process.
     int hash = 31 * source.path("query").hashCode() + source.path("q").hashCode();
     return new Preference(shardNumbers, Rule.BY_QUERY, List.of(Integer.toString(hash)));
-  }
-
-  private static boolean isSortedByScore(HitsRequest hits) {
-    return hits.size() > 0
-        && (hits.sort().isEmpty()
-            || hits.sort().stream().anyMatch(SortKey.Score.class::isInstance));
-  }
-
-  private static boolean hasScoredHits(List<Aggregation> aggregations) {
-    for (Aggregation aggregation : aggregations) {
-      if ((aggregation.type() instanceof AggregationType.TopHits(HitsRequest hits)
-              && isSortedByScore(hits))
-          || hasScoredHits(aggregation.children())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /**

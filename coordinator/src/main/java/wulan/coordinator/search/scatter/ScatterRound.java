@@ -368,9 +368,10 @@ public final class ScatterRound {
       }
     }
     List<ShardProgress> stalledShards = tracker.listStalledShards();
+    boolean mayWait = !stalledShards.isEmpty() && mayWaitForCopy(nowNanos);
     List<ShardProgress> refusedShards =
         stalledShards.stream()
-            .filter(shard -> RetryPolicy.repeatsRefusedRequests(shard, mayWaitForCopy(nowNanos)))
+            .filter(shard -> RetryPolicy.repeatsRefusedRequests(shard, mayWait))
             .toList();
     if (!refusedShards.isEmpty() && nowNanos >= nextRefusalRetryNanos) {
       nextRefusalRetryNanos =

@@ -83,6 +83,12 @@ final class ShardAcquisition {
 
   void acquireShards() {
     boolean leased = services.clusterView().hasLease();
+    if (leased
+        && request.indices().size() == 1
+        && tryAcquireAligned(request.indices().getFirst())) {
+      listener.accept(shards);
+      return;
+    }
     for (IndexShards index : request.indices()) {
       IndexState indexState =
           leased ? services.clusterView().getState().getIndex(index.index()) : null;
@@ -100,6 +106,36 @@ final class ShardAcquisition {
     } else {
       services.dataLoop().executeTask(this::awaitLease);
     }
+  }
+
+  /** Acquires all shards of {@code index} with one call of the searcher, or none of them. */
+  private boolean tryAcquireAligned(IndexShards index) {
+    int[] numbers = index.shardNumbers();
+    ShardId[] ids = new ShardId[numbers.length];
+    Object[] stores = new Object[numbers.length];
+    for (int i = 0; i < numbers.length; i++) {
+      ids[i] = new ShardId(index.index(), numbers[i]);
+      stores[i] = services.copies().findReadableStore(ids[i]);
+      if (stores[i] == null || (i > 0 && numbers[i] < numbers[i - 1])) {
+        return false;
+      }
+    }
+    List<NodeSearcher.ShardReader> readers =
+        services.searcher().tryAcquireAligned(index.index(), numbers);
+    if (readers == null) {
+      return false;
+    }
+    // A state that is read after the last reader has every field of the readers' documents.
+    IndexState indexState = services.clusterView().getState().getIndex(index.index());
+    for (int i = 0; i < numbers.length; i++) {
+      if (indexState == null || services.copies().findReadableStore(ids[i]) != stores[i]) {
+        readers.forEach(NodeSearcher.ShardReader::releaseReference);
+        shards.clear();
+        return false;
+      }
+      addShard(index, ids[i], indexState, readers.get(i));
+    }
+    return true;
   }
 
   private boolean tryAcquireAtOnce(IndexShards index, ShardId id, IndexState indexState) {

@@ -3,12 +3,20 @@ package wulan.engine.store.shared;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.Nanos;
 
 /** The shards of a shared index at one point in time. Thread-safe. */
 final class Membership {
   private static final int NO_SLOT = -1;
+
+  /**
+   * Searches visit a member's store at this interval, so that it counts as searched and stops
+   * serving after a failure.
+   */
+  private static final long STORE_ACCESS_INTERVAL_NANOS = Nanos.ofMillis(250);
 
   /** The slots of all members. Do not modify. */
   final BitSet occupiedSlots = new BitSet();
@@ -19,6 +27,9 @@ final class Membership {
   private final int[] slotsByShardNumber;
   private final @Nullable ShardFeed[] feedsBySlot;
 
+  /** The time of each slot's last store access, as {@link System#nanoTime}. */
+  private final AtomicLongArray accessNanosBySlot;
+
   /** The last subsets of the served slots that searches have named, newest first. */
   private volatile List<BitSet> recentSubsets = List.of();
 
@@ -28,7 +39,10 @@ final class Membership {
     Arrays.fill(slotsByShardNumber, NO_SLOT);
     feedsBySlot =
         new ShardFeed[1 + members.stream().mapToInt(member -> member.slot).max().orElse(0)];
+    accessNanosBySlot = new AtomicLongArray(feedsBySlot.length);
+    long expiredNanos = System.nanoTime() - 2 * STORE_ACCESS_INTERVAL_NANOS;
     for (Member member : members) {
+      accessNanosBySlot.set(member.slot, expiredNanos);
       occupiedSlots.set(member.slot);
       if (member.isServed()) {
         servedSlots.set(member.slot);
@@ -46,6 +60,14 @@ final class Membership {
   /** Returns whether the served {@code slot} has the documents of the store of {@code feed}. */
   boolean hasFeed(int slot, ShardFeed feed) {
     return feedsBySlot[slot] == feed;
+  }
+
+  void recordStoreAccess(int slot, long nowNanos) {
+    accessNanosBySlot.setOpaque(slot, nowNanos);
+  }
+
+  boolean hasRecentStoreAccess(int slot, long nowNanos) {
+    return nowNanos - accessNanosBySlot.getOpaque(slot) < STORE_ACCESS_INTERVAL_NANOS;
   }
 
   /**

@@ -101,6 +101,19 @@ public final class SharedSnapshot implements ShardSnapshot {
     return slot >= 0 && membership.hasFeed(slot, feed) ? snapshotsBySlot[slot] : null;
   }
 
+  /** Records that a search has acquired the served {@code shardNumber} from its open store. */
+  public void recordStoreAccess(int shardNumber, long nowNanos) {
+    membership.recordStoreAccess(findSlot(shardNumber), nowNanos);
+  }
+
+  /** As {@link #findMember}, but only shortly after {@link #recordStoreAccess}. */
+  public @Nullable ShardSnapshot findAccessedMember(int shardNumber, long nowNanos) {
+    int slot = findSlot(shardNumber);
+    return slot >= 0 && membership.hasRecentStoreAccess(slot, nowNanos)
+        ? snapshotsBySlot[slot]
+        : null;
+  }
+
   /**
    * Returns a snapshot with the same references in which only the served {@code slots} match, or
    * null if searching their shards costs less. The caller does not modify {@code slots} afterwards.
