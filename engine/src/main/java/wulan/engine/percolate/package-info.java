@@ -1,0 +1,2 @@
+/** Saved searches: their index, the selection of candidates, and the {@code percolate} query. */
+package wulan.engine.percolate;
