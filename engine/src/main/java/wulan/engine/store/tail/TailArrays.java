@@ -18,7 +18,7 @@ final class TailArrays {
     return minLength <= array.length ? array : Arrays.copyOf(array, computeLength(minLength));
   }
 
-  private static int computeLength(int minLength) {
+  static int computeLength(int minLength) {
     return Math.addExact(minLength, minLength >> 1);
   }
 }

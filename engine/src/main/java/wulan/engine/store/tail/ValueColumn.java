@@ -1,5 +1,6 @@
 package wulan.engine.store.tail;
 
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.search.DocIdSetIterator;
@@ -15,13 +16,19 @@ import wulan.engine.index.TermTable;
  * number of values. One thread writes.
  */
 public final class ValueColumn {
+  /**
+   * Has each index as its element, and is never modified. It is {@link #docs} and {@link #starts}
+   * while every document has exactly one value, as in most columns.
+   */
+  private static final int[] IDENTITY = IntStream.range(0, 1 << 16).toArray();
+
   private long[] values = new long[4];
 
   /** The documents with a value. A document's index in this array is its <em>rank</em>. */
-  private int[] docs = new int[4];
+  private int[] docs = IDENTITY;
 
   /** The values of the document of rank {@code r} are at {@code [starts[r], starts[r + 1])}. */
-  private int[] starts = new int[4];
+  private int[] starts = IDENTITY;
 
   /** The lowest and highest value of each block before {@link #lastBlock}, alternately. */
   private long[] bounds = {};
@@ -69,8 +76,12 @@ public final class ValueColumn {
   public void finishDocument(int doc) {
     if (valueCount > starts[docCount]) {
       extendBounds(doc >> DocSet.BLOCK_SHIFT, values[starts[docCount]], values[valueCount - 1]);
-      if (docCount + 2 > starts.length) {
-        starts = TailArrays.growArray(starts, docCount + 2);
+      boolean hasCapacity = docCount + 2 <= starts.length;
+      if (starts == IDENTITY && hasCapacity && doc == docCount && valueCount == docCount + 1) {
+        docCount++;
+        return;
+      } else if (starts == IDENTITY || !hasCapacity) {
+        starts = Arrays.copyOf(starts, TailArrays.computeLength(docCount + 2));
         docs = Arrays.copyOf(docs, starts.length);
       }
       docs[docCount++] = doc;
@@ -107,7 +118,7 @@ public final class ValueColumn {
 
   long getMemoryBytes() {
     return (long) Long.BYTES * (values.length + bounds.length)
-        + (long) Integer.BYTES * (docs.length + starts.length);
+        + (starts == IDENTITY ? 0 : (long) Integer.BYTES * (docs.length + starts.length));
   }
 
   /** An immutable prefix of a column. */

@@ -92,6 +92,31 @@ class TailIndexTest {
     assertThat(terms.next()).isNull();
   }
 
+  /** {@code denseCount} documents have one value, the next has two, and one more has none. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 100, 65_534, 65_535, 65_536, 70_000})
+  void columnKeepsItsValuesWhenItStopsBeingDense(int denseCount) {
+    ValueColumn column = new ValueColumn();
+    for (int doc = 0; doc < denseCount; doc++) {
+      column.addValue(3L * doc);
+      column.finishDocument(doc);
+    }
+    column.addValue(-2);
+    column.addValue(-1);
+    column.finishDocument(denseCount);
+    column.addValue(7);
+    column.finishDocument(denseCount + 2);
+
+    Column view = column.createView(null);
+    for (int doc = 0; doc < denseCount; doc++) {
+      assertThat(view.readValue(doc)).isEqualTo(3L * doc);
+      assertThat(view.getValueCount(doc)).isOne();
+    }
+    assertThat(view.getValueCount(denseCount)).isEqualTo(2);
+    assertThat(view.findNextDoc(denseCount + 1)).isEqualTo(denseCount + 2);
+    assertThat(view.readValue(denseCount + 2)).isEqualTo(7);
+  }
+
   private static String readCity(SegmentIndex view, int doc) throws IOException {
     Column column = view.findColumn("city");
     return column
