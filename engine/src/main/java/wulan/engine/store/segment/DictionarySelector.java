@@ -22,10 +22,16 @@ public final class DictionarySelector {
 
   private static final int MAX_SAMPLE_COUNT = 2048;
 
-  /** A dictionary is replaced when this many times its population are available. */
+  /** One sample in this many compares two dictionaries, and trains neither. */
+  private static final int TEST_SAMPLE_INTERVAL = 10;
+
+  /** A new dictionary is adopted if it compresses to under this share of the current one's size. */
+  private static final double MAX_REPLACING_RATIO = 0.97;
+
+  /** A dictionary is trained again when this many times its population are available. */
   private static final int RETRAINING_FACTOR = 4;
 
-  /** After this time, a dictionary is replaced because the documents can have changed. */
+  /** After this time, a dictionary is trained again, because the documents can have changed. */
   private static final long MAX_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
 
   private @Nullable Selection shared;
@@ -55,11 +61,35 @@ public final class DictionarySelector {
     Selection trained = null;
     try {
       List<byte[]> samples = readSamples(inputs, Math.ceilDiv(writeCount, MAX_SAMPLE_COUNT));
-      trained = new Selection(HeadDictionary.trainDictionary(samples), writeCount);
+      trained = new Selection(retrainDictionary(findShared(), samples), writeCount);
       return trained;
     } finally {
       finishTraining(trained);
     }
+  }
+
+  /**
+   * Returns a dictionary for heads like {@code samples}. That is {@code current}, unless a new one
+   * is clearly better, because merges compress every head again after a replacement.
+   */
+  static HeadDictionary retrainDictionary(@Nullable HeadDictionary current, List<byte[]> samples) {
+    if (current == null || samples.size() < MAX_SAMPLE_COUNT / 2) {
+      return HeadDictionary.trainDictionary(samples);
+    }
+    List<byte[]> trainingSamples = new ArrayList<>();
+    List<byte[]> testSamples = new ArrayList<>();
+    for (int index = 0; index < samples.size(); index++) {
+      (index % TEST_SAMPLE_INTERVAL == 0 ? testSamples : trainingSamples).add(samples.get(index));
+    }
+    HeadDictionary trained = HeadDictionary.trainDictionary(trainingSamples);
+    return trained.measureCompression(testSamples)
+            < MAX_REPLACING_RATIO * current.measureCompression(testSamples)
+        ? trained
+        : current;
+  }
+
+  private synchronized @Nullable HeadDictionary findShared() {
+    return shared == null ? null : shared.dictionary();
   }
 
   /**

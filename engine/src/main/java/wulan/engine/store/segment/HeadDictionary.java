@@ -80,6 +80,16 @@ final class HeadDictionary {
     return compressor.loadDict(compressionTables);
   }
 
+  /** Returns the total length of {@code samples}, each compressed by itself. */
+  long measureCompression(List<byte[]> samples) {
+    try (ZstdCompressCtx compressor = createCompressor()) {
+      return samples.stream()
+          .mapToLong(
+              sample -> Compression.compressBytes(compressor, sample, 0, sample.length, 0).length)
+          .sum();
+    }
+  }
+
   Head compressHead(ZstdCompressCtx compressor, Head head) {
     if (head.dictionary() == this) {
       return head;

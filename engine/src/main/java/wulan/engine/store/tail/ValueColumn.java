@@ -1,8 +1,8 @@
 package wulan.engine.store.tail;
 
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.ArrayPostings;
