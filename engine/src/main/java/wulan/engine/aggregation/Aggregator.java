@@ -58,9 +58,9 @@ public final class Aggregator implements AutoCloseable {
     collectors.beginSegment(segment);
   }
 
-  /** Adds all matches of the current segment as a set without scores. */
-  public void collectSegment(SearchSegment segment, DocSet docs) throws IOException {
-    collectors.collectSet(segment, docs, docs.countDocs());
+  /** Adds all {@code count} matches of the current segment as a set without scores. */
+  public void collectSegment(SearchSegment segment, DocSet docs, int count) throws IOException {
+    collectors.collectSet(segment, docs, count);
   }
 
   /** Adds the next {@code count} matches of the current segment, with their scores. */

@@ -339,6 +339,11 @@ public abstract class Column {
     return matches;
   }
 
+  /** Returns the ordinal that all of {@code docs}, which have values, are known to have, or -1. */
+  public int findOnlyOrdinal(DocSet docs) {
+    return -1;
+  }
+
   /**
    * Adds to {@code counts[ordinal]} the number of {@code docs} with that ordinal. The column has
    * terms, and each of {@code docs} has a value.

@@ -366,8 +366,15 @@ public final class DocSet {
     int firstBlock = fromDoc >> BLOCK_SHIFT;
     int lastBlock = (toDoc - 1) >> BLOCK_SHIFT;
     int count = 0;
-    for (int block = firstBlock; block <= lastBlock; block++) {
-      count += Long.bitCount(words[block]);
+    if (isSparse()) {
+      int index = Arrays.binarySearch(blocks, 0, blockCount, firstBlock);
+      for (int i = index < 0 ? -1 - index : index; i < blockCount && blocks[i] <= lastBlock; i++) {
+        count += Long.bitCount(words[blocks[i]]);
+      }
+    } else {
+      for (int block = firstBlock; block <= lastBlock; block++) {
+        count += Long.bitCount(words[block]);
+      }
     }
     return count
         - Long.bitCount(words[firstBlock] & ~(-1L << fromDoc))

@@ -3,7 +3,6 @@ package wulan.engine.plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Workspace;
@@ -13,9 +12,6 @@ import wulan.engine.index.Workspace;
  * sums in a float.
  */
 final class BooleanScorer extends CompositeScorer {
-  private static final Comparator<ScoringMatcher> HIGHEST_BOUND_FIRST =
-      (left, right) -> Float.compare(right.getMaxScore(), left.getMaxScore());
-
   private final ScoringMatcher[] required;
   private final ScoringMatcher[] optional;
   private final int minimumMatchCount;

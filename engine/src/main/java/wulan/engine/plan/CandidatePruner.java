@@ -30,6 +30,9 @@ final class CandidatePruner {
   /** Reading a document's slot saves time unless more than this share of the slots can compete. */
   private static final float MAX_SLOT_SHARE = 0.7f;
 
+  /** Up to this many slots are selected by their bitmaps. */
+  private static final int MAX_SLOT_BITMAP_COUNT = 4;
+
   private static final int MAX_LEVEL_COUNT = 8;
 
   /** What one level has computed, for the later windows of the step. */
@@ -207,10 +210,26 @@ final class CandidatePruner {
       docs.narrowSpan(0, 0);
     } else if (competitiveCount == 1) {
       slots.retainRecurringRange(docs, bestSlot, bestSlot);
+    } else if (competitiveCount <= MAX_SLOT_BITMAP_COUNT && docs.isDense(1)) {
+      retainSlotUnion(slots, bounds, docs);
     } else if (competitiveCount <= MAX_SLOT_SHARE * bounds.length) {
       slots.retainMatching(docs, slot -> bounds[(int) slot] >= minScore);
     }
     return bounds[bestSlot];
+  }
+
+  private void retainSlotUnion(Column slots, float[] bounds, DocSet docs) {
+    DocSet union = context.workspace.acquireEmptySet(docs);
+    DocSet slotDocs = context.workspace.acquireSet();
+    for (int slot = 0; slot < bounds.length; slot++) {
+      if (bounds[slot] >= minScore) {
+        slots.retainRecurringRange(slotDocs.copyFrom(docs), slot, slot);
+        union.unionSet(slotDocs);
+      }
+    }
+    docs.intersectSet(union);
+    context.workspace.returnSet(slotDocs);
+    context.workspace.returnSet(union);
   }
 
   private float[] computeSlotBounds(int slotCount) throws IOException {

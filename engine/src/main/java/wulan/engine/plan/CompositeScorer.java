@@ -1,11 +1,15 @@
 package wulan.engine.plan;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import wulan.engine.index.DocSet;
 
 /** A clause whose matches are those of a {@link BooleanFilter} over its children. */
 abstract class CompositeScorer extends ScoringMatcher {
+  static final Comparator<ScoringMatcher> HIGHEST_BOUND_FIRST =
+      (left, right) -> Float.compare(right.getMaxScore(), left.getMaxScore());
+
   private final BooleanFilter filter;
   private final List<ScoringMatcher> children;
 

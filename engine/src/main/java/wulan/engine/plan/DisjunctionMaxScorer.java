@@ -7,10 +7,15 @@ import wulan.engine.index.Workspace;
 
 /** The best clause's score plus a fraction of the others', in Lucene's arithmetic. */
 final class DisjunctionMaxScorer extends CompositeScorer {
+  /** Without a tie breaker, their order does not matter, and changes. */
   private final ScoringMatcher[] clauses;
+
   private final float tieBreaker;
 
-  /** A clause whose bound is lower cannot give a document a score that matters. */
+  /**
+   * Without a tie breaker, a clause whose bound is lower cannot give a document a score that
+   * matters.
+   */
   private float minClauseScore;
 
   DisjunctionMaxScorer(List<ScoringMatcher> clauses, float tieBreaker) {
@@ -41,7 +46,7 @@ final class DisjunctionMaxScorer extends CompositeScorer {
 
   @Override
   void setMinScore(float minScore) {
-    minClauseScore = tieBreaker == 0 ? Math.max(0, minScore) : 0;
+    minClauseScore = Math.max(0, minScore);
     ScoringMatcher best = null;
     for (ScoringMatcher clause : clauses) {
       best = best == null || clause.getMaxScore() > best.getMaxScore() ? clause : best;
@@ -70,25 +75,56 @@ final class DisjunctionMaxScorer extends CompositeScorer {
   @Override
   void computeScores(PlanContext context, int[] docs, int count, float[] scores)
       throws IOException {
+    if (tieBreaker == 0) {
+      computeBestScores(context, docs, count, scores);
+      return;
+    }
     Workspace.Batch buffers = context.workspace.acquireBatch();
     float[] clauseScores = buffers.scores;
     double[] otherSums = buffers.sums;
     Arrays.fill(scores, 0, count, NO_MATCH);
     Arrays.fill(otherSums, 0, count, 0);
     for (ScoringMatcher clause : clauses) {
-      if (clause.getMaxScore() < minClauseScore) {
+      if (clause.getMaxScore() == NO_MATCH) {
         continue;
       }
       clause.computeScores(context, docs, count, clauseScores);
-      for (int i = 0; tieBreaker != 0 && i < count; i++) {
+      for (int i = 0; i < count; i++) {
         otherSums[i] += Math.max(0, Math.min(scores[i], clauseScores[i]));
       }
       for (int i = 0; i < count; i++) {
         scores[i] = Math.max(scores[i], clauseScores[i]);
       }
     }
-    for (int i = 0; tieBreaker != 0 && i < count; i++) {
+    for (int i = 0; i < count; i++) {
       scores[i] = (float) (scores[i] + otherSums[i] * tieBreaker);
+    }
+    context.workspace.returnBatch(buffers);
+  }
+
+  /** Scores a clause only on the documents whose best score so far is below its bound. */
+  private void computeBestScores(PlanContext context, int[] docs, int count, float[] scores)
+      throws IOException {
+    Arrays.sort(clauses, HIGHEST_BOUND_FIRST);
+    Arrays.fill(scores, 0, count, NO_MATCH);
+    Workspace.Batch buffers = context.workspace.acquireBatch();
+    for (ScoringMatcher clause : clauses) {
+      float maxScore = clause.getMaxScore();
+      if (maxScore < minClauseScore) {
+        break;
+      }
+      int openCount = 0;
+      for (int i = 0; i < count; i++) {
+        buffers.integers[openCount] = docs[i];
+        buffers.indexes[openCount] = i;
+        openCount += scores[i] >= maxScore ? 0 : 1;
+      }
+      if (openCount > 0) {
+        clause.computeScores(context, buffers.integers, openCount, buffers.scores);
+      }
+      for (int i = 0; i < openCount; i++) {
+        scores[buffers.indexes[i]] = Math.max(scores[buffers.indexes[i]], buffers.scores[i]);
+      }
     }
     context.workspace.returnBatch(buffers);
   }

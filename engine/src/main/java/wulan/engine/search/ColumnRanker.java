@@ -3,6 +3,7 @@ package wulan.engine.search;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.util.ArrayUtil;
@@ -31,7 +32,7 @@ import wulan.engine.plan.QueryPlan;
  */
 final class ColumnRanker extends TopHits {
   /** Up to this many matches are all read, which costs less than ordering their blocks. */
-  private static final int MAX_UNPRUNED_COUNT = 16;
+  private static final int MAX_UNPRUNED_COUNT = 64;
 
   /** The groups of blocks that set the first threshold of a sort by distance. */
   private static final int NEAREST_GROUP_COUNT = 2;
@@ -338,13 +339,29 @@ final class ColumnRanker extends TopHits {
     for (int i = 0; i < blockCount; i++) {
       blockQueue.push((queuedBounds[i] - minBound) >>> shift << Integer.SIZE | i);
     }
-    while (blockQueue.size() > 0
-        && minBound + (blockQueue.top() >>> Integer.SIZE << shift) <= getBoundLimit()) {
-      int block = queuedBlocks[(int) blockQueue.pop()];
-      rankBatch(
-          column,
-          batch.cursor,
-          batch.cursor.appendDocs(block, docs.getShrinkableWords()[block], 0));
+    long[] words = docs.getShrinkableWords();
+    int[] blocks = batch.indexes;
+    // A batch overlaps its cache misses, and changes the threshold once.
+    int batchSize = Math.min(getLimit(), DocCursor.BATCH_SIZE - 2 * DocSet.BLOCK_SIZE);
+    while (true) {
+      int poppedCount = 0;
+      for (int docCount = 0;
+          docCount < batchSize
+              && blockQueue.size() > 0
+              && minBound + (blockQueue.top() >>> Integer.SIZE << shift) <= getBoundLimit(); ) {
+        int block = queuedBlocks[(int) blockQueue.pop()];
+        blocks[poppedCount++] = block;
+        docCount += Long.bitCount(words[block]);
+      }
+      if (poppedCount == 0) {
+        return;
+      }
+      Arrays.sort(blocks, 0, poppedCount);
+      int docCount = 0;
+      for (int i = 0; i < poppedCount; i++) {
+        docCount = batch.cursor.appendDocs(blocks[i], words[blocks[i]], docCount);
+      }
+      rankBatch(column, batch.cursor, docCount);
     }
   }
 

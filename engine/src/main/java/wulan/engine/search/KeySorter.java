@@ -2,6 +2,7 @@ package wulan.engine.search;
 
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
+import wulan.engine.index.Column;
 
 /**
  * A stable sort of long keys with an int value each. It distributes them to about as many buckets
@@ -85,6 +86,36 @@ final class KeySorter {
         distributeRange(keys, values, start, end);
         start = end - 1;
       }
+    }
+  }
+
+  /**
+   * Returns the key that would be at {@code index} if the first {@code count} were sorted, and
+   * overwrites them. Each round keeps one side of a pivot, without a branch on a key.
+   */
+  static long selectKey(long[] keys, int count, int index) {
+    for (int length = count, rank = index; ; ) {
+      long pivot = keys[length / 2];
+      int lowerCount = 0;
+      int higherCount = 0;
+      for (int i = 0; i < length; i++) {
+        lowerCount += (int) Column.countIfOutside(keys[i], pivot, Long.MAX_VALUE);
+        higherCount += (int) Column.countIfOutside(keys[i], Long.MIN_VALUE, pivot);
+      }
+      if (rank >= lowerCount && rank < length - higherCount) {
+        return pivot;
+      }
+      boolean isLower = rank < lowerCount;
+      long min = isLower ? Long.MIN_VALUE : pivot + 1;
+      long max = isLower ? pivot - 1 : Long.MAX_VALUE;
+      rank -= isLower ? 0 : length - higherCount;
+      int keptCount = 0;
+      for (int i = 0; i < length; i++) {
+        long key = keys[i];
+        keys[keptCount] = key;
+        keptCount += 1 - (int) Column.countIfOutside(key, min, max);
+      }
+      length = keptCount;
     }
   }
 }

@@ -30,6 +30,8 @@ final class MatchPass {
    */
   private static final int BLOCKS_PER_KEPT_DOC = 24;
 
+  private static final int MAX_LONG_KEPT_DOC_COUNT = 512;
+
   private static final int MIN_WINDOW_LENGTH = 32;
 
   /** A window is at most this many times as long as the previous one's candidates required. */
@@ -139,7 +141,10 @@ final class MatchPass {
   }
 
   private static int computeMaxKeptCount(DocSet span) {
-    return Math.max(MAX_KEPT_DOC_COUNT, (span.getEnd() - span.getStart()) / BLOCKS_PER_KEPT_DOC);
+    return Math.clamp(
+        (span.getEnd() - span.getStart()) / BLOCKS_PER_KEPT_DOC,
+        MAX_KEPT_DOC_COUNT,
+        MAX_LONG_KEPT_DOC_COUNT);
   }
 
   /**
@@ -199,18 +204,20 @@ final class MatchPass {
 
   /** Aggregates {@code docs}, applies the post filter to them, and counts and returns the rest. */
   private int countMatches(int index, DocSet docs) throws IOException {
+    int count = docs.countDocs();
     if (aggregator != null) {
-      aggregateMatches(aggregator, index, docs);
+      aggregateMatches(aggregator, index, docs, count);
     }
     if (postFilter != null) {
       postFilter.retainMatches(index, docs);
+      count = docs.countDocs();
     }
-    int count = docs.countDocs();
     totalCount += count;
     return count;
   }
 
-  private void aggregateMatches(Aggregator target, int index, DocSet docs) throws IOException {
+  private void aggregateMatches(Aggregator target, int index, DocSet docs, int count)
+      throws IOException {
     int shardIndex = targets.group().getShardIndex(index);
     SearchShard shard = targets.group().getShard(shardIndex);
     SearchSegment segment = targets.group().getSegments()[index];
@@ -225,7 +232,7 @@ final class MatchPass {
     if (target.needsScores()) {
       plan.scoreInOrder(docs, target::collectScores);
     } else {
-      target.collectSegment(segment, docs);
+      target.collectSegment(segment, docs, count);
     }
   }
 }

@@ -252,6 +252,9 @@ abstract class TopHits implements BoundedRanker {
       indexes[count] = i;
       count += 1 - (int) Column.countIfOutside(rankKeys[i], firstKey, lastKey);
     }
+    if (count > limit + limit / 2) {
+      count = retainBestKeys(rankKeys, batch, count);
+    }
     if (count >= MIN_EAGER_COUNT && hasOneKey()) {
       // The cache misses of a batch overlap, while those of single ties would not.
       getSeqNos().readValues(offeredDocs, count, offeredSeqNos);
@@ -272,6 +275,28 @@ abstract class TopHits implements BoundedRanker {
       updateLastKey();
     }
     Workspace.getCurrent().returnBatch(batch);
+  }
+
+  /**
+   * Removes from the {@code count} documents in {@code batch} those that {@link #limit} others of
+   * them precede, which costs less than sorting them out of the buffer. Returns the new count.
+   */
+  private int retainBestKeys(long[] rankKeys, Workspace.Batch batch, int count) {
+    long[] keys = batch.minimums;
+    for (int i = 0; i < count; i++) {
+      long rankKey = rankKeys[batch.indexes[i]];
+      // A tie with the search_after position can be on an earlier page.
+      keys[i] = after != null && rankKey == firstKey ? Long.MAX_VALUE : rankKey;
+    }
+    long maxKey = KeySorter.selectKey(keys, count, limit - 1);
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      int index = batch.indexes[i];
+      batch.integers[keptCount] = batch.integers[i];
+      batch.indexes[keptCount] = index;
+      keptCount += 1 - (int) Column.countIfOutside(rankKeys[index], Long.MIN_VALUE, maxKey);
+    }
+    return keptCount;
   }
 
   private boolean isTieWithWorst(long rankKey) {

@@ -96,7 +96,7 @@ public final class RangeCollector extends FixedBucketsCollector {
       counter = new RangeCounter(field, ranges);
       counts = context.growArray(counts, bucketsPerParent);
     }
-    return counter.countRanges(segment, docs, counts);
+    return counter.countRanges(segment, docs, matchCount, counts);
   }
 
   /** Finds each bucket's documents with a range filter, unless they are too few for that to pay. */

@@ -38,16 +38,18 @@ final class RangeCounter {
   }
 
   /** Adds to {@code counts}, or returns false without counting if the field has several values. */
-  boolean countRanges(SearchSegment segment, DocSet docs, long[] counts) throws IOException {
+  boolean countRanges(SearchSegment segment, DocSet docs, int matchCount, long[] counts)
+      throws IOException {
     Column column = segment.getIndex().findColumn(field);
     if (column == null || !column.isSingleValued()) {
       return column == null;
     }
     DocSet copy = Workspace.getCurrent().acquireSet();
     DocSet present = column.selectPresent(docs, segment.getMaxDoc(), copy);
-    int docCount = present.countDocs();
+    int docCount = present == docs ? matchCount : present.countDocs();
     int[] lowerCounts = new int[limits.length];
-    if (!countByBitmaps(column, present, lowerCounts)) {
+    boolean isSparse = present.isSparse() && docCount < (long) limits.length * present.listBlocks();
+    if (isSparse || !countByBitmaps(column, present, lowerCounts)) {
       column.countBelow(present, limits, lowerCounts);
     }
     Workspace.getCurrent().returnSet(copy);

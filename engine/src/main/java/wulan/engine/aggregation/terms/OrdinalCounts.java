@@ -58,7 +58,13 @@ public final class OrdinalCounts {
       }
     } else {
       Arrays.fill(counts, 0, termCount, 0);
-      column.countOrdinals(column.selectPresent(docs, index.getMaxDoc(), copy), counts);
+      DocSet present = column.selectPresent(docs, index.getMaxDoc(), copy);
+      int ordinal = present == docs ? column.findOnlyOrdinal(docs) : -1;
+      if (ordinal >= 0) {
+        counts[ordinal] = matchCount;
+      } else {
+        column.countOrdinals(present, counts);
+      }
     }
     context.workspace.returnSet(copy);
     return counts;

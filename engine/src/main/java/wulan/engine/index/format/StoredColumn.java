@@ -35,6 +35,9 @@ final class StoredColumn extends Column {
   /** With fewer documents in a block, reading their points takes less time than testing all 64. */
   private static final int MIN_DOCS_PER_POINT_BLOCK = 12;
 
+  /** Counting one run of a sparse set costs as much as reading the ordinals in this many blocks. */
+  private static final int BLOCKS_PER_COUNTED_RUN = 4;
+
   /** A smaller column is in the processor's cache, or costs a search little. */
   private static final int MIN_BITMAP_DOC_COUNT = 4096;
 
@@ -418,9 +421,37 @@ final class StoredColumn extends Column {
   }
 
   @Override
+  public int findOnlyOrdinal(DocSet candidates) {
+    if (runs == null || !candidates.trimSpan()) {
+      return -1;
+    }
+    int run = findRun(runs, candidates.findNextDoc(0));
+    long runEnd = runs.ends().readElement(section, run);
+    return candidates.findNextDoc((int) runEnd) == DocIdSetIterator.NO_MORE_DOCS
+        ? (int) (minValue + runs.values().readElement(section, run))
+        : -1;
+  }
+
+  /** Returns the first run that ends after {@code doc}, or the number of runs. */
+  private int findRun(IndexLayout.RunParts parts, int doc) {
+    int low = 0;
+    MemorySegment memory = parts.ends().loadElements(section, 0, parts.ends().length());
+    for (int high = parts.ends().length(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (parts.ends().getElement(memory, middle) <= doc) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  @Override
   public void countOrdinals(DocSet candidates, int[] counts) {
     if (runs != null
-        && (!candidates.isSparse() || runs.values().length() < candidates.listBlocks())) {
+        && (!candidates.isSparse()
+            || (long) BLOCKS_PER_COUNTED_RUN * runs.values().length() < candidates.listBlocks())) {
       countRuns(runs, candidates, counts);
     } else if (direct
         && values.width() <= Byte.SIZE
@@ -438,13 +469,11 @@ final class StoredColumn extends Column {
     MemorySegment valueMemory = parts.values().loadElements(section, 0, runCount);
     int doc = candidates.getStart() << DocSet.BLOCK_SHIFT;
     long endDoc = (long) candidates.getEnd() << DocSet.BLOCK_SHIFT;
-    for (int run = 0; run < runCount && doc < endDoc; run++) {
+    for (int run = findRun(parts, doc); run < runCount && doc < endDoc; run++) {
       int runEnd = (int) Math.min(endDoc, parts.ends().getElement(endMemory, run));
-      if (runEnd > doc) {
-        counts[(int) (minValue + parts.values().getElement(valueMemory, run))] +=
-            candidates.countRange(doc, runEnd);
-        doc = runEnd;
-      }
+      counts[(int) (minValue + parts.values().getElement(valueMemory, run))] +=
+          candidates.countRange(doc, runEnd);
+      doc = runEnd;
     }
   }
 
