@@ -67,6 +67,26 @@ Running an overloaded index's writes as imports costs about a quarter of the thr
 A coordinator limits no flow with up to two running requests, and with hundreds of nodes and indices most flows are that small. Only the data nodes see such an overload. Their search
 queue took 40 searches of each index however long those waited; it now takes 4 once the wait has stayed above 1 s for 500 ms. Without the 500 ms, a pause of 1.2 s got a fixed pool of 32 clients refused. This was not measured on a large cluster.
 
+## Many indices
+
+First traffic on 403 nodes had a median latency of 8 to 20 s although admission was on. With 120 indices, a coordinator runs under two requests of most, and each flow's headroom counts
+once for every index. The queue model had only ever had two indices. With 120 equally busy ones, it shows the same:
+
+| nodes, requests, overload | p50; p99 of those served, before | with the pool | goodput | longest latency |
+|---|---|---|---|---|
+| 40, searches, 3x | 21 s; 35 s | 242; 323 ms | 100% | 0.9 s |
+| 400, searches, 2x | 14 s; 24 s | 184; 277 ms | 100% | 1.4 s |
+| 40, single writes, 3x | 28 s; 40 s | 309; 403 ms | 100% | 0.9 s |
+
+The model's queue has no bound, unlike a data node's. The pool is a second `RequestFlow` in series. It must not engage at the onset of one index's overload, or it refuses the others:
+
+| attempt | result |
+|---|---|
+| Only flows without a limit pass the pool. | The hot index filled it before it had a limit, and another index was refused. |
+| Only flows with up to two running requests pass it. | 70 small indices were still refused at the onset beside a tenfold one. |
+| The same, and the pool ignores the first 750 ms of delays. | Every flow had grown beyond two by then, and bypassed it: p99 16 s. |
+| **All pass it, and it ignores delays while one index has most of its requests.** | No small index is refused. Two indices that overload at once can still cause refusals of others at the onset. |
+
 ## Memory
 
 `FairShares` gives a holder a multiple of what is free, as the buffers of a network switch do. A fixed half would have halved the budget of a cluster with one index,

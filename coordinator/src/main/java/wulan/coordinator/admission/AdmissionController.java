@@ -1,11 +1,15 @@
 package wulan.coordinator.admission;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import wulan.coordinator.admission.RequestFlow.Waiter;
 import wulan.runtime.Callback;
@@ -23,6 +27,8 @@ import wulan.state.index.IndexState;
  * {@link ConcurrencyLimit} and its share of the capacity. Otherwise it waits here, where it can
  * still be refused, and not in the queues of the data nodes, where it would delay other indices.
  * Once the {@link OverloadDetector} has found a flow overloaded, its requests wait only briefly.
+ *
+ * <p>A node of a large cluster runs too few requests of most indices to limit each. So a request also passes the <em>pool</em> of its kind, which is one flow for all indices.
  *
  * <p>The loop only, unless noted.
  */
@@ -55,8 +61,11 @@ public final class AdmissionController {
   private final long capacity;
   private final FairShares<RequestFlow> shares;
 
-  /** Has every flow that is not {@link RequestFlow#isUnused}. */
+  /** Has every flow of an index that is not {@link RequestFlow#isUnused}. */
   private final Map<RequestFlow.Key, RequestFlow> flows = new ConcurrentHashMap<>();
+
+  /** Not modified after the constructor. */
+  private final Map<RequestKind, RequestFlow> pools = new EnumMap<>(RequestKind.class);
 
   /** Has every flow that {@link RequestFlow#isCongested}. */
   private final SequencedSet<RequestFlow> congestedFlows = new LinkedHashSet<>();
@@ -76,6 +85,9 @@ public final class AdmissionController {
     this.loopLag = new LoopLagMeter(scheduler);
     this.capacity = capacity;
     shares = new FairShares<>(() -> capacity, shareFactor);
+    for (RequestKind kind : RequestKind.values()) {
+      pools.put(kind, new RequestFlow(new RequestFlow.Key(kind, null), scheduler.getNanos()));
+    }
   }
 
   /** Throws a 429 if a request would be refused anyway, which saves parsing it. Thread-safe. */
@@ -83,6 +95,10 @@ public final class AdmissionController {
     RequestFlow flow = flows.get(createKey(kind, indexExpression));
     if (flow != null && !flow.tryPassPrecheck()) {
       throw createOverloadFailure(flow);
+    }
+    RequestFlow pool = getPool(kind);
+    if (!pool.tryPassPrecheck()) {
+      throw createOverloadFailure(pool);
     }
   }
 
@@ -97,11 +113,18 @@ public final class AdmissionController {
         flows.computeIfAbsent(
             createKey(request.kind, request.indexExpression),
             key -> new RequestFlow(key, nowNanos));
+    admitToFlow(flow, request, callback, permit -> startRequest(flow, request, nowNanos, permit, callback, action));
+  }
+
+  /** Passes a permit of {@code flow} to {@code start}, possibly inline, or fails the callback. */
+  private void admitToFlow(
+      RequestFlow flow, Request request, Callback<?> callback, Consumer<Permit> start) {
+    long nowNanos = scheduler.getNanos();
     boolean fitsCapacity = fitsCapacity(flow, request);
     if (flow.findFirstWaiter() == null
         && fitsCapacity
         && flow.hasFreePermit(request, nowNanos, stateSupplier.get())) {
-      startRequest(flow, request, callback, action);
+      start.accept(flow.acquirePermit(request.itemCount, nowNanos));
     } else if (flow.isQueueFull()) {
       callback.onFailure(createOverloadFailure(flow));
     } else if ((!fitsCapacity && request.kind != RequestKind.IMPORT)
@@ -117,7 +140,7 @@ public final class AdmissionController {
           new Waiter(
               request,
               nowNanos,
-              () -> startRequest(flow, request, callback, action),
+              () -> start.accept(flow.acquirePermit(request.itemCount, scheduler.getNanos())),
               callback::onFailure));
     }
   }
@@ -135,22 +158,48 @@ public final class AdmissionController {
         kind, aliasedIndices.isEmpty() ? name : aliasedIndices.getFirst().metadata().name());
   }
 
-  private boolean fitsCapacity(RequestFlow flow, Request request) {
-    return shares.hasCapacity(flow, request.weight);
+  private RequestFlow getPool(RequestKind kind) {
+    return requireNonNull(pools.get(kind));
   }
 
+  /** A request in a pool already has its part of the capacity. */
+  private boolean fitsCapacity(RequestFlow flow, Request request) {
+    return flow.key.isPool() || shares.hasCapacity(flow, request.weight);
+  }
+
+  /** Starts a request that has {@code permit} of its index's {@code flow}. */
   private <T> void startRequest(
       RequestFlow flow,
       Request request,
+      long arrivalNanos,
+      Permit permit,
       Callback<T> callback,
       BiConsumer<Permit, Callback<T>> action) {
     FairShares<RequestFlow>.Claim claim = shares.claimAmount(flow, request.weight);
-    Permit permit = flow.acquirePermit(request.itemCount, scheduler.getNanos());
-    action.accept(permit, callback.runBefore(() -> finishRequest(flow, permit, claim)));
+    Callback<T> releasingCallback =
+        callback.runBefore(
+            () -> {
+              claim.close();
+              finishRequest(flow, permit);
+            });
+    RequestFlow pool = getPool(request.kind);
+    pool.recordArrival(flow, permit.startNanos);
+    long maxWaitNanos = Math.max(0, request.maxWaitNanos - (permit.startNanos - arrivalNanos));
+    admitToFlow(
+        pool,
+        new Request(request.kind, request.indexExpression, request.itemCount, 0, 0, maxWaitNanos),
+        releasingCallback,
+        poolPermit ->
+            action.accept(
+                permit,
+                releasingCallback.runBefore(
+                    () -> {
+                      poolPermit.copyReports(permit);
+                      finishRequest(pool, poolPermit);
+                    })));
   }
 
-  private void finishRequest(RequestFlow flow, Permit permit, FairShares<RequestFlow>.Claim claim) {
-    claim.close();
+  private void finishRequest(RequestFlow flow, Permit permit) {
     if (permit.delayNanos >= 0) {
       permit.delayNanos += loopLag.sampleLagNanos();
     }

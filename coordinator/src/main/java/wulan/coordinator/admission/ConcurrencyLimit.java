@@ -15,7 +15,7 @@ final class ConcurrencyLimit {
   private static final long MIN_ROUND_NANOS = Nanos.ofMillis(50);
 
   /** A flow with at most this many running requests is not what fills a queue. */
-  private static final int MAX_UNLIMITED_COUNT = 2;
+  static final int MAX_UNLIMITED_COUNT = 2;
 
   /** The weight that a round keeps in the sums with each later round. */
   private static final double DECAY_FACTOR = 0.5;

@@ -52,6 +52,12 @@ public final class Permit {
     recordDelay(earlierDelayNanos + nanos);
   }
 
+  /** Adopts the reports of the same request's {@code other} permit. */
+  void copyReports(Permit other) {
+    delayNanos = other.delayNanos;
+    rejected = other.rejected;
+  }
+
   /** Reports that a data node has rejected a call because its queue is full. */
   public void recordRejection() {
     rejected = true;

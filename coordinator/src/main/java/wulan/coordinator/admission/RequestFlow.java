@@ -11,11 +11,16 @@ import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 
 /**
- * The running and the waiting requests of one kind and one index on this node. Its controller's
+ * The running and the waiting requests of one kind on this node, and of one index or of the {@linkplain Key#isPool pool}. Its controller's
  * loop only, unless noted.
  */
 final class RequestFlow {
-  record Key(RequestKind kind, String indexName) {}
+  record Key(RequestKind kind, @Nullable String indexName) {
+    /** Returns whether the flow has the requests of all indices. */
+    boolean isPool() {
+      return indexName == null;
+    }
+  }
 
   /** A request that has not started. */
   static final class Waiter {
@@ -49,6 +54,9 @@ final class RequestFlow {
    * The cost of a search is not known from its size, so its service time bounds the headroom too.
    */
   private static final double CLUSTER_HEADROOM_SEARCH_NANOS = Nanos.ofMillis(200);
+
+  /** The pool accepts a longer delay, so that the indices with many requests are limited first. */
+  private static final int POOL_DELAY_FACTOR = 4;
 
   /** The limit is removed when no request has reached it for this long. */
   private static final long LIMIT_EXPIRY_NANOS = Nanos.ofSeconds(1);
@@ -85,6 +93,9 @@ final class RequestFlow {
   private long limitReachedNanos;
   private long delayMemoryEndNanos;
 
+  /** Until this time, a pool leaves delays to the limit of the index with most of its requests. */
+  private long dominatedUntilNanos;
+
   /** A limit below 1 leaves a pause after each request, which ends at this time. */
   private long pauseEndNanos;
 
@@ -95,6 +106,14 @@ final class RequestFlow {
 
   boolean isOverloaded() {
     return detector.isOverloaded();
+  }
+
+  /** Tells a pool that a request of {@code flow} arrives. */
+  void recordArrival(RequestFlow flow, long nowNanos) {
+    if (flow.runningCount > ConcurrencyLimit.MAX_UNLIMITED_COUNT
+        && 2 * flow.runningCount > runningCount + waiters.size()) {
+      dominatedUntilNanos = nowNanos + DELAY_MEMORY_NANOS;
+    }
   }
 
   /** Returns whether {@link #updateLimit} and the waiters need a timer. */
@@ -123,7 +142,7 @@ final class RequestFlow {
   /** Returns whether the limit lets {@code request} start. */
   boolean hasFreePermit(AdmissionController.Request request, long nowNanos, ClusterState state) {
     if (!limit.isLimited()) {
-      return startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos)
+      return key.isPool() || startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos)
           || key.kind.getMaxWaitNanos(state) < 0;
     } else if (countedPermits.size() < limit.getLimit() && nowNanos >= pauseEndNanos) {
       return true;
@@ -173,7 +192,7 @@ final class RequestFlow {
   void releasePermit(Permit permit, long nowNanos, ClusterState state, boolean toleratesGrowth) {
     runningCount--;
     countedPermits.remove(permit);
-    long targetDelayNanos = key.kind.getTargetDelayNanos(state);
+    long targetDelayNanos = getTargetDelayNanos(state);
     if (permit.rejected || permit.delayNanos > targetDelayNanos) {
       delayMemoryEndNanos = nowNanos + DELAY_MEMORY_NANOS;
     } else if (!limit.isLimited() && !waiters.isEmpty()) {
@@ -181,10 +200,13 @@ final class RequestFlow {
     }
     if (permit.rejected || permit.delayNanos >= 0) {
       long latencyNanos = nowNanos - permit.startNanos;
-      if (permit.rejected) {
+      boolean ignoresDelay =
+          !limit.isLimited() && nowNanos < dominatedUntilNanos;
+      if (!permit.rejected) {
+        limit.recordServed(
+            latencyNanos, permit.delayNanos, ignoresDelay ? Long.MAX_VALUE : targetDelayNanos);
+      } else if (!ignoresDelay) {
         limit.recordRejected();
-      } else {
-        limit.recordServed(latencyNanos, permit.delayNanos, targetDelayNanos);
       }
       if (limit.isRoundOver(nowNanos)) {
         finishRound(nowNanos, state, toleratesGrowth);
@@ -207,7 +229,12 @@ final class RequestFlow {
   }
 
   String describeRequests() {
-    return key.kind.getPluralName() + " of [" + key.indexName + "]";
+    return key.kind.getPluralName() + (key.isPool() ? " of all indices" : " of [" + key.indexName + "]");
+  }
+
+  private long getTargetDelayNanos(ClusterState state) {
+    long nanos = key.kind.getTargetDelayNanos(state);
+    return key.isPool() && nanos < Long.MAX_VALUE / POOL_DELAY_FACTOR ? POOL_DELAY_FACTOR * nanos : nanos;
   }
 
   /** Returns the headroom of all nodes together, in requests. */
@@ -230,7 +257,7 @@ final class RequestFlow {
     }
     uncountBlockedPermits(nowNanos);
     limit.finishRound(
-        nowNanos, countedPermits.size(), key.kind.getTargetDelayNanos(state), headroom);
+        nowNanos, countedPermits.size(), getTargetDelayNanos(state), headroom);
     if (toleratesGrowth) {
       detector.forgetGrowth();
     } else if (limit.isLimited() && !waiters.isEmpty()) {

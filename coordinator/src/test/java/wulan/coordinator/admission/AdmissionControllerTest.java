@@ -81,6 +81,40 @@ class AdmissionControllerTest {
     assertThat(getPercentile(served, 99)).isLessThan(Nanos.ofMillis(300));
   }
 
+  /** No node runs more than a few requests of one index, so no index's own limit applies. */
+  @ParameterizedTest
+  @CsvSource({"40, SEARCH, 8, 1000, 3", "400, SEARCH, 8, 4000, 2", "40, WRITE, 1, 3000, 3"})
+  void boundsTheDelayOfAnOverloadOfManyIndices(
+      int nodeCount, RequestKind kind, int itemCount, int capacity, int factor) {
+    QueueModel model = new QueueModel(nodeCount, kind, itemCount, capacity);
+    int indexCount = 120;
+    for (int number = 0; number < indexCount; number++) {
+      model.sendOpenLoop("index-" + number, (double) factor * capacity / indexCount, 0, 10);
+      model.sendOpenLoop("index-" + number, 0.5 * capacity / indexCount, 10, 13);
+    }
+    model.simulation.runFor(Nanos.ofSeconds(60));
+
+    List<Long> served = new ArrayList<>(model.listLatencies(_ -> true, 3, 10));
+    served.removeIf(latency -> latency == REFUSED);
+    assertThat(served).hasSizeGreaterThan((int) (0.9 * capacity * 7));
+    assertThat(getPercentile(served, 99)).isLessThan(Nanos.ofMillis(500));
+    assertThat(model.listLatencies(_ -> true, 11, 13)).doesNotContain(REFUSED);
+  }
+
+  @Test
+  void refusesNoneOfManyIndicesBesideAnOverloadedOne() {
+    QueueModel model = new QueueModel(3, RequestKind.SEARCH, 8, 1000);
+    for (int number = 0; number < 70; number++) {
+      model.sendOpenLoop("index-" + number, 10, 0, 8);
+    }
+    model.sendOpenLoop("listings", 10_000, 2, 8);
+    model.simulation.runFor(Nanos.ofSeconds(20));
+
+    assertThat(model.listLatencies(index -> !index.equals("listings"), 0, 8))
+        .isNotEmpty()
+        .doesNotContain(REFUSED);
+  }
+
   @Test
   void sharesTheCapacityBetweenTwoOverloadedIndices() {
     QueueModel model = new QueueModel(3, RequestKind.SEARCH, 8, 1000);

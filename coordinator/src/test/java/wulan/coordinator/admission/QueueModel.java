@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import wulan.runtime.Callback;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
@@ -102,10 +103,14 @@ final class QueueModel {
 
   /** Returns the sorted latencies of the requests that started in the given virtual seconds. */
   List<Long> listLatencies(String index, int startSecond, int endSecond) {
+    return listLatencies(index::equals, startSecond, endSecond);
+  }
+
+  List<Long> listLatencies(Predicate<String> indexFilter, int startSecond, int endSecond) {
     return samples.stream()
         .filter(
             sample ->
-                sample.index.equals(index)
+                indexFilter.test(sample.index)
                     && sample.startNanos >= Nanos.ofSeconds(startSecond)
                     && sample.startNanos < Nanos.ofSeconds(endSecond))
         .map(Sample::latencyNanos)
