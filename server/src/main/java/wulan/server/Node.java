@@ -4,9 +4,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.EventLoopGroup;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import wulan.engine.document.IndexSchemas;
+import wulan.engine.store.LuceneStoreProvider;
 import wulan.rest.cluster.ReadinessHandler;
 import wulan.rest.http.ActiveRequests;
 import wulan.rest.http.Authorizer;
@@ -60,7 +63,6 @@ public final class Node implements Closeable {
             security == null ? ChannelSecurity.PLAINTEXT : security,
             options.sockets,
             haltAction);
-    new WarmUp(options).runWarmUp();
     LoopScheduler dataLoop = runtime.getScheduler(Lane.Kind.DATA);
     int httpThreadCount = Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_HTTP_THREAD;
     httpLoops =
@@ -72,7 +74,17 @@ public final class Node implements Closeable {
                 EventLoops.Polling.COALESCED,
                 runtime.getMemory()::bindTask);
     try {
-      assembly = runtime.getMemory().callBound(() -> new NodeAssembly(runtime, options));
+      IndexSchemas schemas = new IndexSchemas();
+      Optional<LuceneStoreProvider> stores =
+          runtime
+              .getMemory()
+              .callBound(
+                  () -> Optional.ofNullable(NodeAssembly.openStores(runtime, options, schemas)));
+      new WarmUp(options).runWarmUp();
+      assembly =
+          runtime
+              .getMemory()
+              .callBound(() -> new NodeAssembly(runtime, options, schemas, stores.orElse(null)));
     } catch (IOException | RuntimeException exception) {
       stopRuntime();
       throw exception;

@@ -59,8 +59,14 @@ final class NodeAssembly implements Closeable {
   private final NodeServices services;
   private final @Nullable LuceneStoreProvider stores;
 
-  NodeAssembly(ProcessRuntime runtime, NodeOptions options) throws IOException {
-    IndexSchemas schemas = new IndexSchemas();
+  /** Takes ownership of {@code stores}, the result of {@link #openStores}. */
+  NodeAssembly(
+      ProcessRuntime runtime,
+      NodeOptions options,
+      IndexSchemas schemas,
+      @Nullable LuceneStoreProvider stores)
+      throws IOException {
+    this.stores = stores;
     NodeInfo localNode =
         new NodeInfo(
             runtime.getIdentity(),
@@ -72,15 +78,6 @@ final class NodeAssembly implements Closeable {
             true,
             false);
     NodeMemory memory = options.createNodeMemory();
-    stores =
-        options.isDataNode()
-            ? new LuceneStoreProvider(
-                FileDisk.createDisk(runtime.getDisk().directory().resolve("shards")).directory(),
-                schemas,
-                memory,
-                runtime.getFormat()::getVersion,
-                runtime.getBackgroundBudget())
-            : null;
     NodeServices.Storage storage =
         stores == null
             ? null
@@ -147,6 +144,19 @@ final class NodeAssembly implements Closeable {
       metrics.addBlockCacheMetrics(requireNonNull(stores).getBlockCache());
       metrics.addSharedIndexMetrics(stores.getSharedIndexes()::computeStats);
     }
+  }
+
+  /** Returns null unless the node is a data node. Its shared indexes load in the background. */
+  static @Nullable LuceneStoreProvider openStores(
+      ProcessRuntime runtime, NodeOptions options, IndexSchemas schemas) throws IOException {
+    return options.isDataNode()
+        ? new LuceneStoreProvider(
+            FileDisk.createDisk(runtime.getDisk().directory().resolve("shards")).directory(),
+            schemas,
+            options.createNodeMemory(),
+            runtime.getFormat()::getVersion,
+            runtime.getBackgroundBudget())
+        : null;
   }
 
   ClusterView getClusterView() {

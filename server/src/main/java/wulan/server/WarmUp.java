@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -130,12 +131,21 @@ final class WarmUp {
         : Duration.ZERO;
   }
 
+  /** Leaves out the shared indexes, whose files are being opened and deleted. */
   private long measureStoreBytes() throws IOException {
-    try (Stream<Path> files = Files.walk(options.dataDirectory.resolve("shards"))) {
-      return files.mapToLong(file -> file.toFile().length()).sum();
+    long byteCount = 0;
+    try (DirectoryStream<Path> stores =
+        Files.newDirectoryStream(
+            options.dataDirectory.resolve("shards"), path -> !path.endsWith("shared"))) {
+      for (Path store : stores) {
+        try (Stream<Path> files = Files.walk(store)) {
+          byteCount += files.mapToLong(file -> file.toFile().length()).sum();
+        }
+      }
     } catch (NoSuchFileException _) {
-      return 0;
+      // The node has never had a store.
     }
+    return byteCount;
   }
 
   /**

@@ -28,7 +28,8 @@ import wulan.state.index.IndexState;
  * still be refused, and not in the queues of the data nodes, where it would delay other indices.
  * Once the {@link OverloadDetector} has found a flow overloaded, its requests wait only briefly.
  *
- * <p>A node of a large cluster runs too few requests of most indices to limit each. So a request also passes the <em>pool</em> of its kind, which is one flow for all indices.
+ * <p>A node of a large cluster runs too few requests of most indices to limit each. So a request
+ * also passes the <em>pool</em> of its kind, which is one flow for all indices.
  *
  * <p>The loop only, unless noted.
  */
@@ -113,7 +114,11 @@ public final class AdmissionController {
         flows.computeIfAbsent(
             createKey(request.kind, request.indexExpression),
             key -> new RequestFlow(key, nowNanos));
-    admitToFlow(flow, request, callback, permit -> startRequest(flow, request, nowNanos, permit, callback, action));
+    admitToFlow(
+        flow,
+        request,
+        callback,
+        permit -> startRequest(flow, request, nowNanos, permit, callback, action));
   }
 
   /** Passes a permit of {@code flow} to {@code start}, possibly inline, or fails the callback. */

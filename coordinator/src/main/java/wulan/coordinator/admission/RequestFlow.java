@@ -11,8 +11,8 @@ import wulan.runtime.WulanException;
 import wulan.state.ClusterState;
 
 /**
- * The running and the waiting requests of one kind on this node, and of one index or of the {@linkplain Key#isPool pool}. Its controller's
- * loop only, unless noted.
+ * The running and the waiting requests of one kind on this node, and of one index or of the
+ * {@linkplain Key#isPool pool}. Its controller's loop only, unless noted.
  */
 final class RequestFlow {
   record Key(RequestKind kind, @Nullable String indexName) {
@@ -142,7 +142,8 @@ final class RequestFlow {
   /** Returns whether the limit lets {@code request} start. */
   boolean hasFreePermit(AdmissionController.Request request, long nowNanos, ClusterState state) {
     if (!limit.isLimited()) {
-      return key.isPool() || startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos)
+      return key.isPool()
+          || startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos)
           || key.kind.getMaxWaitNanos(state) < 0;
     } else if (countedPermits.size() < limit.getLimit() && nowNanos >= pauseEndNanos) {
       return true;
@@ -200,8 +201,7 @@ final class RequestFlow {
     }
     if (permit.rejected || permit.delayNanos >= 0) {
       long latencyNanos = nowNanos - permit.startNanos;
-      boolean ignoresDelay =
-          !limit.isLimited() && nowNanos < dominatedUntilNanos;
+      boolean ignoresDelay = !limit.isLimited() && nowNanos < dominatedUntilNanos;
       if (!permit.rejected) {
         limit.recordServed(
             latencyNanos, permit.delayNanos, ignoresDelay ? Long.MAX_VALUE : targetDelayNanos);
@@ -229,12 +229,15 @@ final class RequestFlow {
   }
 
   String describeRequests() {
-    return key.kind.getPluralName() + (key.isPool() ? " of all indices" : " of [" + key.indexName + "]");
+    return key.kind.getPluralName()
+        + (key.isPool() ? " of all indices" : " of [" + key.indexName + "]");
   }
 
   private long getTargetDelayNanos(ClusterState state) {
     long nanos = key.kind.getTargetDelayNanos(state);
-    return key.isPool() && nanos < Long.MAX_VALUE / POOL_DELAY_FACTOR ? POOL_DELAY_FACTOR * nanos : nanos;
+    return key.isPool() && nanos < Long.MAX_VALUE / POOL_DELAY_FACTOR
+        ? POOL_DELAY_FACTOR * nanos
+        : nanos;
   }
 
   /** Returns the headroom of all nodes together, in requests. */
@@ -256,8 +259,7 @@ final class RequestFlow {
       limitReachedNanos = nowNanos;
     }
     uncountBlockedPermits(nowNanos);
-    limit.finishRound(
-        nowNanos, countedPermits.size(), getTargetDelayNanos(state), headroom);
+    limit.finishRound(nowNanos, countedPermits.size(), getTargetDelayNanos(state), headroom);
     if (toleratesGrowth) {
       detector.forgetGrowth();
     } else if (limit.isLimited() && !waiters.isEmpty()) {

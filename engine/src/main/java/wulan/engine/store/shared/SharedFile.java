@@ -50,6 +50,8 @@ final class SharedFile extends SharedSegment {
   /** The lowest and the highest key of each slot, alternately. */
   private final long[] keyRanges = new long[2 * SharedFields.SLOT_COUNT];
 
+  private volatile boolean trackingTerms;
+
   /**
    * Opens a complete file. The caller holds its first reference.
    *
@@ -83,7 +85,6 @@ final class SharedFile extends SharedSegment {
       keys = requireNonNull(index.findColumn(MetaFields.SHARED_KEY));
       content = readContent();
       computeFieldTotals();
-      statistics.trackTerms(content);
     } catch (IOException | RuntimeException exception) {
       IOUtils.closeWhileHandlingException(resource);
       throw exception;
@@ -112,8 +113,15 @@ final class SharedFile extends SharedSegment {
       try (IndexOutput output = writer.createSection(SECTION)) {
         docMaps = IndexMerger.writeIndex(inputs, goal, output, abortCheck);
       }
-      return writer.finishFile(
-          new byte[0], _ -> new WriteResult(new SharedFile(files, name, failureListener), docMaps));
+      SharedFile file =
+          writer.finishFile(new byte[0], _ -> new SharedFile(files, name, failureListener));
+      try {
+        file.trackTerms();
+      } catch (IOException | RuntimeException exception) {
+        file.releaseReference();
+        throw exception;
+      }
+      return new WriteResult(file, docMaps);
     }
   }
 
@@ -158,6 +166,17 @@ final class SharedFile extends SharedSegment {
   @Override
   long getMaxKey(int slot) {
     return keyRanges[2 * slot + 1];
+  }
+
+  /** Returns whether {@link #trackTerms} has run. A restored file serves before that. */
+  boolean isTrackingTerms() {
+    return trackingTerms;
+  }
+
+  /** See {@link SlotStatistics#trackTerms}. */
+  void trackTerms() throws IOException {
+    statistics.trackTerms(content);
+    trackingTerms = true;
   }
 
   StoredIndex getIndex() {

@@ -218,6 +218,11 @@ public final class SharedIndex {
     }
   }
 
+  /** Returns whether the index opens its files, or takes back a shard. */
+  boolean isRestoring() {
+    return !restoredNames.isEmpty() || smallImportScheduled.get();
+  }
+
   /** Returns whether the index has no open store and no file. */
   boolean isEmpty() {
     return restoredNames.isEmpty() && state == null && shardsByFeed.isEmpty();
@@ -427,6 +432,9 @@ public final class SharedIndex {
     List<LocalShard> candidates =
         listDueShards(writer.state()).stream().filter(shard -> !shard.returning).toList();
     if (SharedImport.importShards(writer, candidates, Integer.MAX_VALUE)) {
+      return true;
+    }
+    if (!node.isRestoring() && writer.trackRestoredTerms()) {
       return true;
     }
     if (!writer.state().preloadFiles()) {

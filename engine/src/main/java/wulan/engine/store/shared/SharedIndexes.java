@@ -185,6 +185,10 @@ public final class SharedIndexes implements Closeable {
     }
   }
 
+  boolean isRestoring() {
+    return indexesByUuid.values().stream().anyMatch(SharedIndex::isRestoring);
+  }
+
   StoreFiles getFiles() {
     return files;
   }

@@ -44,6 +44,21 @@ record SharedWriter(
     }
   }
 
+  /** Tracks the terms of one restored file that serves. Returns false if there is none. */
+  boolean trackRestoredTerms() throws IOException {
+    try (SharedSnapshot snapshot = state.getServedCount() == 0 ? null : state.acquireSnapshot()) {
+      for (SharedView view : snapshot == null ? List.<SharedView>of() : snapshot.getViews()) {
+        if (view.getSegment() instanceof SharedFile file && !file.isTrackingTerms()) {
+          Pacer pacer = new Pacer(node.getBudget(), () -> WorkClass.MERGE, state::ensureOpen);
+          file.trackTerms();
+          pacer.paceWork();
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
   /** The caller holds the first reference to the file. */
   SharedFile.WriteResult writeFile(
       List<IndexMerger.Input> inputs,
