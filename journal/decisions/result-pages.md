@@ -71,3 +71,5 @@ The floor is the plain search plus the promoted query, so an expensive promoted 
 
 `ResultPageModelTest` compares random searches with a brute-force list; 700 seeds passed. Without the matches outside the rescore windows, 48 of its 120 seeds failed. Without the second query of a node whose share was too
 small, only one did, so that case got a test of its own.
+
+`search_after` with `collapse` first worked with any sort. The conformance suite requires OpenSearch's 400 for a sort on another field, so that case is refused again, and names the `cursor`.

@@ -1,5 +1,6 @@
 package wulan.dsl.search;
 
+import wulan.api.search.SortKey;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -107,6 +108,7 @@ public final class SearchBodyParser {
     }
 
     options.checkFullyRead();
+    checkCollapsedPaging(body);
     return new ParsedBody(
         suggesters.isEmpty() ? body : body.withSuggesters(suggesters),
         timeoutNanos,
@@ -247,6 +249,19 @@ public final class SearchBodyParser {
     }
     options.checkFullyRead();
     return collapse;
+  }
+
+  /** OpenSearch refuses these requests too. A cursor pages them, and takes fewer rounds. */
+  private static void checkCollapsedPaging(SearchBody body) {
+    List<SortKey> sort = body.hits().sort();
+    if (body.collapse() != null
+        && body.searchAfter() != null
+        && !sort.isEmpty()
+        && sort.getFirst() instanceof SortKey.Field key
+        && !(sort.size() == 1 && key.field().equals(body.collapse().field()))) {
+      throw createShardsFailure(
+          "collapse field and sort field must be the same when use `collapse` in conjunction with `search_after`; sort by [_score], or page with [cursor]");
+    }
   }
 
   /** Returns a 400 in the form of the errors that OpenSearch detects on the shards. */

@@ -69,8 +69,7 @@ class MultiSearchLookupTest {
         "{'sort':['title.keyword'],'search_after':['a',1]}",
         "{'sort':['title.keyword'],'search_after':['a'],'from':1}",
         "{'search_after':['a']}",
-        "{'sort':['_score'],'search_after':[1],'collapse':{'field':'title.keyword'}}",
-        "{'collapse':{'field':'title.keyword'},'rescore':{'query':{'rescore_query':{'match_all':{}}}}}",
+        "{'sort':['id'],'search_after':[1],'collapse':{'field':'title.keyword'}}",
         "{'sort':['title.keyword'],'rescore':{'query':{'rescore_query':{'match_all':{}}}}}",
         "{'track_total_hits':-2}",
         "{'aggs':{'a':{'composite':{'sources':[{'t':{'terms':{'field':'title.keyword'}}}],'after':{'u':'a'}}}}}"

@@ -113,7 +113,7 @@ class ResultPageApiTest {
     loadIndex(cluster, "shallow");
     cluster.sendExpecting(200, "PUT", "/shallow/_settings", "{'index.max_result_window': 6}");
     String body =
-        "{'size': 2, 'sort': 'price', 'collapse': {'field': 'seller'}, 'search_after': [%d]}";
+        "{'size': 2, 'query': {'function_score': {'field_value_factor': {'field': 'price'}}}, 'sort': {'_score': 'asc'}, 'collapse': {'field': 'seller'}, 'search_after': [%d]}";
     assertThat(listIds(sendSearch("/shallow/_search", body.formatted(9))))
         .containsExactly("12", "15");
     assertThat(
