@@ -54,6 +54,8 @@ The figures are for the loops and pools, for each search; the standard error of 
 
 The standby threads' checks were 3.3 of those wake-ups, so their interval is now 20 ms, which was not measured by itself.
 
+Four processes with bulks of 50 near saturation took 2.7% less CPU time with detached tasks, at [the same p99](runtime-tuning.md#g1s-pause-goal). The overload with bulks was not repeated.
+
 The review found two faults of the first version. A detached search counted as active in the pool, but its end woke no thread, so a queued search could wait for another one to end. And the pools' statistics
 omitted detached tasks.
 

@@ -72,13 +72,27 @@ On 403 nodes with 20 state versions a second, rebuilding each index's list of co
 
 ## What is left
 
-| share of the path's CPU time | 4 nodes | 20 nodes |
-|---|---|---|
-| polling, socket writes and wake-ups | about 35% | about 48% |
-| acquiring the readers of 100 shards: two maps and a reference count for each | 13% | 9% |
-| compiling | 8% | 8% |
+Ten nodes in one JVM on 4 cores served 300 searches a second on 100 shards of 17,000 listings, at a fan-out of 10. These are separate runs, before and after [detached tasks](detached-tasks.md), the
+[hit cache](hit-cache.md) and the section above, and the second also has a faster kernel and generated codecs.
 
-The hand-off to the pool is the only stage whose removal shows. It stays for the reason in [search-isolation.md](search-isolation.md): a read that reaches the disk would stall the loop, and with it the
-hedges that route around that disk. A safe version needs a way to abort a task at its first miss of the block cache or the record cache, and after about a millisecond, and then to repeat it in the pool.
+| for each search, on the search loop and its pool | before | after |
+|---|---|---|
+| CPU µs | 4,928 | 4,381 |
+| allocated kB | 398 | 365 |
+| wake-ups | 35.0 | 15.0 |
+| packets between nodes, on loopback | not counted | 16.8 |
+
+| share of that CPU time afterwards | |
+|---|---|
+| execution in the kernel | 27% |
+| socket calls, polling and sleeping | 25% |
+| fetch | 9% |
+| decoding and compiling the query | 8% |
+| coordination | 7% |
+| HTTP, parsing and rendering | 6% |
+| codecs of requests and results | 4% |
+| acquiring readers | 3% |
+
+A node request still costs about 290 µs outside the kernel, and no Java method has over 3% of it. The code cache and the heap are already on huge pages. So the next large gain is a lower fan-out, not a cheaper request.
 
 On 4 nodes, the kernel allocates half of the remaining bytes. The other half has no item above 12 kB, which is the sources of the fetched hits.

@@ -100,7 +100,17 @@ the same 17 MB of startup data again and again. Two single nodes at 2,000 operat
 | G1's defaults | 6 | 60 ms | 158 ms | 475; 7 |
 | goal 30 ms, tenuring 2 | 32 | 24 ms | 63 ms | 498; 12 |
 
-The cores differ by about as much as these CPU times. This setting was not run near saturation.
+The cores differ by about as much as these CPU times. The three-cluster method above then compared the chosen setting near saturation, with 30 s steps, on a later and faster commit:
+
+| operations a second | G1's defaults | goal 30 ms, tenuring 2 | the same, without [detached tasks](detached-tasks.md) |
+|---|---|---|---|
+| 5,966 | 99; 109; 125 | 102; 89; 60 | 76; 68; 63 |
+| 6,989 | 144; 93; 75 | 57; 64; 80 | 82; 110; 81 |
+| 8,011 | 225; 134; 434 | 426; 117; 257 | 184; 317; 430 |
+| mean CPU ms an operation | 0.637 | 0.660 | 0.678 |
+| median pause of a step, ms | 32 to 57 | 19 to 27 | 21 to 29 |
+
+It held the bound in 5 of the 6 lower steps against 3, for 3.5% more CPU time, and no answer was wrong. It costs a bulk load more, where the collector took 28 µs a listing against 15 in release 0.3.0, because the tails are copied more often.
 
 ## Polling under CPU pressure
 
