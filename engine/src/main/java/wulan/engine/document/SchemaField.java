@@ -299,7 +299,7 @@ public final class SchemaField {
         "field ["
             + getPath()
             + "] of type ["
-            + getType().getTypeName()
+            + getMapping().getTypeName()
             + "] cannot have "
             + subject);
   }

@@ -150,7 +150,7 @@ public final class SchemaValidator implements IndexValidator {
         && !(field.multiFields.isEmpty() && field.copyToPaths.isEmpty())) {
       throw MappingErrors.createParsingError(
           "[fields] and [copy_to] are not supported on the "
-              + field.getType().getTypeName()
+              + field.getMapping().getTypeName()
               + " field ["
               + field.getPath()
               + "]");

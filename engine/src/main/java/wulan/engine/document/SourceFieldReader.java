@@ -26,7 +26,7 @@ public final class SourceFieldReader {
           "Field ["
               + field.getPath()
               + "] of type ["
-              + field.getType().getTypeName()
+              + field.getMapping().getTypeName()
               + "] doesn't support formats.");
     }
     this.field = field;

@@ -149,7 +149,7 @@ final class SourceParser {
         "failed to parse field ["
             + field.getPath()
             + "] of type ["
-            + field.getType().getTypeName()
+            + field.getMapping().getTypeName()
             + "] in document with id '"
             + id
             + "'. Preview of field's value: '"
@@ -248,7 +248,7 @@ final class SourceParser {
                 + "]. Existing mapping for ["
                 + child.getPath()
                 + "] must be of type object but found ["
-                + child.getType().getTypeName()
+                + child.getMapping().getTypeName()
                 + "].");
       }
       if (!child.enabled) {

@@ -171,6 +171,6 @@ public abstract sealed class FieldHandler
   private static WulanException createRefusal(SchemaField field, String subject) {
     return WulanException.createIllegalArgument(
         "Field [%s] of type [%s] does not support %s"
-            .formatted(field.getPath(), field.getType().getTypeName(), subject));
+            .formatted(field.getPath(), field.getMapping().getTypeName(), subject));
   }
 }

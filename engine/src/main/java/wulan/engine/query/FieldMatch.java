@@ -143,7 +143,7 @@ class FieldMatch {
           "Can only use phrase prefix queries on text fields - not on ["
               + field.getPath()
               + "] which is of type ["
-              + field.getType().getTypeName()
+              + field.getMapping().getTypeName()
               + "]");
     }
     TokenGraph graph =

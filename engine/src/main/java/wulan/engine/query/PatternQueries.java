@@ -221,7 +221,7 @@ final class PatternQueries {
               + " queries on keyword and text fields - not on ["
               + field.getPath()
               + "] which is of type ["
-              + field.getType().getTypeName()
+              + field.getMapping().getTypeName()
               + "]");
     }
     ValueQueries.checkSearchable(field);

@@ -144,7 +144,7 @@ final class SegmentFields extends DocumentFields {
     } else if (!field.hasDocValues() || field.getType() == FieldType.BINARY) {
       throw WulanException.createIllegalArgument(
           "a script cannot read the field [%s] of type [%s], because it has no doc values; use a keyword, number, date or geo_point field"
-              .formatted(name, field.getType().getTypeName()));
+              .formatted(name, field.getMapping().getTypeName()));
     }
     ColumnValues values = new ColumnValues(this, name, field);
     values.bindSegment(getReader());

@@ -60,7 +60,7 @@ public final class ShardSuggester {
     } else if (!field.getType().hasTermValues() || field.getType() == FieldType.IP) {
       throw WulanException.createIllegalArgument(
           "a suggester needs a text or keyword field, but [%s] is of type [%s]"
-              .formatted(suggester.field(), field.getType().getTypeName()));
+              .formatted(suggester.field(), field.getMapping().getTypeName()));
     }
     NamedAnalyzer analyzer =
         suggester.analyzer() == null

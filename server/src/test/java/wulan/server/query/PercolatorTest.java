@@ -206,6 +206,18 @@ class PercolatorTest {
   }
 
   @Test
+  void namesTheDeclaredTypeOfAFieldInAnError() {
+    createIndex("typed", "'price':{'type':'scaled_float','scaling_factor':100}");
+    String invalidQuery = "{'query':{'term':{'unmapped':1}}}";
+    String prefixSearch = "{'query':{'prefix':{'price':'1'}}}";
+
+    assertThat(cluster.sendExpecting(400, "PUT", "/typed/_doc/1", invalidQuery).toString())
+        .contains("field [query] of type [percolator]");
+    assertThat(cluster.sendExpecting(400, "POST", "/typed/_search", prefixSearch).toString())
+        .contains("[price] which is of type [scaled_float]");
+  }
+
+  @Test
   void appliesABoostAndFindsEverySavedSearchWithExists() {
     createIndex("boosted", "'price':{'type':'long'}", "{'range':{'price':{'gte':1}}}");
     String search = "{'query':{'percolate':{'field':'query','boost':3,'document':{'price':2}}}}";
