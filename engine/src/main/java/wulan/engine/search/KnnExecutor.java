@@ -59,7 +59,7 @@ final class KnnExecutor {
    */
   static @Nullable PartialResult trySearchGroup(
       SearchBody body, CompiledQueries queries, List<Shard> shards) throws IOException {
-    if (!(queries.query() instanceof KnnQuery query) || !ranksOnlyNeighbors(body, query)) {
+    if (!(queries.query() instanceof KnnQuery query) || !query.getRequest().usesClusters() || !ranksOnlyNeighbors(body)) {
       return null;
     }
     SearchGroup group =
@@ -85,10 +85,10 @@ final class KnnExecutor {
     return new PartialResult(new Hits(totalCount, maxScore, hits), List.of(), false);
   }
 
-  private static boolean ranksOnlyNeighbors(SearchBody body, KnnQuery query) {
+  /** Returns whether the result is the best of the neighbors, and their number. */
+  static boolean ranksOnlyNeighbors(SearchBody body) {
     // The fetch of an explanation or a query's name searches each shard again, and must agree.
     return body.query() instanceof Knn knn
-        && query.getRequest().usesClusters()
         && body.hits().getLimit() > 0
         && body.hits().getLimit() <= knn.neighborCount()
         && body.hits().sort().isEmpty()

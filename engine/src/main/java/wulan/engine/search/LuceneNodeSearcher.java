@@ -76,6 +76,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
 
     @Override
     public int countParts(List<Shard> shards, int maxCount) {
+      if (KnnExecutor.ranksOnlyNeighbors(request.body())) {
+        return 1; // Each subset of the shards would need most of the work of all.
+      }
       SharedSearch shared = requiresShards ? null : SharedSearch.selectMembers(shards);
       if (shared == null) {
         // A subset of the members must not select its documents for one task.
@@ -98,7 +101,9 @@ public final class LuceneNodeSearcher implements NodeSearcher {
         List<Shard> shards, int part, int partCount, Runnable checkDeadline) {
       SharedSearch shared = requiresShards ? null : SharedSearch.selectMembers(shards);
       try {
-        if (shared == null) {
+        if (partCount == 1 && KnnExecutor.ranksOnlyNeighbors(request.body())) {
+          return searchShards(shards, checkDeadline);
+        } else if (shared == null) {
           return null;
         } else if (!shared.otherShards().isEmpty()) {
           return partCount == 1 ? searchShards(shards, checkDeadline) : null;

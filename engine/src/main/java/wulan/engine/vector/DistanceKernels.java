@@ -34,8 +34,10 @@ public sealed class DistanceKernels permits SimdDistanceKernels {
   public float computeProduct(float[] left, float[] right) {
     float[] sums = new float[SUM_COUNT];
     int end = left.length - left.length % SUM_COUNT;
-    for (int i = 0; i < end; i++) {
-      sums[i % SUM_COUNT] += left[i] * right[i];
+    for (int start = 0; start < end; start += SUM_COUNT) {
+      for (int i = 0; i < SUM_COUNT; i++) {
+        sums[i] += left[start + i] * right[start + i];
+      }
     }
     return finishProduct(left, right, end, addSums(sums));
   }
@@ -43,8 +45,11 @@ public sealed class DistanceKernels permits SimdDistanceKernels {
   public float computeSquaredDistance(float[] left, float[] right) {
     float[] sums = new float[SUM_COUNT];
     int end = left.length - left.length % SUM_COUNT;
-    for (int i = 0; i < end; i++) {
-      sums[i % SUM_COUNT] += (left[i] - right[i]) * (left[i] - right[i]);
+    for (int start = 0; start < end; start += SUM_COUNT) {
+      for (int i = 0; i < SUM_COUNT; i++) {
+        float difference = left[start + i] - right[start + i];
+        sums[i] += difference * difference;
+      }
     }
     return finishSquaredDistance(left, right, end, addSums(sums));
   }

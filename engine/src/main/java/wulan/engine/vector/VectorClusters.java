@@ -1,5 +1,8 @@
 package wulan.engine.vector;
 
+import com.github.benmanes.caffeine.cache.RemovalCause;
+import wulan.runtime.memory.MemoryBudgets;
+import wulan.runtime.memory.MemoryBudget;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -44,10 +47,11 @@ public final class VectorClusters implements AutoCloseable {
     final AtomicBoolean isScheduled = new AtomicBoolean();
     volatile long nextBuildNanos = System.nanoTime();
 
-    /** The estimated heap of the field's clusters. Only the background thread uses it. */
-    long heapBytes;
+    /** Has the estimated heap of the field's clusters. */
+    final MemoryBudget.Reservation memory;
 
-    FieldState(ClusterBuilder builder) {
+    FieldState(ClusterBuilder builder, MemoryBudget.Reservation memory) {
+      this.memory = memory;
       this.builder = builder;
     }
   }
@@ -63,11 +67,13 @@ public final class VectorClusters implements AutoCloseable {
     this.budget = budget;
     this.maxHeapBytes = maxHeapBytes;
     pool = SectionReaderPool.createFixed(1, threads);
+    MemoryBudget heap = MemoryBudgets.getCurrent().heap;
     states =
         Caffeine.newBuilder()
             .expireAfterAccess(Duration.ofMinutes(10))
             .scheduler(Scheduler.systemScheduler())
-            .build(key -> new FieldState(new ClusterBuilder(snapshots, key.field())));
+            .evictionListener((FieldKey _, FieldState state, RemovalCause _) -> state.memory.close())
+            .build(key -> new FieldState(new ClusterBuilder(snapshots, key.field()), heap.createReservation()));
   }
 
   /** Records a search of {@code field} in shards of one index, and schedules what they lack. */
@@ -111,11 +117,11 @@ public final class VectorClusters implements AutoCloseable {
     boolean isBuilt = false;
     try {
       long vectorCount = state.builder.countVectors();
-      long heapBytes = Clustering.BYTES_PER_VECTOR * vectorCount;
-      long usedBytes = states.asMap().values().stream().mapToLong(other -> other.heapBytes).sum();
-      if (vectorCount >= MIN_VECTOR_COUNT
-          && usedBytes - state.heapBytes + heapBytes <= maxHeapBytes) {
-        state.heapBytes = heapBytes;
+      long addedBytes = Clustering.BYTES_PER_VECTOR * vectorCount - state.memory.getHeldBytes();
+      long usedBytes =
+          states.asMap().values().stream().mapToLong(other -> other.memory.getHeldBytes()).sum();
+      if (vectorCount >= MIN_VECTOR_COUNT && usedBytes + addedBytes <= maxHeapBytes) {
+        state.memory.adjustBytes(addedBytes);
         Pacer pacer = new Pacer(budget, () -> WorkClass.MERGE, this::checkOpen);
         state.builder.buildPostings(pacer::paceWork);
         isBuilt = true;
