@@ -41,8 +41,8 @@ public interface NodeSearcher {
 
     /**
      * Returns into how many parts, at most {@code maxCount}, to split the search of {@code shards}
-     * with {@link #trySearchPart}. Returns 0 unless they share an index or a threshold, in which case each subset
-     * of the shards would repeat most of the work.
+     * with {@link #trySearchPart}. Returns 0 unless they share an index or a threshold, in which
+     * case each subset of the shards would repeat most of the work.
      */
     default int countParts(List<Shard> shards, int maxCount) {
       return 0;

@@ -59,7 +59,9 @@ final class KnnExecutor {
    */
   static @Nullable PartialResult trySearchGroup(
       SearchBody body, CompiledQueries queries, List<Shard> shards) throws IOException {
-    if (!(queries.query() instanceof KnnQuery query) || !query.getRequest().usesClusters() || !ranksOnlyNeighbors(body)) {
+    if (!(queries.query() instanceof KnnQuery query)
+        || !query.getRequest().usesClusters()
+        || !ranksOnlyNeighbors(body)) {
       return null;
     }
     SearchGroup group =

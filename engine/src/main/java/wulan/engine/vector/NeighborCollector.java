@@ -31,6 +31,9 @@ final class NeighborCollector {
    */
   private static final float DEVIATION_COUNT = 2.1f;
 
+  /** A search without a limit promises every document that reaches its lowest score. */
+  private static final float UNLIMITED_DEVIATION_COUNT = 6;
+
   /** Candidates are scored once there are this many, so that the threshold rises early. */
   private static final int MAX_PENDING_COUNT = 1024;
 
@@ -92,7 +95,12 @@ final class NeighborCollector {
     CodeQuery codeQuery = codeQueries[segmentIndex];
     if (codeQuery == null) {
       codeQuery = new CodeQuery(request.format(), BATCH_SIZE);
-      codeQuery.bindQuery(rotatedQuery, center, DEVIATION_COUNT);
+      codeQuery.bindQuery(
+          rotatedQuery,
+          center,
+          request.limit() == NeighborRequest.UNLIMITED
+              ? UNLIMITED_DEVIATION_COUNT
+              : DEVIATION_COUNT);
       codeQueries[segmentIndex] = codeQuery;
     }
     cancellation.countSteps(count);

@@ -1,10 +1,10 @@
 package wulan.engine.vector;
 
-import com.github.benmanes.caffeine.cache.RemovalCause;
-import wulan.runtime.memory.MemoryBudgets;
-import wulan.runtime.memory.MemoryBudget;
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.RemovalCause;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.engine.column.SearchSegment;
@@ -26,6 +27,8 @@ import wulan.runtime.Nanos;
 import wulan.runtime.ShardId;
 import wulan.runtime.budget.BackgroundBudget;
 import wulan.runtime.budget.WorkClass;
+import wulan.runtime.memory.MemoryBudget;
+import wulan.runtime.memory.MemoryBudgets;
 
 /**
  * Builds a node's {@link ClusterPostings} on one background thread, for the fields and shards that
@@ -72,8 +75,13 @@ public final class VectorClusters implements AutoCloseable {
         Caffeine.newBuilder()
             .expireAfterAccess(Duration.ofMinutes(10))
             .scheduler(Scheduler.systemScheduler())
-            .evictionListener((FieldKey _, FieldState state, RemovalCause _) -> state.memory.close())
-            .build(key -> new FieldState(new ClusterBuilder(snapshots, key.field()), heap.createReservation()));
+            .evictionListener(
+                (@Nullable FieldKey _, @Nullable FieldState state, RemovalCause _) ->
+                    requireNonNull(state).memory.close())
+            .build(
+                key ->
+                    new FieldState(
+                        new ClusterBuilder(snapshots, key.field()), heap.createReservation()));
   }
 
   /** Records a search of {@code field} in shards of one index, and schedules what they lack. */

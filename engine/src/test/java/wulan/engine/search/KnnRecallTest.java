@@ -65,6 +65,21 @@ class KnnRecallTest {
     assertThat(measureRecall(ALL, 10)).isGreaterThan(0.95);
   }
 
+  @Test
+  void findsEveryDocumentThatReachesAMinimumScore() throws IOException {
+    topicCount = Integer.MAX_VALUE;
+    openGroup("l2", "1x", 0);
+
+    for (int i = 0; i < QUERY_COUNT / 4; i++) {
+      String vector = createVector();
+      Hits expected = searchGroup(formatExactSearch(vector, ALL, 1000));
+      String search =
+          "{'size': 1000, 'query': {'knn': {'v': {'vector': %s, 'min_score': %s}}}}"
+              .formatted(vector, expected.hits().getLast().score());
+      assertThat(listKeys(searchGroup(search))).isEqualTo(listKeys(expected));
+    }
+  }
+
   /** The nearest clusters of such a query have only a small part of its neighbors. */
   @Test
   void keepsItsRecallOnVectorsWithoutClusters() throws IOException {
@@ -201,12 +216,7 @@ class KnnRecallTest {
     int foundCount = 0;
     for (int i = 0; i < QUERY_COUNT; i++) {
       String vector = createVector();
-      String exactSearch =
-          """
-          {'size': %d, 'query': {'script_score': {'query': %s, 'script': {'lang': 'knn',
-           'source': 'knn_score', 'params': {'field': 'v', 'space_type': '%s', 'query_value': %s}}}}}"""
-              .formatted(10 * size, filter, space, vector);
-      List<String> expected = listKeys(searchGroup(exactSearch));
+      List<String> expected = listKeys(searchGroup(formatExactSearch(vector, filter, 10 * size)));
       // With a min_score, each shard selects its neighbors by itself.
       String options = i % 2 == 0 ? "{" : "{'min_score': 0, ";
       Hits actual = searchGroup(options + formatKnn(vector, filter, size).substring(1));
@@ -217,6 +227,13 @@ class KnnRecallTest {
           (int) listKeys(actual).stream().filter(expected.subList(0, size)::contains).count();
     }
     return (double) foundCount / (QUERY_COUNT * size);
+  }
+
+  private String formatExactSearch(String vector, String filter, int size) {
+    return """
+          {'size': %d, 'query': {'script_score': {'query': %s, 'script': {'lang': 'knn',
+           'source': 'knn_score', 'params': {'field': 'v', 'space_type': '%s', 'query_value': %s}}}}}"""
+        .formatted(size, filter, space, vector);
   }
 
   private static String formatKnn(String vector, String filter, int size) {
