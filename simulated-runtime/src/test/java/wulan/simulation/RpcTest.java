@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -219,6 +220,63 @@ class RpcTest {
     assertThat(sendPing(0)).isEqualTo(Rpc.DISCONNECTED);
     assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(15));
     assertThat(sendPing(0)).isEqualTo("answered");
+  }
+
+  /** A congested machine delays a fifth of its packets by a retransmission. */
+  @Test
+  void probesOfACongestedMachineAreBoundedForTheClusterAndEndWithTheCalls() {
+    List<NodeRuntime> nodes = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      nodes.add(simulation.addMachine("peer-" + i).startProcess());
+    }
+    List<NodeAddress> addresses = nodes.stream().map(RpcTest::getAddress).toList();
+    List<NodeAddress> congested = addresses.subList(0, 16);
+    SplittableRandom random = new SplittableRandom(1);
+    simulation
+        .getNetwork()
+        .addRetransmissionRule(
+            (source, destination, _) ->
+                congested.contains(source) != congested.contains(destination)
+                        && random.nextInt(5) == 0
+                    ? Nanos.ofMillis(400)
+                    : 0);
+    long callsEndNanos = simulation.getNanos() + Nanos.ofSeconds(20);
+    for (NodeRuntime node : nodes) {
+      registerPingHandler(node);
+      Lane lane = node.getLane(Lane.Kind.DATA);
+      List<NodeAddress> peers =
+          addresses.stream().filter(address -> !address.equals(getAddress(node))).toList();
+      lane.rpc().setRelayCandidates(() -> peers);
+      Runnable callPeer =
+          () -> {
+            if (simulation.getNanos() < callsEndNanos) {
+              lane.rpc()
+                  .callNode(
+                      peers.get(random.nextInt(peers.size())),
+                      new Ping(0),
+                      TIMEOUT_NANOS,
+                      Callback.createCallback(_ -> {}, _ -> {}));
+            }
+          };
+      lane.scheduler()
+          .executeTask(() -> lane.scheduler().scheduleRepeating(Nanos.ofMillis(50), callPeer));
+    }
+    AtomicInteger messageCount = new AtomicInteger();
+    simulation.getNetwork().addFilter((_, _, _) -> messageCount.incrementAndGet() > 0);
+
+    simulation.runFor(Nanos.ofSeconds(15));
+    messageCount.set(0);
+    simulation.runFor(Nanos.ofSeconds(5));
+    int messagesUnderLoad = messageCount.get();
+    simulation.runFor(Nanos.ofSeconds(15));
+    messageCount.set(0);
+    simulation.runFor(Nanos.ofSeconds(5));
+
+    int callCount = nodes.size() * 20 * 5;
+    System.out.printf(
+        "%d calls took %d messages; %d when idle%n", callCount, messagesUnderLoad, messageCount.get());
+    assertThat(messagesUnderLoad).isBetween(2 * callCount, 4 * callCount);
+    assertThat(messageCount.get()).isZero();
   }
 
   private void separateCallerAndCallee(int formatVersion) {

@@ -49,6 +49,10 @@ public final class RelayRouter {
   private final ProbeBudget budget = new ProbeBudget();
 
   private Supplier<List<NodeAddress>> candidateSupplier = List::of;
+
+  /** The other online nodes, in the latest tick that had a suspect. */
+  private List<NodeAddress> candidates = List.of();
+
   private long nextCandidateIndex;
 
   /** After {@code onSuspicion}, {@link #probeSuspects} must run until there is no suspect. */
@@ -154,7 +158,10 @@ public final class RelayRouter {
   /** Advances one tick, and sends the probes that are due. */
   void probeSuspects(ProbeFactory probeFactory) {
     routes.values().removeIf(PeerRoute::isExpired);
-    budget.countTick();
+    if (!routes.isEmpty()) {
+      candidates = candidateSupplier.get();
+    }
+    budget.countTick(candidates.size());
     List<NodeAddress> probedDestinations = new ArrayList<>();
     routes.forEach(
         (destination, route) -> {
@@ -180,12 +187,12 @@ public final class RelayRouter {
       relays.add(probes.relay());
     }
     if (probes.candidateCount() > 0) {
-      List<NodeAddress> candidates =
-          candidateSupplier.get().stream()
+      List<NodeAddress> untried =
+          candidates.stream()
               .filter(address -> !address.equals(destination) && !address.equals(probes.relay()))
               .toList();
-      for (int i = 0; i < Math.min(probes.candidateCount(), candidates.size()); i++) {
-        relays.add(candidates.get(Math.floorMod(nextCandidateIndex++, candidates.size())));
+      for (int i = 0; i < Math.min(probes.candidateCount(), untried.size()); i++) {
+        relays.add(untried.get(Math.floorMod(nextCandidateIndex++, untried.size())));
       }
     }
     return relays;

@@ -292,6 +292,11 @@ public final class Rpc {
   }
 
   private void handleMessage(NodeIdentity sender, @Nullable NodeAddress relay, Message message) {
+    // A broken link affects the calls of both ends. A probe must not start probes in return, or two
+    // idle nodes would keep each other's routes from expiring.
+    if (relay != null && !(message instanceof Probe || message instanceof ProbeReply)) {
+      router.addSuspect(sender.address());
+    }
     switch (message) {
       case Call call -> handleCall(sender, relay, call);
       case Reply reply -> {
@@ -349,9 +354,6 @@ public final class Rpc {
         callIds.stream().filter(callId -> !handledCalls.containsKey(callId)).toList();
     lostCallIds.forEach(callId -> repeatedCalls.acceptCall(sender.bootId(), callId));
     router.sendMessage(sender.address(), relay, new ProbeReply(lostCallIds));
-    if (relay != null) {
-      router.addSuspect(sender.address()); // A broken link affects the calls of both ends.
-    }
   }
 
   private void sendReply(NodeIdentity caller, @Nullable NodeAddress relay, Reply reply) {
