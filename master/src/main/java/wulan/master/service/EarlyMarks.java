@@ -2,7 +2,6 @@ package wulan.master.service;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,10 +10,7 @@ import java.util.stream.Collectors;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
-import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
-import wulan.state.shard.ShardCopy;
-import wulan.state.shard.ShardRouting;
 
 /**
  * Chooses the failed data nodes that are marked offline before the usual timeout, for one term. A
@@ -66,7 +62,7 @@ final class EarlyMarks {
             .filter(node -> contacts.isTimely(node.identity()) && !failedIds.contains(node.getId()))
             .map(NodeInfo::getId)
             .collect(Collectors.toSet());
-    Map<NodeId, Boolean> replaceable = findReplaceableNodes(state, failedIds, timelyIds);
+    Map<NodeId, Boolean> replaceable = ShardDependencies.findReplaceableNodes(state, failedIds, timelyIds);
     List<NodeInfo> selected =
         failedNodes.stream().filter(node -> replaceable.getOrDefault(node.getId(), false)).toList();
     selected.forEach(_ -> markTicks.add(tick));
@@ -78,25 +74,4 @@ final class EarlyMarks {
     return contacts.getSilenceTicks(process) > SILENCE_TICKS + (long) (2 * latenessTicks);
   }
 
-  /**
-   * Returns, for each of {@code failedIds} that has an active copy, whether all of its shards have
-   * another one on {@code timelyIds}.
-   */
-  private static Map<NodeId, Boolean> findReplaceableNodes(
-      ClusterState state, Set<NodeId> failedIds, Set<NodeId> timelyIds) {
-    Map<NodeId, Boolean> replaceable = new HashMap<>();
-    for (IndexState index : state.indices().values()) {
-      for (ShardRouting routing : index.shards()) {
-        for (ShardCopy copy : routing.copies()) {
-          if (failedIds.contains(copy.nodeId()) && copy.isActive(state)) {
-            boolean hasSuccessor =
-                routing.listActiveCopies(state).stream()
-                    .anyMatch(other -> timelyIds.contains(other.nodeId()));
-            replaceable.merge(copy.nodeId(), hasSuccessor, Boolean::logicalAnd);
-          }
-        }
-      }
-    }
-    return replaceable;
-  }
 }

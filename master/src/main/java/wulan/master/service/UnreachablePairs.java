@@ -1,5 +1,6 @@
 package wulan.master.service;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,9 @@ import wulan.state.node.NodeInfo;
  * <p>A report that one process cannot reach another counts only while this master hears both on
  * time, because a failure or a pause of either explains it otherwise. Only the latest heartbeats
  * count, so nothing is decided on a partition that has ended.
+ *
+ * <p>A node with a shard's last active copy is not evicted, because a congested machine looks the
+ * same and still serves that shard.
  */
 final class UnreachablePairs {
   private static final int FAULTY_NODE_PAIR_COUNT = 3;
@@ -39,6 +43,15 @@ final class UnreachablePairs {
   /** After a partition, TCP's backoff keeps connections between other nodes down for this long. */
   private static final long RECONNECT_NANOS = Nanos.ofSeconds(12);
 
+  /** The second quarantine of a process lasts at least this long, and each further one twice. */
+  private static final long REPEATED_QUARANTINE_NANOS = Nanos.ofSeconds(5);
+
+  /** Stays below the default delay of a rebuild. */
+  private static final long MAX_QUARANTINE_NANOS = Nanos.ofSeconds(40);
+
+  /** An eviction counts as repeated for this long after the minimum of the previous quarantine. */
+  private static final long EVICTION_MEMORY_NANOS = Nanos.ofSeconds(60);
+
   /** What this master has heard from one process. */
   private static final class Reporter {
     long heartbeatNanos;
@@ -53,8 +66,14 @@ final class UnreachablePairs {
     /** Whether this class has evicted the process since its last join. */
     boolean evicted;
 
-    /** Whether the pairs for which it was evicted are still unreachable. */
+    /** Whether it has to stay offline after that eviction. */
     boolean quarantined;
+
+    /** The earliest end of its latest quarantine, or 0 if it has had none. */
+    long releaseNanos;
+
+    /** The minimum duration of its latest quarantine. */
+    long quarantineNanos;
   }
 
   private final long overdueNanos;
@@ -86,7 +105,7 @@ final class UnreachablePairs {
     reporter.unreachablePeers = unreachablePeers;
   }
 
-  /** Returns whether {@code process} must stay offline, because its peers still cannot reach it. */
+  /** Returns whether {@code process} must stay offline, because its peers still cannot reach it or it has been evicted repeatedly. */
   boolean isQuarantined(NodeIdentity process) {
     Reporter reporter = reporters.get(process);
     return reporter != null && reporter.quarantined;
@@ -109,15 +128,12 @@ final class UnreachablePairs {
             .toList();
     Set<NodeId> servingIds = servingNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
     peersByNode.values().forEach(peers -> peers.retainAll(servingIds));
+    Set<NodeId> heldIds = listHeldNodes(state, nowNanos);
     reporters.forEach(
         (process, reporter) ->
-            reporter.quarantined =
-                reporter.quarantined && isFaulty(process.id(), peersByNode, servingIds));
-    NodeInfo faultyNode =
-        servingNodes.stream()
-            .filter(node -> isFaulty(node.getId(), peersByNode, servingIds))
-            .max(Comparator.comparingInt(node -> countPeers(node.getId(), peersByNode)))
-            .orElse(null);
+            reporter.quarantined &=
+                heldIds.contains(process.id()) || isFaulty(process.id(), peersByNode, servingIds));
+    NodeInfo faultyNode = selectFaultyNode(state, servingNodes, peersByNode, servingIds);
     if (faultyNode == null) {
       faultlessNanos = nowNanos;
       return null;
@@ -127,7 +143,65 @@ final class UnreachablePairs {
     Reporter reporter = reporters.computeIfAbsent(faultyNode.identity(), _ -> new Reporter());
     reporter.evicted = true;
     reporter.quarantined = true;
+    boolean repeated =
+        reporter.releaseNanos != 0 && nowNanos - reporter.releaseNanos < EVICTION_MEMORY_NANOS;
+    reporter.quarantineNanos =
+        repeated
+            ? Math.clamp(
+                2 * reporter.quarantineNanos, REPEATED_QUARANTINE_NANOS, MAX_QUARANTINE_NANOS)
+            : 0;
+    reporter.releaseNanos = nowNanos + reporter.quarantineNanos;
     return faultyNode;
+  }
+
+  /** Returns the nodes whose quarantine has not reached its minimum, and that no shard waits for. */
+  private Set<NodeId> listHeldNodes(ClusterState state, long nowNanos) {
+    Set<NodeId> nodeIds = new HashSet<>();
+    reporters.forEach(
+        (process, reporter) -> {
+          if (reporter.quarantined && nowNanos < reporter.releaseNanos) {
+            nodeIds.add(process.id());
+          }
+        });
+    if (!nodeIds.isEmpty()) {
+      nodeIds.removeAll(ShardDependencies.findAwaitedNodes(state, nodeIds));
+    }
+    return nodeIds;
+  }
+
+  /**
+   * Returns the replaceable node with the most unreachable peers, if it is faulty. An irreplaceable
+   * node with more of them explains its pairs, so those are removed from {@code peersByNode}.
+   */
+  private static @Nullable NodeInfo selectFaultyNode(
+      ClusterState state,
+      List<NodeInfo> servingNodes,
+      Map<NodeId, Set<NodeId>> peersByNode,
+      Set<NodeId> servingIds) {
+    List<NodeInfo> faultyNodes =
+        servingNodes.stream()
+            .filter(node -> isFaulty(node.getId(), peersByNode, servingIds))
+            .toList();
+    if (faultyNodes.isEmpty()) {
+      return null;
+    }
+    Map<NodeId, Boolean> replaceable =
+        ShardDependencies.findReplaceableNodes(
+            state,
+            faultyNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet()),
+            servingIds);
+    while (true) {
+      NodeInfo node =
+          Collections.max(
+              faultyNodes, Comparator.comparingInt(other -> countPeers(other.getId(), peersByNode)));
+      if (!isFaulty(node.getId(), peersByNode, servingIds)) {
+        return null;
+      } else if (replaceable.getOrDefault(node.getId(), true)) {
+        return node;
+      }
+      peersByNode.remove(node.getId());
+      peersByNode.values().forEach(peers -> peers.remove(node.getId()));
+    }
   }
 
   private void updateReporters(ClusterState state, long nowNanos) {

@@ -9,14 +9,19 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import wulan.master.allocation.ModelMaster;
+import wulan.runtime.IndexUuid;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.ShardId;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.node.NodeInfo;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /**
  * The first seconds of a master's term, with nine data nodes of which the last three are a zone.
@@ -82,6 +87,72 @@ class UnreachablePairsTest {
 
     runMillis(2000, nodes);
     assertThat(evictedNodes).containsExactly(returned);
+  }
+
+  @Test
+  void keepsNodesWithLastCopiesAndDoesNotBlameTheirPeers() {
+    zone.forEach(node -> addShard(List.of(node)));
+    others.forEach(node -> unreachablePeers.put(node, zone));
+
+    runMillis(5000, nodes);
+
+    assertThat(evictedNodes).isEmpty();
+  }
+
+  @Test
+  void evictsOnlyOneOfTheTwoNodesOfAShard() {
+    addShard(zone.subList(0, 2));
+    others.forEach(node -> unreachablePeers.put(node, zone));
+
+    runMillis(5000, nodes);
+
+    assertThat(evictedNodes).containsExactlyInAnyOrder(zone.get(0), zone.get(2));
+  }
+
+  @Test
+  void repeatedQuarantinesLastLongerUnlessAShardWaitsForTheNode() {
+    NodeIdentity flapping = zone.getFirst();
+    addShard(List.of(flapping, others.getFirst()));
+    for (long minimumMillis : List.of(0L, 5000L, 10_000L)) {
+      evictNode(flapping);
+      runMillis(minimumMillis - TICK_MILLIS, nodes);
+      assertThat(pairs.isQuarantined(flapping)).isTrue();
+      runMillis(TICK_MILLIS, nodes);
+      assertThat(pairs.isQuarantined(flapping)).isFalse();
+      setOnline(flapping, true);
+    }
+
+    evictNode(flapping);
+    setOnline(others.getFirst(), false);
+    runMillis(TICK_MILLIS, nodes);
+
+    assertThat(pairs.isQuarantined(flapping)).isFalse();
+  }
+
+  /** Cuts {@code node} off until the tick of its eviction. */
+  private void evictNode(NodeIdentity node) {
+    evictedNodes.clear();
+    unreachablePeers.put(node, others);
+    for (int tick = 0; tick < 20 && evictedNodes.isEmpty(); tick++) {
+      runMillis(TICK_MILLIS, nodes);
+    }
+    assertThat(evictedNodes).containsExactly(node);
+    unreachablePeers.clear();
+  }
+
+  /** Adds an index of one shard, with an in-sync copy on each of {@code holders}. */
+  private void addShard(List<NodeIdentity> holders) {
+    ModelMaster master = new ModelMaster(++version);
+    IndexUuid index = master.createIndex("listings-" + version, 1, holders.size() - 1);
+    StateBuilder builder = new StateBuilder(state);
+    builder.applyChange(new StateChange.PutIndex(master.getState().getIndex(index).metadata()));
+    List<ShardCopy> copies =
+        holders.stream()
+            .map(node -> new ShardCopy(node.id().value(), node.id(), node.bootId(), 0))
+            .toList();
+    builder.applyChange(
+        new StateChange.PutShard(new ShardId(index, 0), ShardRouting.UNASSIGNED.withCopies(copies)));
+    state = builder.getState();
   }
 
   /** Each of {@code heardNodes} sends a heartbeat in each tick. */
