@@ -143,9 +143,10 @@ public final class Benchmark implements AutoCloseable {
         (int)
             Math.ceilDiv(
                 (long) settings.partition().getLoadedCount() * indexCount, UNWRITTEN_SAMPLE_SIZE);
-    for (int index = 0; index < indexCount; index++) {
-      verifyListings(verifier, index, stride, measurement);
-    }
+    ParallelTasks.runAll(
+        indexCount,
+        VERIFICATION_CONCURRENCY,
+        index -> verifyListings(verifier, index, stride, measurement));
     int[] queriedIndices =
         IntStream.range(0, indexCount)
             .filter(index -> index % Math.ceilDiv(indexCount, MAX_QUERIED_INDICES) == 0)
