@@ -20,3 +20,21 @@ Each probe has a reply, and a relayed one takes four messages. So a late cluster
 A route without a token sends nothing in that tick. It must not count a probe as unanswered that it has not sent, or a relayed answer would be taken for a stall.
 
 **Test.** `RpcTest.limitsTheProbesOfManyOverduePeersAndStillFindsABrokenLink`.
+
+## A budget for each node was not enough
+
+On 403 real nodes, seven machines had over half of their CPU time stolen, and their network dropped packets. The cluster stayed red after the traffic had stopped, and its data and search lanes still carried 15 MB/s, in 435,000 packets a second.
+[The entry on that run](scale.md#the-first-run-collapsed) has the rest.
+
+- Each of 400 nodes spent its 80 tokens a second for stalled links on the same few machines, and one token pays for up to 18 messages. That kept those machines congested, and so their links stalled.
+- A relayed probe made its receiver suspect the sender, which counted as a use of that route. Two nodes with a lossy link therefore probed each other for ever.
+
+`RpcTest.probesOfACongestedMachineAreBoundedForTheClusterAndEndWithTheCalls` has 200 nodes that call each other, of which 16 delay a fifth of their packets by 400 ms.
+
+| | messages for 20,000 calls | messages in 5 s, 15 s after the last call |
+|---|---|---|
+| a budget for each node | 549,031 | 110,095 |
+| the rates are divided by the node count above 16 peers | 59,563 | 11,106 |
+| and only a relayed call, reply or replicated write starts a suspicion in return | 60,137 | 0 |
+
+The price is that a node of a large cluster starts about one probe a second for overdue calls once its burst is spent. A budget at the receiver would need no node count, but the probes would still cross the congested link.

@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -274,7 +273,8 @@ class RpcTest {
 
     int callCount = nodes.size() * 20 * 5;
     System.out.printf(
-        "%d calls took %d messages; %d when idle%n", callCount, messagesUnderLoad, messageCount.get());
+        "%d calls took %d messages; %d when idle%n",
+        callCount, messagesUnderLoad, messageCount.get());
     assertThat(messagesUnderLoad).isBetween(2 * callCount, 4 * callCount);
     assertThat(messageCount.get()).isZero();
   }

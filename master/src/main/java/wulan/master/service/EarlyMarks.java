@@ -62,7 +62,8 @@ final class EarlyMarks {
             .filter(node -> contacts.isTimely(node.identity()) && !failedIds.contains(node.getId()))
             .map(NodeInfo::getId)
             .collect(Collectors.toSet());
-    Map<NodeId, Boolean> replaceable = ShardDependencies.findReplaceableNodes(state, failedIds, timelyIds);
+    Map<NodeId, Boolean> replaceable =
+        ShardDependencies.findReplaceableNodes(state, failedIds, timelyIds);
     List<NodeInfo> selected =
         failedNodes.stream().filter(node -> replaceable.getOrDefault(node.getId(), false)).toList();
     selected.forEach(_ -> markTicks.add(tick));
@@ -73,5 +74,4 @@ final class EarlyMarks {
     double latenessTicks = Math.max(contacts.getLatenessTicks(process), clusterLateness);
     return contacts.getSilenceTicks(process) > SILENCE_TICKS + (long) (2 * latenessTicks);
   }
-
 }

@@ -28,7 +28,8 @@ final class ShardDependencies {
             boolean hasSuccessor =
                 routing.listActiveCopies(state).stream()
                     .map(ShardCopy::nodeId)
-                    .anyMatch(other -> !other.equals(copy.nodeId()) && successorIds.contains(other));
+                    .anyMatch(
+                        other -> !other.equals(copy.nodeId()) && successorIds.contains(other));
             replaceable.merge(copy.nodeId(), hasSuccessor, Boolean::logicalAnd);
           }
         }
@@ -37,7 +38,9 @@ final class ShardDependencies {
     return replaceable;
   }
 
-  /** Returns those of {@code nodeIds} that have an in-sync copy of a shard without an active one. */
+  /**
+   * Returns those of {@code nodeIds} that have an in-sync copy of a shard without an active one.
+   */
   static Set<NodeId> findAwaitedNodes(ClusterState state, Set<NodeId> nodeIds) {
     Set<NodeId> awaitedIds = new HashSet<>();
     for (IndexState index : state.indices().values()) {

@@ -105,7 +105,10 @@ final class UnreachablePairs {
     reporter.unreachablePeers = unreachablePeers;
   }
 
-  /** Returns whether {@code process} must stay offline, because its peers still cannot reach it or it has been evicted repeatedly. */
+  /**
+   * Returns whether {@code process} must stay offline, because its peers still cannot reach it or
+   * it has been evicted repeatedly.
+   */
   boolean isQuarantined(NodeIdentity process) {
     Reporter reporter = reporters.get(process);
     return reporter != null && reporter.quarantined;
@@ -154,7 +157,9 @@ final class UnreachablePairs {
     return faultyNode;
   }
 
-  /** Returns the nodes whose quarantine has not reached its minimum, and that no shard waits for. */
+  /**
+   * Returns the nodes whose quarantine has not reached its minimum, and that no shard waits for.
+   */
   private Set<NodeId> listHeldNodes(ClusterState state, long nowNanos) {
     Set<NodeId> nodeIds = new HashSet<>();
     reporters.forEach(
@@ -193,7 +198,8 @@ final class UnreachablePairs {
     while (true) {
       NodeInfo node =
           Collections.max(
-              faultyNodes, Comparator.comparingInt(other -> countPeers(other.getId(), peersByNode)));
+              faultyNodes,
+              Comparator.comparingInt(other -> countPeers(other.getId(), peersByNode)));
       if (!isFaulty(node.getId(), peersByNode, servingIds)) {
         return null;
       } else if (replaceable.getOrDefault(node.getId(), true)) {

@@ -151,7 +151,8 @@ class UnreachablePairsTest {
             .map(node -> new ShardCopy(node.id().value(), node.id(), node.bootId(), 0))
             .toList();
     builder.applyChange(
-        new StateChange.PutShard(new ShardId(index, 0), ShardRouting.UNASSIGNED.withCopies(copies)));
+        new StateChange.PutShard(
+            new ShardId(index, 0), ShardRouting.UNASSIGNED.withCopies(copies)));
     state = builder.getState();
   }
 
