@@ -27,7 +27,7 @@ class InstallationCommandsTest {
   private static final Path HOME = Path.of(System.getProperty("wulan.home"));
 
   @ParameterizedTest
-  @ValueSource(strings = {"docs/operations.md", "docs/security.md"})
+  @ValueSource(strings = {"docs/guide/installation.md", "docs/security.md"})
   void repeatedCopyInstallsARenewedCertificate(String page, @TempDir Path directory)
       throws Exception {
     String command = findText(page, "(cp -r certs/\\S+) /etc/wulan/security") + " security";
@@ -51,7 +51,7 @@ class InstallationCommandsTest {
   void namesTheVersionOfTheBuild() throws IOException {
     String version = findText("pom.xml", "<version>(.*)</version>");
 
-    assertThat(findText("docs/operations.md", "tar -xzf wulan-search-(.*)\\.tar\\.gz"))
+    assertThat(findText("docs/guide/installation.md", "tar -xzf wulan-search-(.*)\\.tar\\.gz"))
         .isEqualTo(version);
     assertThat(Wulan.class.getAnnotation(Command.class).version())
         .containsExactly("Wulan Search " + version);
@@ -103,7 +103,7 @@ class InstallationCommandsTest {
   /** Returns the unquoted arguments of the first example of {@code subcommand} in the manual. */
   private static List<String> readArguments(String subcommand) throws IOException {
     String text =
-        findText("docs/operations.md", "(?s)\n    bin/wulan " + subcommand + " (.*?)\n\n");
+        findText("docs/guide/installation.md", "(?s)\n    bin/wulan " + subcommand + " (.*?)\n\n");
     return Pattern.compile("(\"[^\"]*\"|\\S)+")
         .matcher(text.replace("\\\n", ""))
         .results()
