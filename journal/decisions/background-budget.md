@@ -36,6 +36,12 @@ Making a task slow makes everything that waits for it slow. These were found by 
 A threshold on one store's share of garbage was rejected for the last row: deleting half of a shard would cross it at once, and bring back the
 unthrottled collection although the disk has room.
 
+## Slow searches
+
+In the first traffic after a load, merges and the shared index's build took 1.3 of 6 cores while a fifth of the operations were refused. Small merges escaped the budget, because a merge is urgent in its first second.
+While most searches take over 50 ms, the CPU budget is now a fifth, and that second does not count. Merges of the shards fell from 0.7 to 0.35 cores, and the build from 0.6 to under 0.3, on a host whose speed varied too much to show the effect on latency.
+The deferral is bounded, because searches can be slow for lack of the deferred work. It uses latency and not queue time, since the node already samples that; expensive searches therefore cost background work a fifth of its budget.
+
 ## Space of a collection
 
 The collector held two checkpoints for a whole round of 262,144 values, and each retained every value file. A scan of the headers for each output file

@@ -136,3 +136,38 @@ Its search p99 was 3.0 to 4.9 s, and 5 to 46 of 437 operations failed around the
 The demo searched directly after its load, at the full rate. The first searches then started the flush of every tail (0.35 cores for 8 s), beside class loading and the generator's own C2 (0.1 cores).
 It now flushes as part of the load, compiles the generator with C1 only, and raises its rate in steps, which takes 6 to 7 s instead of a fixed 3 s. Two runs had a p99 of 0.2 and 0.7 s, and 3 and 8 errors.
 The three changes were not measured apart, and the last one moves the cold seconds out of the measurement instead of shortening them.
+
+## The vector kernels, and compiler options on one core a node
+
+### The Vector API
+
+The profile of the first 9 s above came from shards of 30,000 listings. In the first searches of 60,000 a shard after a load, `VectorKernels` had 57% of the search threads' samples: until C2 has compiled a kernel, it allocates every vector.
+The warm-up's segments are too small to make those loops hot. `KernelTrainer` now calls each kernel until it stops allocating, which takes 1.2 CPU s and 1.5 s of the compilers while the warm-up loads classes.
+In the same profile, the Vector API fell from 828 of 4,149 samples to 3 of 3,028. A lower `CompileThresholdScaling` for that class saved 0.3 s of the training, and was not kept.
+Starting with the scalar kernels and switching later was not built, because every caller would be compiled with both.
+
+### Options
+
+Four data nodes on 4 cores restart with 60 copies of 850 listings each, and get 1,000 operations/s of `wide` once they are green. Warm, that takes about 0.4 cores a node.
+Six such clusters ran at a time on a 32-core machine. Three rounds are left out, because the host took 3 to 14% of the CPU time and every variant refused 2,800 to 7,400 operations.
+A cell has the highest p99 of a second in ms, and the failed operations. Each row is one run, before the kernel trainer.
+
+| variant | warm-up; its operations | C2 seconds of a node at the end | 0-10 s | 10-20 s | 20-30 s | cores a node, 30-40 s |
+|---|---|---|---|---|---|---|
+| defaults (120, 800, 9) | 40 s; 3,487 | 22.8 | 2,032; 796 | 643; 99 | 133; 0 | 0.45 |
+| `Tier3DelayOn=1` | 40 s; 3,965 | 23.1 | 2,359; 663 | 725; 0 | 252; 0 | 0.45 |
+| `CompileThresholdScaling=0.25` | 40 s; 3,435 | 27.9 | 2,703; 1,774 | 881; 117 | 1,114; 0 | 0.45 |
+| three times the thresholds of C2 | 40 s; 4,758 | 20.4 | 2,277; 706 | 457; 11 | 205; 0 | 0.54 |
+| C2 at nice 10 after the warm-up | 40 s; 3,910 | 23.0 | 2,408; 952 | 1,655; 115 | 459; 0 | 0.46 |
+| no branch profiles | 40 s; 4,406 | 25.2 | 2,490; 655 | 700; 47 | 100; 0 | 0.44 |
+| inlining 60, 400, 6 | 40 s; 3,580 | 16.4 | 1,614; 578 | 281; 0 | 63; 0 | 0.48 |
+| the same with `Tier3DelayOn=1` | 40 s; 3,847 | 15.3 | 1,638; 193 | 91; 0 | 42; 0 | 0.45 |
+| the same | 10 s; 810 | 13.3 | 2,720; 863 | 311; 0 | 54; 0 | 0.44 |
+| C1 only | 40 s; 19,072 | 0 | 524; 0 | 35; 0 | 39; 0 | 0.64 |
+| C1 only | 10 s; 894 | 0 | 1,458; 156 | 42; 0 | 67; 0 | 0.63 |
+
+The cost of a cold node is the code that C1 compiles with profiling: without it, the warm-up serves five times as much. No option avoids that phase and still reaches C2.
+Less inlining shortens it by about 10 s. It stays an option, because its warm cost on full shards is unmeasured and the main job runs warm.
+
+A warm-up of 10 s on one core ends before a method that runs once a request leaves the interpreter. So it now ends after 3,000 operations, or 30 s.
+It still has no file copy.
