@@ -443,7 +443,12 @@ final class StoreMaintenance implements Closeable {
 
     private void runPreload() {
       try {
+        Pacer pacer = createPacer(WorkClass.OPTIMIZATION, health::ensureOpen);
         compactor.preloadSegments();
+        // Without its records in the cache, a fetch only takes a system call more.
+        if (!isIndexSearched() && !awaitsImport) {
+          pacer.paceWork();
+        }
       } catch (IOException exception) {
         // The store is closed or has failed, which it reports itself.
         LOGGER.debug("a preload has stopped: {}", exception.getMessage());
