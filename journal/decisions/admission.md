@@ -87,6 +87,9 @@ The model's queue has no bound, unlike a data node's. The pool is a second `Requ
 | The same, and the pool ignores the first 750 ms of delays. | Every flow had grown beyond two by then, and bypassed it: p99 16 s. |
 | **All pass it, and it ignores delays while one index has most of its requests.** | No small index is refused. Two indices that overload at once can still cause refusals of others at the onset. |
 
+An independent test then ran 48 fixed clients with expensive searches of three indices. The delay stayed high at those indices' smallest limits, so the pool engaged, and 4 of 339 cheap searches of other indices were refused.
+The pools now always run 192 requests together. The table's figures are from before that.
+
 ## Memory
 
 `FairShares` gives a holder a multiple of what is free, as the buffers of a network switch do. A fixed half would have halved the budget of a cluster with one index,

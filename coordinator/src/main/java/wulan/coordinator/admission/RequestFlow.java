@@ -58,6 +58,12 @@ final class RequestFlow {
   /** The pool accepts a longer delay, so that the indices with many requests are limited first. */
   private static final int POOL_DELAY_FACTOR = 4;
 
+  /**
+   * The pools of all nodes together always run this many requests. A delay with fewer comes from
+   * expensive requests, which their own indices' limits hold back.
+   */
+  private static final int MIN_CLUSTER_POOL_COUNT = 192;
+
   /** The limit is removed when no request has reached it for this long. */
   private static final long LIMIT_EXPIRY_NANOS = Nanos.ofSeconds(1);
 
@@ -145,6 +151,9 @@ final class RequestFlow {
       return key.isPool()
           || startWindow.admitsRequest(request, countedPermits.size(), meanItemCount, nowNanos)
           || key.kind.getMaxWaitNanos(state) < 0;
+    } else if (key.isPool()
+        && countedPermits.size() < MIN_CLUSTER_POOL_COUNT / Math.max(1, state.nodes().size())) {
+      return true;
     } else if (countedPermits.size() < limit.getLimit() && nowNanos >= pauseEndNanos) {
       return true;
     }

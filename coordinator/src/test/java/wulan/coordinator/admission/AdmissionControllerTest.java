@@ -115,6 +115,24 @@ class AdmissionControllerTest {
         .doesNotContain(REFUSED);
   }
 
+  /** Each search takes 400 ms, so even the smallest limits of the indices leave a long queue. */
+  @Test
+  void delaysNoOtherIndexBesideFixedClientsWithExpensiveSearchesOfSeveralIndices() {
+    QueueModel model = new QueueModel(3, RequestKind.SEARCH, 8, 20);
+    for (int clientIndex = 0; clientIndex < 96; clientIndex++) {
+      model.sendClosedLoop("expensive-" + clientIndex % 6, clientIndex, 60);
+    }
+    for (int number = 0; number < 17; number++) {
+      model.sendOpenLoop("index-" + number, 0.3, 0, 60);
+    }
+    model.simulation.runFor(Nanos.ofSeconds(90));
+
+    assertThat(model.listLatencies(index -> index.startsWith("index-"), 10, 60))
+        .isNotEmpty()
+        .doesNotContain(REFUSED);
+    assertThat(model.listAdmissionWaits(index -> index.startsWith("index-"), 10)).containsOnly(0L);
+  }
+
   @Test
   void sharesTheCapacityBetweenTwoOverloadedIndices() {
     QueueModel model = new QueueModel(3, RequestKind.SEARCH, 8, 1000);

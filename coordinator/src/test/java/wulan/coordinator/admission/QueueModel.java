@@ -41,6 +41,7 @@ final class QueueModel {
       simulation.addMachine("node").startProcess().getLane(Lane.Kind.DATA).scheduler();
   private final SplittableRandom random = new SplittableRandom(1);
   private final Deque<Runnable> queue = new ArrayDeque<>();
+  private final List<Sample> admissionWaits = new ArrayList<>();
   private final RequestKind kind;
   private final int itemCount;
   private final long serviceNanos;
@@ -118,6 +119,15 @@ final class QueueModel {
         .toList();
   }
 
+  /** Returns how long admission has held each request that arrived from {@code startSecond} on. */
+  List<Long> listAdmissionWaits(Predicate<String> indexFilter, int startSecond) {
+    return admissionWaits.stream()
+        .filter(
+            wait -> indexFilter.test(wait.index) && wait.startNanos >= Nanos.ofSeconds(startSecond))
+        .map(Sample::latencyNanos)
+        .toList();
+  }
+
   private void sendRequest(String index, Runnable onResponse) {
     long startNanos = simulation.getNanos();
     Callback<Unit> callback =
@@ -129,7 +139,10 @@ final class QueueModel {
         .admitRequest(
             new AdmissionController.Request(kind, index, itemCount, 1, 1, Nanos.ofSeconds(30)),
             callback.runBefore(onResponse),
-            this::enqueueRequest);
+            (permit, admitted) -> {
+              admissionWaits.add(new Sample(index, startNanos, simulation.getNanos() - startNanos));
+              enqueueRequest(permit, admitted);
+            });
   }
 
   private void enqueueRequest(Permit permit, Callback<Unit> callback) {
