@@ -29,7 +29,7 @@ import wulan.runtime.IndexUuid;
 /** The approximate selection of {@code knn}, against {@code knn_score} on the same readers. */
 class KnnRecallTest {
   private static final int SHARD_COUNT = 2;
-  private static final int DIMENSION = 200;
+  private static final int DIMENSION = 160;
   private static final int ID_COUNT = 8000;
   private static final IndexUuid INDEX = new IndexUuid(1);
   private static final int QUERY_COUNT = 40;
@@ -203,10 +203,10 @@ class KnnRecallTest {
   /** Returns a point near one of the topics. A few components vary far more than the others. */
   private String createVector() {
     SplittableRandom topic = new SplittableRandom(random.nextInt(topicCount));
-    float[] vector = new float[DIMENSION];
+    long[] vector = new long[DIMENSION];
     for (int i = 0; i < DIMENSION; i++) {
       double value = (topic.nextGaussian() + 0.7 * random.nextGaussian()) * (i < 4 ? 4 : 1);
-      vector[i] = Math.round(16 * (mean + value)) / 16f;
+      vector[i] = Math.round(16 * (mean + value));
     }
     return Arrays.toString(vector);
   }

@@ -1,0 +1,53 @@
+# Clusters that need no tuning
+
+## Problem
+
+A scan of codes took about 22 ns a document on the busy test machine: 20 ms for 850,000 unfiltered vectors, where Lucene's HNSW took 7.8. The prototype's postings (4 of 4,096 clusters for each vector) fixed that, but its number of probes was
+tuned for each filter, from 25 to 828. On data without clusters, a fixed number would lose most neighbors without a sign. [The manual](../../docs/vectors.md#measured) has the final figures.
+
+## When to stop probing
+
+| option | verdict |
+|---|---|
+| a fixed number of clusters, or of candidates | Not built, for the reason above. |
+| stop when a round adds none of the best 10 | Not built. Ten samples are few: I estimated that 15% of the searches on random vectors would stop far too early. |
+| **stop when the later half of the candidates has added few of the best 40** | Chosen. The error bounds make a search score those 40 anyway. Halves are counted in matching candidates, so empty clusters under a hostile filter are no evidence. |
+
+Recall@10 and the mean number of clusters, on 850,000 real embeddings:
+
+| late share / sample | no filter | price 10% | nearest category | farthest category |
+|---|---|---|---|---|
+| 0.03 / 40 | 0.986, 38 | 0.988, 40 | 0.993, 32 | 0.993, 74 |
+| 0.06 / 40 | 0.983, 28 | 0.985, 34 | 0.989, 29 | 0.991, 76 |
+| **0.11 / 40** | 0.973, 19 | 0.976, 27 | 0.983, 24 | 0.984, 70 |
+| 0.16 / 20 | 0.970, 17 | 0.964, 21 | 0.972, 22 | 0.972, 65 |
+
+The means omit the searches that fell back to a scan, which were 70 to 85% of those with the farthest category. I kept a margin above 0.95, because only one model was measured. On Gaussian vectors the test measures a recall of 0.99.
+
+## One threshold for a node
+
+`k` applies to each shard. But a page of at most `k` hits needs only the best of all shards, and the total needs only the filter's counts. That took 2.2 ms instead of 4.0 without a filter, and 2.1 instead of 5.4 with 10%.
+The node first split such a search among threads by shards, like any search of over 1 ms, and each part repeated most of the work. It no longer does; the HTTP runs were too noisy to show the gain.
+
+## Assignments
+
+| step | µs for one vector |
+|---|---|
+| the centroids' codes as rows, with the slow dot product of [the first kernel](vector-storage.md#scores-are-reproducible) | 113 |
+| transposed codes, 24 instead of 30 candidates, and the fixed dot product | 41 to 45 |
+
+Training adds about as much as one more assignment for each of 786,000 samples.
+
+A merge must not repeat that work. Passing the cluster IDs through merges would have needed hooks in the store, and would not have covered updates. The clusters are instead remembered by a hash of the row.
+The first table had buckets of 8 that overwrote an entry when full; a test found that it forgot 0.3% at once. It now probes linearly and never forgets, and its being full is what triggers new centroids, so growth and drift need no rule of their own.
+
+## What stays approximate, and what does not
+
+A scroll and a point in time use no clusters. A test showed that their neighbors otherwise change when the postings arrive.
+
+I first gave `min_score` the bounds of a search for `k`. A test as a user found 0.5% of the documents within the limit missing, although the manual promised all. It now uses 6 standard deviations.
+
+## What is left
+
+A profile without a filter has 28% in the cache misses of gathering codes, 13% in the postings, 18% in the estimates and 10% in scoring. The target of a fifth of HNSW's time on 10 shards is missed: about a quarter, if HNSW's time doubles from 5 shards.
+Codes in cluster order would remove those misses for four times their bytes. After a restart, a node needs 70 to 90 µs of CPU time for each vector until it has its clusters; storing the assignments would remove that.
