@@ -24,6 +24,16 @@ Recall@10 and the mean number of clusters, on 850,000 real embeddings:
 
 The means omit the searches that fell back to a scan, which were 70 to 85% of those with the farthest category. I kept a margin above 0.95, because only one model was measured. On Gaussian vectors the test measures a recall of 0.99.
 
+A test as a user then found a recall of 0.83 for products with vectors whose lengths vary log-normally (σ = 2). I reproduced 0.81, and changed three things, in this order:
+
+| change | recall |
+|---|---|
+| Keep 40 documents instead of 10 for products and distances, whose best 40 the bounds do not always cover. This was my first guess at the cause. | 0.81 |
+| The later half must also be half of the clusters. The short vectors all lie in one direction from the mean, and one huge cluster of them had counted as evidence. | 0.91, and 0.87 without the first change |
+| Scan if the lengths' coefficient of variation is over 0.4. | that of the scan |
+
+The timings in the manual precede these changes. For cosines, only the second one applies, which can add a round.
+
 ## One threshold for a node
 
 `k` applies to each shard. But a page of at most `k` hits needs only the best of all shards, and the total needs only the filter's counts. That took 2.2 ms instead of 4.0 without a filter, and 2.1 instead of 5.4 with 10%.

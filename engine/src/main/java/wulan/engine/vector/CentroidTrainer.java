@@ -24,6 +24,9 @@ final class CentroidTrainer {
   private static final int SAMPLES_PER_CLUSTER = 32;
   private static final int ITERATION_COUNT = 6;
 
+  /** Above this coefficient of variation, lengths decide about neighbors more than directions. */
+  private static final double MAX_LENGTH_VARIATION = 0.4;
+
   private CentroidTrainer() {}
 
   /** Returns the clusters for {@code vectorCount} rotated vectors of {@code length} components. */
@@ -42,9 +45,11 @@ final class CentroidTrainer {
     float[] mean = new float[length];
     seeds.forEach(seed -> addMultiple(mean, seed, 1f / seeds.size()));
     seeds.forEach(seed -> addMultiple(seed, mean, -1));
+    boolean predictsNeighbors = computeLengthVariation(seeds) <= MAX_LENGTH_VARIATION;
     float[][] directions = seeds.stream().map(Centroids::normalizeVector).toArray(float[][]::new);
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-      Centroids.Selector selector = new Centroids(mean, directions).createSelector();
+      Centroids.Selector selector =
+          new Centroids(mean, directions, predictsNeighbors).createSelector();
       // The previous direction counts as one sample, so that an empty cluster keeps it.
       float[][] sums = new float[directions.length][];
       for (int cluster = 0; cluster < sums.length; cluster++) {
@@ -61,7 +66,19 @@ final class CentroidTrainer {
       }
       directions = sums;
     }
-    return new Centroids(mean, directions);
+    return new Centroids(mean, directions, predictsNeighbors);
+  }
+
+  /** Returns the standard deviation of the lengths divided by their mean, or NaN if all are 0. */
+  private static double computeLengthVariation(List<float[]> vectors) {
+    double sum = 0;
+    double squareSum = 0;
+    for (float[] vector : vectors) {
+      double squaredLength = DistanceKernels.INSTANCE.computeProduct(vector, vector);
+      sum += Math.sqrt(squaredLength);
+      squareSum += squaredLength;
+    }
+    return Math.sqrt(Math.max(0, vectors.size() * squareSum / (sum * sum) - 1));
   }
 
   private static void addMultiple(float[] sum, float[] vector, float factor) {

@@ -133,6 +133,9 @@ final class Centroids {
     }
   }
 
+  /** False if the vectors' distances from the mean vary so much that a direction says little. */
+  final boolean predictsNeighbors;
+
   private final float[] mean;
   private final float[][] directions;
   private final float[] origin;
@@ -140,7 +143,8 @@ final class Centroids {
   private final TransposedCodes codes;
 
   /** Each of {@code directions} has the length 1 or 0. Neither array is modified afterwards. */
-  Centroids(float[] mean, float[][] directions) {
+  Centroids(float[] mean, float[][] directions, boolean predictsNeighbors) {
+    this.predictsNeighbors = predictsNeighbors;
     this.mean = mean;
     this.directions = directions;
     origin = new float[mean.length];

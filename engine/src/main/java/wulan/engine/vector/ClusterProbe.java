@@ -7,6 +7,7 @@ import java.util.List;
 import wulan.engine.index.DocSet;
 import wulan.engine.index.Prefetcher;
 import wulan.runtime.memory.TaskMemory;
+import wulan.state.mapping.VectorFormat.Space;
 
 /**
  * Searches the matches in the most promising clusters, in growing rounds. It stops when the later
@@ -125,7 +126,7 @@ final class ClusterProbe {
   }
 
   /** The totals at the end of a round. */
-  private record Progress(long candidateCount, int scoredCount) {}
+  private record Progress(int clusterCount, long candidateCount, int scoredCount) {}
 
   private final NeighborRequest request;
   private final NeighborCollector collector;
@@ -143,6 +144,17 @@ final class ClusterProbe {
   }
 
   /**
+   * Returns how many documents the collector must keep, so that it scores the sample. The errors of
+   * codes are so wide that it scores the sample of cosines anyway. Products and distances can be
+   * much farther apart than that.
+   */
+  static int countRetainedDocuments(NeighborRequest request) {
+    return request.format().space() == Space.COSINESIMIL
+        ? request.limit()
+        : Math.max(MIN_SAMPLE_COUNT, request.limit());
+  }
+
+  /**
    * Takes over the {@code count} {@code matches} of a segment, or returns false if the caller is to
    * scan them.
    */
@@ -150,6 +162,7 @@ final class ClusterProbe {
       int segmentIndex, VectorColumn column, int maxDoc, DocSet matches, int count) {
     ClusterPostings postings = column.findPostings();
     if (postings == null
+        || !postings.clustering.centroids.predictsNeighbors
         || (!segments.isEmpty()
             && postings.clustering != segments.getFirst().postings.clustering)) {
       return false;
@@ -199,7 +212,7 @@ final class ClusterProbe {
         segment.collectClusters(order, firstRank, endRank);
       }
       collector.scorePendingCandidates();
-      rounds.add(new Progress(candidateCount, collector.getScoredCount()));
+      rounds.add(new Progress(endRank, candidateCount, collector.getScoredCount()));
       if (isSaturated(rounds)) {
         return true;
       }
@@ -211,6 +224,8 @@ final class ClusterProbe {
     Progress half =
         rounds.reversed().stream()
             .filter(round -> 2 * round.candidateCount <= candidateCount)
+            // One large cluster of distant vectors is no evidence about the next clusters.
+            .filter(round -> 2 * round.clusterCount <= rounds.getLast().clusterCount)
             .findFirst()
             .orElse(null);
     if (half == null

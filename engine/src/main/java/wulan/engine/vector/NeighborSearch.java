@@ -27,6 +27,7 @@ public final class NeighborSearch {
   private final @Nullable VectorColumn[] columns;
   private final int[] matchCountsByShard;
   private long rowCount;
+  private boolean hasPostings;
 
   public NeighborSearch(NeighborRequest request, SearchGroup group) {
     this.request = request;
@@ -38,6 +39,7 @@ public final class NeighborSearch {
       VectorColumn column = segments[i].getIndex().findVectors(request.field());
       columns[i] = column;
       rowCount += column == null ? 0 : column.getRowCount();
+      hasPostings |= column != null && column.findPostings() != null;
     }
   }
 
@@ -52,10 +54,13 @@ public final class NeighborSearch {
   }
 
   private List<Neighbor> scanSegments(Filter filter) throws IOException {
-    NeighborCollector collector = new NeighborCollector(request, group, columns);
     boolean isExact = rowCount * request.format().dimension() <= MAX_EXACT_COMPONENT_COUNT;
-    ClusterProbe probe =
-        request.usesClusters() && !isExact ? new ClusterProbe(request, collector) : null;
+    boolean probesClusters = request.usesClusters() && hasPostings && !isExact;
+    int retainedCount =
+        probesClusters ? ClusterProbe.countRetainedDocuments(request) : request.limit();
+    NeighborCollector collector =
+        new NeighborCollector(request.withLimit(retainedCount), group, columns);
+    ClusterProbe probe = probesClusters ? new ClusterProbe(request, collector) : null;
     Workspace workspace = Workspace.getCurrent();
     DocSet matches = workspace.acquireSet();
     Workspace.Batch batch = workspace.acquireBatch();
@@ -87,6 +92,6 @@ public final class NeighborSearch {
     if (probe != null) {
       probe.collectMatches();
     }
-    return collector.listNeighbors();
+    return collector.listNeighbors().stream().limit(request.limit()).toList();
   }
 }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.api.search.Hit;
 import wulan.api.search.Hits;
 import wulan.engine.document.IndexSchemas;
@@ -29,8 +30,6 @@ import wulan.runtime.IndexUuid;
 /** The approximate selection of {@code knn}, against {@code knn_score} on the same readers. */
 class KnnRecallTest {
   private static final int SHARD_COUNT = 2;
-  private static final int DIMENSION = 160;
-  private static final int ID_COUNT = 8000;
   private static final IndexUuid INDEX = new IndexUuid(1);
   private static final int QUERY_COUNT = 40;
   private static final String ALL = "{'exists': {'field': 'v'}}";
@@ -42,9 +41,14 @@ class KnnRecallTest {
   private SearchedGroup group;
   private String space;
   private int topicCount = 300;
+  private int dimension = 160;
+  private int idCount = 8000;
 
   /** The mean of every component, which makes all vectors point in nearly one direction. */
   private float mean;
+
+  /** The standard deviation of the logarithm of a vector's length. */
+  private double lengthDeviation;
 
   @TempDir Path directory;
 
@@ -90,6 +94,20 @@ class KnnRecallTest {
     assertThat(measureRecall(ALL, 10)).isGreaterThan(0.93);
   }
 
+  /** The best products are those of long vectors, whichever clusters they are in. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 2})
+  void keepsItsRecallOnProductsWithVectorsOfDifferentLengths(double deviation) throws IOException {
+    topicCount = Integer.MAX_VALUE;
+    lengthDeviation = deviation;
+    dimension = 64;
+    idCount = 27_000;
+    openGroup("innerproduct", "1x", 0);
+    waitForPostings();
+
+    assertThat(measureRecall(ALL, 10)).isGreaterThan(0.95);
+  }
+
   @Test
   void assignsNoVectorToClustersAgainAfterAMerge() throws IOException {
     openGroup("l2", "1x", 0);
@@ -104,7 +122,7 @@ class KnnRecallTest {
 
     assertThat(provider.getVectorClusters().getAssignedCount(INDEX, "v"))
         .isEqualTo(assignedCount)
-        .isGreaterThan(ID_COUNT);
+        .isGreaterThan(idCount);
   }
 
   @Test
@@ -138,7 +156,7 @@ class KnnRecallTest {
   }
 
   private void waitForPostings() throws IOException {
-    String search = formatKnn(Arrays.toString(new int[DIMENSION]).replace('0', '1'), ALL, 1);
+    String search = formatKnn(Arrays.toString(new int[dimension]).replace('0', '1'), ALL, 1);
     TestIndices.waitUntil(
         () -> {
           searchGroup(search);
@@ -175,16 +193,16 @@ class KnnRecallTest {
     group = new SearchedGroup(provider, schemas, SHARD_COUNT);
     group.addFields(
         "{'v': {'type': 'knn_vector', 'dimension': %d, 'space_type': '%s', 'compression_level': '%s'}}"
-            .formatted(DIMENSION, spaceType, compressionLevel)
+            .formatted(dimension, spaceType, compressionLevel)
             .replace('\'', '"'));
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
-      for (int id = 0; id < ID_COUNT; id++) {
+      for (int id = 0; id < idCount; id++) {
         writeDocument(shard, id);
       }
       for (int editCount : new int[] {40, 200}) {
         group.getStore(shard).commitStore(new byte[0]);
         for (int i = 0; i < editCount; i++) {
-          writeDocument(shard, random.nextInt(ID_COUNT));
+          writeDocument(shard, random.nextInt(idCount));
         }
       }
     }
@@ -203,10 +221,14 @@ class KnnRecallTest {
   /** Returns a point near one of the topics. A few components vary far more than the others. */
   private String createVector() {
     SplittableRandom topic = new SplittableRandom(random.nextInt(topicCount));
-    long[] vector = new long[DIMENSION];
-    for (int i = 0; i < DIMENSION; i++) {
-      double value = (topic.nextGaussian() + 0.7 * random.nextGaussian()) * (i < 4 ? 4 : 1);
-      vector[i] = Math.round(16 * (mean + value));
+    double scale =
+        16 * (lengthDeviation == 0 ? 1 : Math.exp(random.nextGaussian(1, lengthDeviation)));
+    long[] vector = new long[dimension];
+    for (int i = 0; i < dimension; i++) {
+      double value =
+          (topic.nextGaussian() + 0.7 * random.nextGaussian())
+              * (i < 4 && lengthDeviation == 0 ? 4 : 1);
+      vector[i] = Math.round(scale * (mean + value));
     }
     return Arrays.toString(vector);
   }
