@@ -22,9 +22,12 @@ public final class DeferredIndex {
   private static final long MAX_PENDING_BYTES = 256 << 10;
 
   /**
-   * After a reader has had to invert, this many documents are inverted as they are added. Searches
-   * of a shard that is searched often then rarely wait for an inversion.
+   * A reader that finds fewer pending documents shows that the shard is searched too often for
+   * batches. The next {@link #EAGER_DOC_COUNT} documents are then inverted as they are added, so
+   * that searches rarely wait for an inversion.
    */
+  private static final int MIN_READER_BATCH_DOC_COUNT = 8;
+
   private static final int EAGER_DOC_COUNT = 256;
 
   /** The documents that were added before {@link #createView}. */
@@ -100,7 +103,9 @@ public final class DeferredIndex {
   }
 
   private synchronized void invertForReader(int endDoc) {
-    eagerEndDoc = docCount + EAGER_DOC_COUNT;
+    if (pendingDocuments.size() < MIN_READER_BATCH_DOC_COUNT) {
+      eagerEndDoc = docCount + EAGER_DOC_COUNT;
+    }
     invertDocuments(endDoc);
   }
 

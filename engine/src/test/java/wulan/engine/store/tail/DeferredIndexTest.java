@@ -26,11 +26,15 @@ class DeferredIndexTest {
   private final DeferredIndex index = new DeferredIndex();
 
   @Test
-  void invertsInBatchesUntilAViewIsReadAndThenAtOnce() throws IOException {
+  void invertsInBatchesUntilViewsAreReadOftenAndThenAtOnce() throws IOException {
     addDocuments(300);
     assertThat(index.getPendingDocCount()).isEqualTo(300 - 256);
 
     checkView(new CountedView(index.createView(), 300));
+    addDocuments(2);
+    assertThat(index.getPendingDocCount()).isEqualTo(2);
+
+    checkView(new CountedView(index.createView(), 302));
     addDocuments(256);
     assertThat(index.getPendingDocCount()).isZero();
 
