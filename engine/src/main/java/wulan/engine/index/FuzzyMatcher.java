@@ -1,10 +1,13 @@
 package wulan.engine.index;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -13,10 +16,13 @@ import org.apache.lucene.util.BytesRef;
  * TermSignatures} at a time, and reads only the terms whose signatures are near. Immutable.
  */
 public final class FuzzyMatcher {
-  public record Match(BytesRef term, float similarity) {}
+  public record Match(BytesRef term, int editCount, float similarity) {}
 
-  /** The signatures would reject too few of the terms that share a prefix with a longer term. */
-  public static final int MAX_LENGTH = TermSignatures.LENGTH + 2;
+  /**
+   * For a longer term, the signatures accept all terms with a similar start, which an automaton would
+   * skip.
+   */
+  public static final int MAX_SELECTIVE_LENGTH = TermSignatures.LENGTH + 2;
 
   private static final int MAX_EDIT_COUNT = 2;
 
@@ -30,16 +36,15 @@ public final class FuzzyMatcher {
   private final boolean hasTranspositions;
 
   /**
-   * @param term has at most {@link #MAX_LENGTH} characters
    * @param prefixLength the number of leading characters that allow no edit
    * @param hasTranspositions whether exchanging two neighbors is one edit
    */
   public FuzzyMatcher(
       BytesRef term, int maxEditCount, int prefixLength, boolean hasTranspositions) {
-    int[] buffer = new int[MAX_LENGTH];
+    int[] buffer = new int[term.length];
     characters = Arrays.copyOf(buffer, TermSignatures.readCharacters(term, buffer));
-    int[] padded = new int[MAX_LENGTH + 2 * MAX_EDIT_COUNT];
-    System.arraycopy(characters, 0, padded, MAX_EDIT_COUNT, characters.length);
+    int[] padded = new int[MAX_SELECTIVE_LENGTH + 2 * MAX_EDIT_COUNT];
+    System.arraycopy(characters, 0, padded, MAX_EDIT_COUNT, Math.min(characters.length, MAX_SELECTIVE_LENGTH));
     masks = TermSignatures.createMasks(padded);
     this.maxEditCount = maxEditCount;
     this.prefixLength = Math.min(prefixLength, characters.length);
@@ -58,18 +63,37 @@ public final class FuzzyMatcher {
           selectCandidates(signatures, group) & TermSignatures.selectTerms(group, termCount);
       cancellation.countSteps(1 + Long.bitCount(terms));
       for (; terms != 0; terms &= terms - 1) {
-        BytesRef term = termsById.apply(group * Long.SIZE + Long.numberOfTrailingZeros(terms));
-        int length = TermSignatures.readCharacters(term, candidate);
-        int editCount = countEdits(candidate, length, distances);
-        if (editCount <= maxEditCount) {
-          float similarity =
-              editCount == 0 ? 1 : 1 - (float) editCount / Math.min(length, characters.length);
-          matches.add(new Match(BytesRef.deepCopyOf(term), similarity));
-        }
+        addMatch(termsById.apply(group * Long.SIZE + Long.numberOfTrailingZeros(terms)), candidate, distances, matches);
       }
     }
     matches.sort(Comparator.comparing(Match::term));
     return matches;
+  }
+
+  /** Returns the matches among {@code terms}, in ascending order. Lucene's terms are all read. */
+  public List<Match> findMatches(Terms terms) throws IOException {
+    if (terms instanceof FieldTerms signed) {
+      return signed.findSimilarTerms(this);
+    }
+    List<Match> matches = new ArrayList<>();
+    int[] candidate = new int[characters.length + maxEditCount + 1];
+    int[] distances = new int[3 * (characters.length + 1)];
+    TermsEnum cursor = terms.iterator();
+    for (BytesRef term = cursor.next(); term != null; term = cursor.next()) {
+      addMatch(term, candidate, distances, matches);
+    }
+    return matches;
+  }
+
+  /** Adds {@code term} if it is near enough. {@code candidate} and {@code distances} are buffers. */
+  private void addMatch(BytesRef term, int[] candidate, int[] distances, List<Match> matches) {
+    int length = TermSignatures.readCharacters(term, candidate);
+    int editCount = countEdits(candidate, length, distances);
+    if (editCount <= maxEditCount) {
+      float similarity =
+          editCount == 0 ? 1 : 1 - (float) editCount / Math.min(length, characters.length);
+      matches.add(new Match(BytesRef.deepCopyOf(term), editCount, similarity));
+    }
   }
 
   /**

@@ -65,7 +65,7 @@ public final class SharedFuzzyQuery extends FuzzyQuery {
     int length = UnicodeUtil.codePointCount(term.bytes());
     // The similarities of an empty term are infinite, so its expansion depends on Lucene's pruning.
     matcher =
-        maxEdits == 0 || length == 0 || length > FuzzyMatcher.MAX_LENGTH
+        maxEdits == 0 || length == 0 || length > FuzzyMatcher.MAX_SELECTIVE_LENGTH
             ? null
             : new FuzzyMatcher(term.bytes(), maxEdits, getPrefixLength(), getTranspositions());
   }
@@ -81,7 +81,7 @@ public final class SharedFuzzyQuery extends FuzzyQuery {
    */
   public @Nullable List<FuzzyMatcher.Match> findSimilarTerms(Terms terms) {
     if (getMaxEdits() == 0) {
-      return List.of(new FuzzyMatcher.Match(getTerm().bytes(), 1));
+      return List.of(new FuzzyMatcher.Match(getTerm().bytes(), 0, 1));
     }
     FieldTerms allTerms = FieldTerms.unwrapTerms(terms);
     return matcher == null || allTerms == null ? null : allTerms.findSimilarTerms(matcher);

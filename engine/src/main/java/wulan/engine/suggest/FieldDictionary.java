@@ -15,10 +15,10 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import wulan.engine.index.Cancellation;
+import wulan.engine.index.FuzzyMatcher;
 import wulan.engine.index.Postings;
 import wulan.engine.index.SegmentIndex;
 import wulan.engine.index.SegmentReader;
-import wulan.engine.index.SimilarTermScan;
 
 /** The terms of one field in one shard. Every count is of live documents. Used by one thread. */
 final class FieldDictionary {
@@ -114,23 +114,17 @@ final class FieldDictionary {
     return count;
   }
 
-  /** Returns the terms that {@code scan} finds, without the word itself. */
-  Map<BytesRef, SimilarTerm> findSimilarTerms(SimilarTermScan scan) throws IOException {
+  /** Returns the live terms that {@code matcher} finds, without the word itself. */
+  Map<BytesRef, SimilarTerm> findSimilarTerms(FuzzyMatcher matcher) throws IOException {
     Map<BytesRef, SimilarTerm> similarTerms = new HashMap<>();
     for (Segment segment : segments) {
-      scan.visitTerms(
-          segment.terms,
-          (cursor, editCount) -> {
-            int docCount =
-                segment.reader.getLiveDocs() == null
-                    ? cursor.docFreq()
-                    : countLiveDocs(segment, cursor.term());
-            if (editCount > 0 && docCount > 0) {
-              BytesRef term = BytesRef.deepCopyOf(cursor.term());
-              similarTerms.merge(
-                  term, new SimilarTerm(term, editCount, docCount), SimilarTerm::addDocuments);
-            }
-          });
+      for (FuzzyMatcher.Match match : matcher.findMatches(segment.terms)) {
+        int docCount = match.editCount() == 0 ? 0 : countLiveDocs(segment, match.term());
+        if (docCount > 0) {
+          similarTerms.merge(
+              match.term(), new SimilarTerm(match.term(), match.editCount(), docCount), SimilarTerm::addDocuments);
+        }
+      }
     }
     return similarTerms;
   }

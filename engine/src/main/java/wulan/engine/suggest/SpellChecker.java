@@ -18,7 +18,7 @@ import wulan.api.suggest.SpellingOptions;
 import wulan.api.suggest.SpellingOptions.Mode;
 import wulan.api.suggest.Suggestion;
 import wulan.api.suggest.Suggestion.Option;
-import wulan.engine.index.SimilarTermScan;
+import wulan.engine.index.FuzzyMatcher;
 import wulan.engine.suggest.FieldDictionary.SimilarTerm;
 
 /**
@@ -31,6 +31,9 @@ record SpellChecker(FieldDictionary dictionary, SpellingOptions options) {
    */
   private record Candidate(SimilarTerm term, float editSimilarity, Option option) {}
 
+  /** The time to compare two words grows with the square of their length. */
+  private static final int MAX_WORD_LENGTH = 62;
+
   private static final Comparator<Candidate> WORST_FIRST =
       Comparator.<Candidate>comparingDouble(candidate -> candidate.option.score())
           .thenComparing(candidate -> candidate.term.term(), Comparator.reverseOrder());
@@ -40,7 +43,7 @@ record SpellChecker(FieldDictionary dictionary, SpellingOptions options) {
    */
   List<Option> findCorrections(String word, int size, long minDocCount) throws IOException {
     int length = word.codePointCount(0, word.length());
-    if (length < options.minWordLength() || length > SimilarTermScan.MAX_SUFFIX_LENGTH) {
+    if (length < options.minWordLength() || length > MAX_WORD_LENGTH) {
       return List.of();
     }
     long docCount = dictionary.countDocuments(word);
@@ -53,7 +56,7 @@ record SpellChecker(FieldDictionary dictionary, SpellingOptions options) {
             Math.max(minDocCount, options.mode() == Mode.POPULAR ? docCount : 0),
             (long) toDocCount(options.minDocFrequency()) - (options.minDocFrequency() < 1 ? 1 : 0));
     List<Candidate> candidates = new ArrayList<>();
-    for (SimilarTerm term : findSimilarTerms(word, length).values()) {
+    for (SimilarTerm term : findSimilarTerms(word).values()) {
       if (term.docCount() > rareDocCount) {
         String text = term.term().utf8ToString();
         float similarity =
@@ -79,15 +82,13 @@ record SpellChecker(FieldDictionary dictionary, SpellingOptions options) {
   }
 
   /** A term that is two edits away shares at least the first character. */
-  private Map<BytesRef, SimilarTerm> findSimilarTerms(String word, int length) throws IOException {
+  private Map<BytesRef, SimilarTerm> findSimilarTerms(String word) throws IOException {
     int prefixLength = Math.max(options.prefixLength(), options.maxEdits() - 1);
-    int prefixEnd = word.offsetByCodePoints(0, Math.min(length, prefixLength));
+    BytesRef bytes = new BytesRef(word);
     Map<BytesRef, SimilarTerm> terms =
-        dictionary.findSimilarTerms(
-            new SimilarTermScan(
-                word.substring(0, prefixEnd), word.substring(prefixEnd), options.maxEdits()));
+        dictionary.findSimilarTerms(new FuzzyMatcher(bytes, options.maxEdits(), prefixLength, true));
     if (prefixLength > options.prefixLength()) {
-      terms.putAll(dictionary.findSimilarTerms(new SimilarTermScan("", word, 1)));
+      terms.putAll(dictionary.findSimilarTerms(new FuzzyMatcher(bytes, 1, 0, true)));
     }
     return terms;
   }

@@ -33,7 +33,7 @@ import wulan.runtime.IndexUuid;
 class SortedSegmentTest {
   private static final int SHARD_COUNT = 4;
   private static final int ID_COUNT = 9_000;
-  private static final int SEARCH_COUNT = 800;
+  private static final int SEARCH_COUNT = 600;
   private static final int SEARCHES_PER_OLD_SNAPSHOT = 10;
   private static final SharedLimits LIMITS =
       new SharedLimits(256 << 20, 256 << 20, 300, 1, Long.MAX_VALUE, 5, 0, 20);

@@ -186,11 +186,12 @@ class SuggesterTest {
     return "{\"title\":\"" + title + "\"}";
   }
 
+  /** Some words are longer than their signatures. */
   private static String drawText(SplittableRandom random, int wordCount) {
     return IntStream.range(0, wordCount)
         .mapToObj(
             _ ->
-                random
+                (random.nextInt(6) == 0 ? LETTERS.getFirst().repeat(13) : "") + random
                     .ints(random.nextInt(1, 8), 0, LETTERS.size())
                     .mapToObj(LETTERS::get)
                     .collect(Collectors.joining()))

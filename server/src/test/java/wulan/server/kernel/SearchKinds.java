@@ -81,6 +81,9 @@ final class SearchKinds {
     all.addTemplate(
         "synonyms", "{'query':{'match':{'title':{'query':'$WORDS','analyzer':'synonyms'}}}}");
     all.addTemplate(
+        "suggest",
+        "{'size':0,'suggest':{'s':{'text':'$WORDSa','term':{'field':'description','suggest_mode':'always'}}}}");
+    all.addTemplate(
         "two-keys",
         "{'sort':['price',{'bumped_at':'desc'}],'query':{'term':{'category':'$CATEGORY'}}}");
     return all.kinds;

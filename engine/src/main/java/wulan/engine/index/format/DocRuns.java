@@ -70,15 +70,24 @@ record DocRuns(long termId, int[] boundaries, long[] blockKinds) {
   }
 
   /** Returns the number of boundaries up to {@code doc}, which is odd if it is in a run. */
+  private int countBoundaries(int doc) {
+    int index = 0;
+    for (int length = boundaries.length; length > 1; length -= length >>> 1) {
+      index += (length >>> 1) & ~((doc - boundaries[index + (length >>> 1)]) >> 31);
+    }
+    return index + (boundaries[index] <= doc ? 1 : 0);
+  }
+
+  /** As {@link #countBoundaries(int)}, given that there are at least {@code fromIndex}, and few more. */
   private int countBoundaries(int fromIndex, int doc) {
     return SortedDocs.findIndex(boundaries, fromIndex, boundaries.length, 1, doc + 1);
   }
 
   /** Removes the blocks before the first run in the span of {@code docs}, and after the last. */
   void narrowSpan(DocSet docs) {
-    int first = countBoundaries(0, docs.getStart() << DocSet.BLOCK_SHIFT) & -2;
-    int end = (countBoundaries(first, (docs.getEnd() << DocSet.BLOCK_SHIFT) - 1) + 1) & -2;
-    if (first == end) {
+    int first = countBoundaries(docs.getStart() << DocSet.BLOCK_SHIFT) & -2;
+    int end = (countBoundaries((docs.getEnd() << DocSet.BLOCK_SHIFT) - 1) + 1) & -2;
+    if (first >= end) {
       docs.narrowSpan(0, 0);
     } else {
       docs.narrowSpan(
@@ -95,7 +104,7 @@ record DocRuns(long termId, int[] boundaries, long[] blockKinds) {
     }
     int endDoc = docs.getEnd() << DocSet.BLOCK_SHIFT;
     int doc = docs.getStart() << DocSet.BLOCK_SHIFT;
-    for (int index = countBoundaries(0, doc); doc < endDoc; index++) {
+    for (int index = countBoundaries(doc); doc < endDoc; index++) {
       int nextDoc = index == boundaries.length ? endDoc : Math.min(endDoc, boundaries[index]);
       if (index % 2 == 0) {
         clearRange(words, doc, nextDoc);
