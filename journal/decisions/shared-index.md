@@ -104,5 +104,5 @@ The machine had a load of about 100, the compilers were still running, and no ru
 | flushes and small merges of the shared index | 6% |
 | indexing into the shard's tail; into the shared tail | 4.4%; 2.1% |
 
-The document frequencies are a quarter of the kernel there, more than the estimate that rejected the forward index. They are the next thing to remove.
+The document frequencies are a quarter of the kernel there, more than the estimate that rejected the forward index. [A later entry](sorted-segment-execution.md) removes most of that cost.
 Still open are one acquisition for all members, which now follows the acquisition of each shard, and a shard's tail that is inverted only when a search or a flush needs it.
