@@ -17,82 +17,23 @@ import wulan.engine.store.shared.SharedSnapshot;
 /**
  * A term's weight in each shard of a shared index, by slot. A document is scored with the
  * statistics of its own shard, and bounds hold for all shards.
- *
- * <p>Counting a rare term's documents by shard can take longer than the rest of its search, and a
- * term of a field with a low boost often decides no hit. Such a weight is therefore
- * <em>deferred</em>: until a posting is scored, its bounds are those of a term in one document.
  */
 final class SharedTermWeight implements TermWeight {
-  /** A term in over one in this many documents has a weight far below the deferred bound. */
-  private static final int MIN_DOCS_PER_DEFERRED_POSTING = 800;
-
-  private final SharedSnapshot snapshot;
-  private final GroupPostings term;
-  private final float boost;
   private final FieldSimilarity similarity;
-  private final SharedSnapshot.FieldTotals totals;
   private final float[] averageLengths;
   private final float[] values;
   private float maxValue;
-  private float maxAverageLength;
-  private boolean isDeferred;
+  private float maxAverageLength = Float.MIN_NORMAL;
 
   SharedTermWeight(PlanContext context, SharedSnapshot snapshot, GroupPostings term, float boost)
       throws IOException {
-    this.snapshot = snapshot;
-    this.term = term;
-    this.boost = boost;
-    String field = term.listTerms().getFirst().getTerm().field();
-    similarity =
-        term instanceof GroupSynonyms
-            ? FieldSimilarity.BM25
-            : context.similarities.getSimilarity(field);
-    totals = snapshot.getFieldTotals(field);
+    List<GroupTerm> parts = term.listTerms();
+    String field = parts.getFirst().getTerm().field();
+    boolean isSynonyms = term instanceof GroupSynonyms;
+    similarity = isSynonyms ? FieldSimilarity.BM25 : context.similarities.getSimilarity(field);
+    SharedSnapshot.FieldTotals totals = snapshot.getFieldTotals(field);
     averageLengths = totals.averageLengths();
     values = new float[snapshot.getSlotCount()];
-    if (term instanceof GroupTerm single && !similarity.constant() && isRare(context, single)) {
-      deferValues();
-    } else {
-      computeValues(context);
-    }
-  }
-
-  private static boolean isRare(PlanContext context, GroupTerm term) {
-    SearchSegment[] segments = context.group.getSegments();
-    long docFreq = 0;
-    long maxDoc = 0;
-    for (int index = 0; index < segments.length; index++) {
-      Postings postings = term.getPostings(index);
-      docFreq += postings == null ? 0 : postings.getDocFreq();
-      maxDoc += segments[index].getMaxDoc();
-    }
-    return docFreq * MIN_DOCS_PER_DEFERRED_POSTING <= maxDoc;
-  }
-
-  private void deferValues() {
-    isDeferred = true;
-    long maxDocCount = 1;
-    for (int slot = 0; slot < values.length; slot++) {
-      maxDocCount = Math.max(maxDocCount, totals.docCounts()[slot]);
-      maxAverageLength = Math.max(maxAverageLength, averageLengths[slot]);
-    }
-    maxValue = boost * FieldStatistics.computeIdf(maxDocCount, 1);
-    Arrays.fill(values, maxValue);
-  }
-
-  @Override
-  public boolean isDeferred() {
-    return isDeferred;
-  }
-
-  @Override
-  public void computeValues(PlanContext context) {
-    List<GroupTerm> parts = term.listTerms();
-    boolean isSynonyms = term instanceof GroupSynonyms;
-    isDeferred = false;
-    maxValue = 0;
-    maxAverageLength = Float.MIN_NORMAL;
-    Arrays.fill(values, 0);
     int[][] docFreqs = new int[parts.size()][];
     Arrays.setAll(
         docFreqs,
@@ -178,9 +119,6 @@ final class SharedTermWeight implements TermWeight {
 
   @Override
   public void computeScores(PlanContext context, Workspace.Batch batch, int count, float[] scores) {
-    if (isDeferred) {
-      computeValues(context);
-    }
     long[] norms = batch.cursor.values;
     long[] slots = batch.words;
     requireNonNull(context.segment.findSharedView())

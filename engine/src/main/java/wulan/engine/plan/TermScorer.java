@@ -29,9 +29,6 @@ final class TermScorer extends ScoringMatcher.Leaf {
     int[] impacts = {};
     float maxScore = NO_MATCH;
 
-    /** Whether the bounds are those of a deferred weight. */
-    boolean isDeferred;
-
     /** Whether the following two are set, which most segments never need. */
     boolean hasTiers;
 
@@ -129,16 +126,6 @@ final class TermScorer extends ScoringMatcher.Leaf {
           ((SharedTermWeight) getWeight(context))
               .computeSlotBound(slot, getRemainder(context).impacts);
     }
-  }
-
-  /** Computes a deferred weight, and returns whether there was one. The segment has the term. */
-  boolean computeDeferredWeight(PlanContext context) throws IOException {
-    TermWeight weight = getWeight(context);
-    if (!weight.isDeferred()) {
-      return false;
-    }
-    weight.computeValues(context);
-    return true;
   }
 
   /** Returns the postings of the next tier, or a superset. The term has a tier left. */
@@ -259,13 +246,7 @@ final class TermScorer extends ScoringMatcher.Leaf {
       remainder = new Remainder();
       remainder.impacts = postings.getBestImpacts();
       remainder.maxScore = computeMaxScore(context, remainder.impacts);
-      remainder.isDeferred = getWeight(context).isDeferred();
       remaindersBySegment[context.segmentIndex] = remainder;
-    } else if (remainder.isDeferred && !getWeight(context).isDeferred()) {
-      // No tier has been ranked, because a lead's weight is computed first.
-      remainder.isDeferred = false;
-      remainder.hasTiers = false;
-      remainder.maxScore = computeMaxScore(context, remainder.impacts);
     }
     return remainder;
   }

@@ -19,13 +19,6 @@ sealed interface TermWeight permits TermWeight.Uniform, SharedTermWeight {
    */
   void computeScores(PlanContext context, Workspace.Batch batch, int count, float[] scores);
 
-  /** Returns whether {@link #computeValues} would lower the bounds. */
-  default boolean isDeferred() {
-    return false;
-  }
-
-  default void computeValues(PlanContext context) {}
-
   /** The weight in one shard. */
   record Uniform(FieldStatistics statistics, float value) implements TermWeight {
     @Override

@@ -63,17 +63,10 @@ public final class TierRanker {
   /** Takes one step in a segment that has unranked matches, and returns its new bound. */
   public float rankNextTier(int segmentIndex, ScoreCollector collector) throws IOException {
     float maxScore = computeMaxScore(segmentIndex);
-    if (maxScore < collector.getMinCompetitiveScore()) {
-      return maxScore;
-    }
     DocSet docs = context.workspace.acquireSet();
     TermScorer lead = null;
     if (plan.findSpan(segmentIndex, docs)) {
       lead = selectLead(maxScore, collector.getMinCompetitiveScore());
-      if (lead != null && lead.computeDeferredWeight(context)) {
-        context.workspace.returnSet(docs);
-        return computeMaxScore(segmentIndex);
-      }
       rankWindows(lead, docs, collector);
     }
     context.workspace.returnSet(docs);
