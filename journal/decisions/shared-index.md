@@ -89,8 +89,16 @@ a position that is applied to another shard, and a rewrite that reads the shared
 
 ## Result and remaining cost
 
-The kernel gains 1.74x to 1.80x on 50 shards against the commit f4b705ee, which is near the upper bound above and far from the goal of 5x. [The manual](../../docs/shared-index.md#measured) has the table.
+The kernel gains 1.74x to 1.80x on 50 shards against the commit f4b705ee, which is near the upper bound above and far from the goal of 5x.
 That comparison includes the other kernel changes of the same day, which alone left the mix unchanged. Groups of 10 shards were not measured.
+
+`bin/bench-kernel --shards 50 --updates 20000` on 4 cores of a busy Intel Xeon virtual machine: 50 shards of 170,000 listings, with a build without a shared index alternating in the same thread.
+The table has the CPU time of a search in µs, in the median of three runs. The gain on the mix was 1.74x to 1.80x.
+
+| | keywords | by date | by price | facets | geo | later page | seller | mix |
+|---|---|---|---|---|---|---|---|---|
+| the shards' own indexes | 2,691 | 582 | 1,171 | 5,073 | 1,964 | 654 | 383 | 2,066 |
+| the shared index | 1,736 | 182 | 335 | 2,943 | 830 | 278 | 331 | 1,172 |
 
 A `production` cluster with shared indexes took 1.85 and 1.78 ms of CPU time for each operation at 2,600 operations/s, and missed the latency bound, with no wrong answer, stale hit or lost write.
 The machine had a load of about 100, the compilers were still running, and no run of release 0.3.0 had the same conditions, so that shows no gain or loss. Its profile:

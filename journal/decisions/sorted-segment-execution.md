@@ -32,7 +32,9 @@ Times are µs of CPU time. They move by 20% with the machine's load, and two cop
 On 50 shards with the queries of `production`, in separate processes, the mix took 750 to 790 µs after step 1, 538 to 547 after step 2, and 476 to 523 after step 3.
 Step 2 halved a sort by price there, from 700 µs: its scan in the order of values had listed the cheaper listings of all other categories.
 
-PROTOTYPE
+The prototype with shared segments and the kernel ran at the same time, on the same cores. The mix took the prototype 234 to 263 µs, and the kernel 224 to 267.
+The kernel was faster on facets (604 to 695 µs against 850 to 978), equal on keywords, and 2 to 3 times slower by price, by distance and on a seller's listings.
+The prototype compiles no query, has no writes, and has an order of prices for each category.
 
 ## Each part's own gain
 
@@ -64,7 +66,7 @@ A term of rank r is searched again after a number of deletions that grows with r
 | Pass the deletions through a Bloom filter of the term's postings | About 80 µs, and still 35% of a search on 50 shards. Removed; it is in the commit "Search sorted segments by ranges of documents and sparse sets". |
 | Refresh all terms' counts in the background | Not built: an estimated 60 µs for each search, and the corrections since the last refresh remain. |
 | **A forward index of the terms in between** | Chosen: 17% on 50 shards, mostly for rare terms. It takes up to 36 bytes of heap for each document. Tracking the rare terms too would take an estimated 50. |
-DEFERRAL
+| Give a rare term the bound of a term in one document, and count it only when one of its postings is scored | Keywords gained 1.00x to 1.07x on 50 shards, and nothing on 10. Removed; it is in the commit "Defer the document frequencies of rare terms, and rank in larger batches". |
 
 ## What went wrong
 

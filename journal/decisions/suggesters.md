@@ -11,7 +11,7 @@ of a deleted or hidden listing, and be twice as fast.
 |---|---|
 | Lucene's `DirectSpellChecker` on the shard's reader | Not chosen. It builds Levenshtein automata twice for each word and shard, as in OpenSearch, and takes its shares from `maxDoc`, which includes deleted documents. It is the oracle of a property test. |
 | A bit-parallel simulation of the nondeterministic automaton | Chosen first. A state is six longs, and the shared-prefix table of a sealed dictionary rejects most terms without reading them. It limits a word to 62 characters. |
-| The matcher of fuzzy queries, on the dictionary's signatures | It replaced that simulation, because both found the same terms. SUGGEST |
+| The matcher of fuzzy queries, on the dictionary's signatures | It replaced that simulation, because both found the same terms. The kind `suggest` of `bin/bench-kernel` takes 1,592 to 1,911 µs against 3,032 to 3,869, in three alternating runs. |
 | One dictionary for all shards of a node | Not built. It would give better corrections than OpenSearch, but other ones, and they would depend on the placement of the shards. |
 
 The phrase model needs the occurrences of a term in live documents, which no statistic has. A segment with deletions reads the term's postings, unless each document has it once.

@@ -19,8 +19,8 @@ public final class FuzzyMatcher {
   public record Match(BytesRef term, int editCount, float similarity) {}
 
   /**
-   * For a longer term, the signatures accept all terms with a similar start, which an automaton would
-   * skip.
+   * For a longer term, the signatures accept all terms with a similar start, which an automaton
+   * would skip.
    */
   public static final int MAX_SELECTIVE_LENGTH = TermSignatures.LENGTH + 2;
 
@@ -44,7 +44,8 @@ public final class FuzzyMatcher {
     int[] buffer = new int[term.length];
     characters = Arrays.copyOf(buffer, TermSignatures.readCharacters(term, buffer));
     int[] padded = new int[MAX_SELECTIVE_LENGTH + 2 * MAX_EDIT_COUNT];
-    System.arraycopy(characters, 0, padded, MAX_EDIT_COUNT, Math.min(characters.length, MAX_SELECTIVE_LENGTH));
+    System.arraycopy(
+        characters, 0, padded, MAX_EDIT_COUNT, Math.min(characters.length, MAX_SELECTIVE_LENGTH));
     masks = TermSignatures.createMasks(padded);
     this.maxEditCount = maxEditCount;
     this.prefixLength = Math.min(prefixLength, characters.length);
@@ -63,7 +64,11 @@ public final class FuzzyMatcher {
           selectCandidates(signatures, group) & TermSignatures.selectTerms(group, termCount);
       cancellation.countSteps(1 + Long.bitCount(terms));
       for (; terms != 0; terms &= terms - 1) {
-        addMatch(termsById.apply(group * Long.SIZE + Long.numberOfTrailingZeros(terms)), candidate, distances, matches);
+        addMatch(
+            termsById.apply(group * Long.SIZE + Long.numberOfTrailingZeros(terms)),
+            candidate,
+            distances,
+            matches);
       }
     }
     matches.sort(Comparator.comparing(Match::term));
@@ -85,7 +90,9 @@ public final class FuzzyMatcher {
     return matches;
   }
 
-  /** Adds {@code term} if it is near enough. {@code candidate} and {@code distances} are buffers. */
+  /**
+   * Adds {@code term} if it is near enough. {@code candidate} and {@code distances} are buffers.
+   */
   private void addMatch(BytesRef term, int[] candidate, int[] distances, List<Match> matches) {
     int length = TermSignatures.readCharacters(term, candidate);
     int editCount = countEdits(candidate, length, distances);

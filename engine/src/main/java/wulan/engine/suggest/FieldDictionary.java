@@ -122,7 +122,9 @@ final class FieldDictionary {
         int docCount = match.editCount() == 0 ? 0 : countLiveDocs(segment, match.term());
         if (docCount > 0) {
           similarTerms.merge(
-              match.term(), new SimilarTerm(match.term(), match.editCount(), docCount), SimilarTerm::addDocuments);
+              match.term(),
+              new SimilarTerm(match.term(), match.editCount(), docCount),
+              SimilarTerm::addDocuments);
         }
       }
     }

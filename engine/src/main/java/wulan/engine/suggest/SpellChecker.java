@@ -86,7 +86,8 @@ record SpellChecker(FieldDictionary dictionary, SpellingOptions options) {
     int prefixLength = Math.max(options.prefixLength(), options.maxEdits() - 1);
     BytesRef bytes = new BytesRef(word);
     Map<BytesRef, SimilarTerm> terms =
-        dictionary.findSimilarTerms(new FuzzyMatcher(bytes, options.maxEdits(), prefixLength, true));
+        dictionary.findSimilarTerms(
+            new FuzzyMatcher(bytes, options.maxEdits(), prefixLength, true));
     if (prefixLength > options.prefixLength()) {
       terms.putAll(dictionary.findSimilarTerms(new FuzzyMatcher(bytes, 1, 0, true)));
     }

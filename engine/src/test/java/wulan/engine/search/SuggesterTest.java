@@ -191,10 +191,11 @@ class SuggesterTest {
     return IntStream.range(0, wordCount)
         .mapToObj(
             _ ->
-                (random.nextInt(6) == 0 ? LETTERS.getFirst().repeat(13) : "") + random
-                    .ints(random.nextInt(1, 8), 0, LETTERS.size())
-                    .mapToObj(LETTERS::get)
-                    .collect(Collectors.joining()))
+                (random.nextInt(6) == 0 ? LETTERS.getFirst().repeat(13) : "")
+                    + random
+                        .ints(random.nextInt(1, 8), 0, LETTERS.size())
+                        .mapToObj(LETTERS::get)
+                        .collect(Collectors.joining()))
         .collect(Collectors.joining(" "));
   }
 }

@@ -78,7 +78,10 @@ record DocRuns(long termId, int[] boundaries, long[] blockKinds) {
     return index + (boundaries[index] <= doc ? 1 : 0);
   }
 
-  /** As {@link #countBoundaries(int)}, given that there are at least {@code fromIndex}, and few more. */
+  /**
+   * As {@link #countBoundaries(int)}, given that there are at least {@code fromIndex}, and few
+   * more.
+   */
   private int countBoundaries(int fromIndex, int doc) {
     return SortedDocs.findIndex(boundaries, fromIndex, boundaries.length, 1, doc + 1);
   }
