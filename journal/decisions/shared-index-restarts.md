@@ -28,6 +28,18 @@ The same mechanism replaced the purge of a shard that leaves. Its documents stay
 - I wanted to flush the shared tail at a stop. A stopping node does not commit its shards, so those documents are replayed with new stamps anyway.
 - Deleting a key in whichever segment has it was wrong during an import: it could hit a stale document, and leave the imported one live. All deletions of an importing member are now deferred.
 
+## A node with 150 copies
+
+[The manual](../../docs/availability.md#a-full-node) has the runs. In the first one, on a saturated machine, the copies served 39 s after the node was ready. Two changes brought that to 4 to 7 s, together with a quieter machine; they were not measured apart:
+
+- The files open during the warm-up instead of after it.
+- A restored file serves before its terms are tracked, which takes 0.15 s for a million listings.
+
+Loading the members' records into the block cache took 0.6 cores for the first 35 s of traffic. It is now within the background budget, which lowered it to about 0.4 while searches were slow.
+
+The 15 s are missed because of the warm-up. What follows it takes 4 to 5 s, mostly for opening 150 stores and replaying the log. The first searches are still slow, because the warm-up's segments are small and its queries are not the site's.
+The next thing to try is to keep a sample of the node's searches in a file, and to run it on the restored index in place of part of the warm-up.
+
 ## Disk space
 
 The shared files of 25.5 million listings take 4.0 GB beside 12 GB of shards, 158 bytes a listing. They are a second copy of the index, so they add a third to listings of 550 bytes, and 0.2% to those of 150 KB.
