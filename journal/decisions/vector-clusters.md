@@ -32,7 +32,7 @@ A test as a user then found a recall of 0.83 for products with vectors whose len
 | The later half must also be half of the clusters. The short vectors all lie in one direction from the mean, and one huge cluster of them had counted as evidence. | 0.91, and 0.87 without the first change |
 | Scan if the lengths' coefficient of variation is over 0.4. | that of the scan |
 
-The timings in the manual precede these changes. For cosines, only the second one applies, which can add a round.
+The manual's timings on 5 shards precede these changes. For cosines, only the second one applies, which can add a round.
 
 ## One threshold for a node
 
@@ -59,5 +59,5 @@ I first gave `min_score` the bounds of a search for `k`. A test as a user found 
 
 ## What is left
 
-A profile without a filter has 28% in the cache misses of gathering codes, 13% in the postings, 18% in the estimates and 10% in scoring. The target of a fifth of HNSW's time on 10 shards is missed: about a quarter, if HNSW's time doubles from 5 shards.
+A profile without a filter has 28% in the cache misses of gathering codes, 13% in the postings, 18% in the estimates and 10% in scoring. The target of a fifth of HNSW's time on 10 shards is not established: six passes took 2.4 to 3.6 ms, against 15.5 if HNSW's time doubles from 5 shards, which was not measured.
 Codes in cluster order would remove those misses for four times their bytes. After a restart, a node needs 70 to 90 µs of CPU time for each vector until it has its clusters; storing the assignments would remove that.
