@@ -29,6 +29,8 @@ Times are µs of CPU time. They move by 20% with the machine's load, and two cop
 | step 2: tracked terms, flat deletions, best groups for a sort by value | 345 | 95 | 151 | 653 | 211 | 124 | 76 | 269 |
 | step 3: selection before the buffer of hits, `dis_max` by bounds, sparse facets | 340 | 90 | 146 | 649 | 208 | 111 | 76 | 263 |
 
+With `-XX:UseAVX=2`, the mix was 1.93x to 2.15x as fast as in 0.3.0.
+
 On 50 shards with the queries of `production`, in separate processes, the mix took 750 to 790 µs after step 1, 538 to 547 after step 2, and 476 to 523 after step 3.
 Step 2 halved a sort by price there, from 700 µs: its scan in the order of values had listed the cheaper listings of all other categories.
 
@@ -83,3 +85,6 @@ a tie's bound applied below the tie, groups that are ranked twice, no mask at th
 
 The target of 5x is missed. About a third of a keyword search on 10 shards is fixed: compiling the query, Lucene's rewrite, and the lookups and bounds in 4 to 6 segments, all in code and objects that are not in the processor's cache.
 A facet search under a price filter reads 2 bytes for each document of the matches' blocks. Only the price as a sort key would avoid that, at the cost of searches by distance.
+
+The kinds of `site` gained little, in one run against the build before these changes: collapse 1.34x, fuzzy 1.15x, autocomplete and rescore 1.1x, and deep pages nothing.
+A sort of all listings by a keyword took 1.05 to 1.4 times as long in three runs. Its time is in Lucene's comparators, which did not change, and the cause was not found.
