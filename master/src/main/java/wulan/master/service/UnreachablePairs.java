@@ -14,6 +14,7 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
+import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
 
 /**
@@ -26,7 +27,8 @@ import wulan.state.node.NodeInfo;
  * count, so nothing is decided on a partition that has ended.
  *
  * <p>A node with a shard's last active copy is not evicted, because a congested machine looks the
- * same and still serves that shard.
+ * same and still serves that shard. An index without replicas protects it only for {@link
+ * #UNREPLICATED_PROTECTION_NANOS}, because the node's primaries of other indices need a failover.
  */
 final class UnreachablePairs {
   private static final int FAULTY_NODE_PAIR_COUNT = 3;
@@ -51,6 +53,9 @@ final class UnreachablePairs {
 
   /** An eviction counts as repeated for this long after the minimum of the previous quarantine. */
   private static final long EVICTION_MEMORY_NANOS = Nanos.ofSeconds(60);
+
+  /** How long an index without replicas delays the eviction of a node with replicated shards. */
+  private static final long UNREPLICATED_PROTECTION_NANOS = Nanos.ofSeconds(10);
 
   /** What this master has heard from one process. */
   private static final class Reporter {
@@ -79,6 +84,9 @@ final class UnreachablePairs {
   private final long overdueNanos;
   private final long startNanos;
   private final Map<NodeIdentity, Reporter> reporters = new HashMap<>();
+
+  /** The serving nodes that were faulty in the latest check, with the start of that fault. */
+  private final Map<NodeId, Long> faultStartNanosByNode = new HashMap<>();
 
   /** The latest check that found no faulty node. */
   private long faultlessNanos;
@@ -136,7 +144,7 @@ final class UnreachablePairs {
         (process, reporter) ->
             reporter.quarantined &=
                 heldIds.contains(process.id()) || isFaulty(process.id(), peersByNode, servingIds));
-    NodeInfo faultyNode = selectFaultyNode(state, servingNodes, peersByNode, servingIds);
+    NodeInfo faultyNode = selectFaultyNode(state, servingNodes, peersByNode, servingIds, nowNanos);
     if (faultyNode == null) {
       faultlessNanos = nowNanos;
       return null;
@@ -178,23 +186,23 @@ final class UnreachablePairs {
    * Returns the replaceable node with the most unreachable peers, if it is faulty. An irreplaceable
    * node with more of them explains its pairs, so those are removed from {@code peersByNode}.
    */
-  private static @Nullable NodeInfo selectFaultyNode(
+  private @Nullable NodeInfo selectFaultyNode(
       ClusterState state,
       List<NodeInfo> servingNodes,
       Map<NodeId, Set<NodeId>> peersByNode,
-      Set<NodeId> servingIds) {
+      Set<NodeId> servingIds,
+      long nowNanos) {
     List<NodeInfo> faultyNodes =
         servingNodes.stream()
             .filter(node -> isFaulty(node.getId(), peersByNode, servingIds))
             .toList();
+    Set<NodeId> faultyIds = faultyNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
+    faultStartNanosByNode.keySet().retainAll(faultyIds);
+    faultyIds.forEach(id -> faultStartNanosByNode.putIfAbsent(id, nowNanos));
     if (faultyNodes.isEmpty()) {
       return null;
     }
-    Map<NodeId, Boolean> replaceable =
-        ShardDependencies.findReplaceableNodes(
-            state,
-            faultyNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet()),
-            servingIds);
+    Map<NodeId, Boolean> replaceable = findReplaceableNodes(state, servingIds, nowNanos);
     while (true) {
       NodeInfo node =
           Collections.max(
@@ -208,6 +216,29 @@ final class UnreachablePairs {
       peersByNode.remove(node.getId());
       peersByNode.values().forEach(peers -> peers.remove(node.getId()));
     }
+  }
+
+  /** Returns, for each faulty node that has an active copy, whether it may be evicted. */
+  private Map<NodeId, Boolean> findReplaceableNodes(
+      ClusterState state, Set<NodeId> servingIds, long nowNanos) {
+    Map<NodeId, Boolean> replaceable =
+        new HashMap<>(
+            ShardDependencies.findReplaceableNodes(
+                state, faultStartNanosByNode.keySet(), servingIds));
+    Set<NodeId> overdueIds =
+        faultStartNanosByNode.entrySet().stream()
+            .filter(entry -> nowNanos - entry.getValue() >= UNREPLICATED_PROTECTION_NANOS)
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    if (!overdueIds.isEmpty()) {
+      List<IndexState> replicatedIndices =
+          state.indices().values().stream()
+              .filter(index -> index.metadata().replicaCount() > 0)
+              .toList();
+      replaceable.putAll(
+          ShardDependencies.findReplaceableNodes(state, replicatedIndices, overdueIds, servingIds));
+    }
+    return replaceable;
   }
 
   private void updateReporters(ClusterState state, long nowNanos) {

@@ -100,6 +100,22 @@ class UnreachablePairsTest {
   }
 
   @Test
+  void indexWithoutReplicasDelaysTheFailoverOfOtherIndicesByTenSeconds() {
+    zone.forEach(node -> addShard(List.of(node)));
+    addShard(List.of(zone.get(0), others.get(0)));
+    addShard(List.of(zone.get(1), others.get(1)));
+    setOnline(others.get(1), false);
+    others.forEach(node -> unreachablePeers.put(node, zone));
+
+    runMillis(10_000, nodes);
+    assertThat(evictedNodes).isEmpty();
+
+    // The second node has the last copy of a replicated shard, and the third has no such shard.
+    runMillis(2000, nodes);
+    assertThat(evictedNodes).containsExactly(zone.get(0));
+  }
+
+  @Test
   void evictsOnlyOneOfTheTwoNodesOfAShard() {
     addShard(zone.subList(0, 2));
     others.forEach(node -> unreachablePeers.put(node, zone));

@@ -1,0 +1,14 @@
+# An index without replicas prevented the failover of other indices
+
+**How it showed.** One of four data nodes was cut off from its peers and from every relay, while its heartbeats still reached the master. It had a shard of an unrelated index without replicas.
+In a cut of 20 s, 41 of 121 writes to a replicated index failed, until the end. Without the unrelated index, 6 of 683 failed, all in the first 5 s.
+
+**Cause.** `UnreachablePairs` evicted no node with a shard's last active copy, so that a congested machine makes no shard red. Every copy of an index without replicas is such a copy.
+
+| option | verdict |
+|---|---|
+| Ignore indices without replicas | A short congestion would make them red. |
+| End the protection of every last copy after a timeout | A long congestion would again make replicated shards red. |
+| **Ignore indices without replicas after 10 s of a continuous fault, if the node also has replicated shards** | Chosen. Without such shards, an eviction would make nothing available. |
+
+**Test.** `UnreachablePairsTest.indexWithoutReplicasDelaysTheFailoverOfOtherIndicesByTenSeconds`.
