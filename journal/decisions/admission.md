@@ -90,6 +90,9 @@ The model's queue has no bound, unlike a data node's. The pool is a second `Requ
 An independent test then ran 48 fixed clients with expensive searches of three indices. The delay stayed high at those indices' smallest limits, so the pool engaged, and 4 of 339 cheap searches of other indices were refused.
 The pools now always run 192 requests together. The table's figures are from before that.
 
+With the pool, one overloaded index on three real nodes (4 cores of a busy machine, one run, 15 s with the onset) had a p99 of 0.32 s at 3x and 0.71 s at 10x for searches, and 0.61 s at 3x for bulks of 50. No request of another index failed.
+The capacity was measured on nodes that were still cold, so the run gives no goodput. At 10x bulks, every request took 6 to 14 s, also the gets of another index. The generator's own timers ran over 2 s late, so that run does not show where they waited.
+
 ## Memory
 
 `FairShares` gives a holder a multiple of what is free, as the buffers of a network switch do. A fixed half would have halved the budget of a cluster with one index,
