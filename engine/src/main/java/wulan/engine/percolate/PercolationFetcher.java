@@ -4,11 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 import wulan.api.query.Highlight;
 import wulan.engine.highlight.Highlighter;
 import wulan.runtime.Json;
+import wulan.runtime.memory.ResponseBudget;
 
 /** Adds to a hit which documents its saved search has matched, and their highlighted fragments. */
 public final class PercolationFetcher {
@@ -16,12 +18,16 @@ public final class PercolationFetcher {
 
   private PercolationFetcher() {}
 
-  /** {@code doc} is relative to {@code leaf}. With several {@code queries}, each key has a name. */
+  /**
+   * {@code doc} is relative to {@code leaf}. With several {@code queries}, each key has a name. The
+   * highlights count in {@code budget}.
+   */
   public static void addExtras(
       List<PercolateQuery> queries,
       @Nullable Highlight highlight,
       LeafReaderContext leaf,
       int doc,
+      ResponseBudget budget,
       ObjectNode extras)
       throws IOException {
     for (PercolateQuery query : queries) {
@@ -45,14 +51,21 @@ public final class PercolationFetcher {
       for (int slot : slots) {
         String prefix =
             (queries.size() == 1 ? "" : name + "_") + (documents.size() == 1 ? "" : slot + "_");
-        highlighter
-            .highlightFields(documents.get(slot))
-            .forEach(
-                (field, fragments) ->
-                    extras
-                        .withObjectProperty("highlight")
-                        .set(prefix + field, Json.MAPPER.valueToTree(fragments)));
+        addHighlights(highlighter.highlightFields(documents.get(slot)), prefix, budget, extras);
       }
     }
+  }
+
+  private static void addHighlights(
+      Map<String, List<String>> fragmentsByField,
+      String prefix,
+      ResponseBudget budget,
+      ObjectNode extras) {
+    fragmentsByField.forEach(
+        (field, fragments) -> {
+          String key = prefix + field;
+          budget.reserveBytes(key.length() + fragments.stream().mapToLong(String::length).sum());
+          extras.withObjectProperty("highlight").set(key, Json.MAPPER.valueToTree(fragments));
+        });
   }
 }

@@ -22,6 +22,8 @@ import wulan.engine.percolate.PercolationFetcher;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudgets;
+import wulan.runtime.memory.ResponseBudget;
 
 /**
  * Adds {@code matched_queries}, {@code inner_hits} and the slots of {@code percolate} to the hits
@@ -94,13 +96,16 @@ final class ClauseFetcher {
       }
     }
     LeafReaderContext leaf = HitFetcher.findLeaf(snapshot, hit.doc());
-    PercolationFetcher.addExtras(
-        percolateQueries, percolateHighlight, leaf, hit.doc() - leaf.docBase, extras);
-    for (Map.Entry<String, InnerHitsFetcher> entry : innerHitsFetchers.entrySet()) {
-      extras
-          .withObjectProperty("inner_hits")
-          .putObject(entry.getKey())
-          .set("hits", entry.getValue().fetchInnerHits(snapshot, searcher, hit));
+    // The caller counts the hit only once it is complete, which can be after the heap is exhausted.
+    try (ResponseBudget budget = MemoryBudgets.getCurrent().createResponseBudget()) {
+      PercolationFetcher.addExtras(
+          percolateQueries, percolateHighlight, leaf, hit.doc() - leaf.docBase, budget, extras);
+      for (Map.Entry<String, InnerHitsFetcher> entry : innerHitsFetchers.entrySet()) {
+        extras
+            .withObjectProperty("inner_hits")
+            .putObject(entry.getKey())
+            .set("hits", entry.getValue().fetchInnerHits(snapshot, searcher, hit, budget));
+      }
     }
   }
 }

@@ -38,6 +38,8 @@ import wulan.engineapi.store.Operation;
 import wulan.runtime.Json;
 import wulan.runtime.Wildcards;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.MemoryBudgets;
+import wulan.runtime.memory.ResponseBudget;
 import wulan.state.mapping.FieldMapping;
 import wulan.state.mapping.Mapping;
 
@@ -277,8 +279,10 @@ public final class HitFetcher {
     }
     scriptSource =
         scriptsReadSource ? mappingFilter.filterSource(requireNonNull(scriptSource)) : null;
-    for (ScriptFieldFetcher field : scriptFields) {
-      field.addField(leaf.reader(), doc, scriptSource, extras);
+    try (ResponseBudget budget = MemoryBudgets.getCurrent().createResponseBudget()) {
+      for (ScriptFieldFetcher field : scriptFields) {
+        field.addField(leaf.reader(), doc, scriptSource, budget, extras);
+      }
     }
     return addContent(hit, document.header(), source, extras.isEmpty() ? null : extras);
   }

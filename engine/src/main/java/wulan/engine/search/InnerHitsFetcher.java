@@ -26,6 +26,7 @@ import wulan.engine.query.NestedDocuments;
 import wulan.engine.query.QueryCompiler;
 import wulan.engine.store.ShardSnapshot;
 import wulan.runtime.Json;
+import wulan.runtime.memory.ResponseBudget;
 
 /** Ranks and fetches the {@code inner_hits} of one nested query, hit by hit. Not thread-safe. */
 final class InnerHitsFetcher {
@@ -53,8 +54,12 @@ final class InnerHitsFetcher {
     clauses.addClauses(nested.query());
   }
 
-  /** Returns the {@code hits} object for the nested documents of {@code parent}. */
-  ObjectNode fetchInnerHits(ShardSnapshot snapshot, IndexSearcher searcher, Hit parent)
+  /**
+   * Returns the {@code hits} object for the nested documents of {@code parent}, and counts each of
+   * them in {@code budget}.
+   */
+  ObjectNode fetchInnerHits(
+      ShardSnapshot snapshot, IndexSearcher searcher, Hit parent, ResponseBudget budget)
       throws IOException {
     Hits hits = rankChildren(snapshot, searcher, parent).sliceHits(request.from(), request.size());
     ObjectNode json = Json.createObject();
@@ -67,7 +72,9 @@ final class InnerHitsFetcher {
         IndexFetch.writeExplanation(
             searcher.explain(query, hit.doc()), extras.putObject("_explanation"));
       }
-      HitContent content = requireNonNull(fetcher.fetchHit(snapshot, hit, extras).content());
+      Hit fetchedHit = fetcher.fetchHit(snapshot, hit, extras);
+      budget.reserveBytes(fetchedHit.estimateContentBytes());
+      HitContent content = requireNonNull(fetchedHit.content());
       ObjectNode hitJson = hitArray.addObject().put("_index", content.index());
       if (request.fetch().includeId()) {
         hitJson.put("_id", content.id());

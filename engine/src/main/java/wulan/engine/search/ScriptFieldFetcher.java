@@ -11,6 +11,7 @@ import wulan.engine.query.DocumentScript;
 import wulan.engine.query.QueryCompiler;
 import wulan.runtime.Json;
 import wulan.runtime.WulanException;
+import wulan.runtime.memory.ResponseBudget;
 import wulan.runtime.memory.TaskMemory;
 import wulan.script.JsonValues;
 import wulan.script.ScriptFailures;
@@ -36,11 +37,20 @@ final class ScriptFieldFetcher {
     return script.readsSource();
   }
 
-  /** {@code source} is that of {@code doc}; it is null unless some field {@link #readsSource}. */
-  void addField(LeafReader reader, int doc, byte @Nullable [] source, ObjectNode extras) {
+  /**
+   * {@code source} is that of {@code doc}; it is null unless some field {@link #readsSource}. The
+   * values count in {@code budget}.
+   */
+  void addField(
+      LeafReader reader,
+      int doc,
+      byte @Nullable [] source,
+      ResponseBudget budget,
+      ObjectNode extras) {
     try {
       JsonNode values = TaskMemory.runTask(() -> computeValues(reader, doc, source));
       if (!values.isEmpty()) {
+        budget.reserveBytes(Json.estimateBytes(values));
         extras.withObjectProperty("fields").set(field.name(), values);
       }
     } catch (WulanException failure) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +28,8 @@ import wulan.server.TestCluster;
 class SearchMemoryApiTest {
   private static final int CITY_COUNT = 50;
   private static final int FIELD_COUNT = 300;
+  private static final int PART_COUNT = 100;
+  private static final String PART = "{'text':'%s'}".formatted("zz ".repeat(100));
   private static final String LIMITS =
       "{'transient': {'http.max_response_size': %s, 'http.max_response_memory': %s}}";
 
@@ -67,6 +70,20 @@ class SearchMemoryApiTest {
           "analyzer": {"paths": {"tokenizer": "paths"}}}}}
         """,
         List.of(wideDocument));
+    cluster.sendExpecting(
+        200,
+        "PUT",
+        "/parts",
+        """
+        {'settings': {'number_of_shards': 1, 'number_of_replicas': 0},
+         'mappings': {'properties': {'query': {'type': 'percolator'}, 'text': {'type': 'text'},
+           'offers': {'type': 'nested'}}}}
+        """);
+    cluster.sendExpecting(
+        201,
+        "PUT",
+        "/parts/_doc/1?refresh=true",
+        "{'query':{'match':{'text':'zz'}},'offers':[%s]}".formatted(joinParts(_ -> PART)));
     cluster.sendExpecting(200, "PUT", "/_cluster/settings", LIMITS.formatted("'4mb'", "'12mb'"));
   }
 
@@ -221,6 +238,39 @@ class SearchMemoryApiTest {
             .formatted("x".repeat(200));
     assertThat(cluster.sendExpecting(400, "POST", "/wide/_search", body).toString())
         .contains("http.max_response_size");
+  }
+
+  /**
+   * Each part is under the limit of a response, and the whole hit is over that of the node. A hit
+   * that were counted only once it is complete would get a 429, if it fitted in the heap.
+   */
+  @ParameterizedTest
+  @MethodSource
+  void addsUpThePartsOfOneHitWhileItIsFetched(String body) {
+    assertThat(cluster.sendExpecting(400, "POST", "/parts/_search", body).toString())
+        .contains("http.max_response_size");
+  }
+
+  static List<String> addsUpThePartsOfOneHitWhileItIsFetched() {
+    String highlight =
+        "'highlight':{'number_of_fragments':0,'pre_tags':['%s'],'post_tags':['y'],'fields':{'*':{}}}"
+            .formatted("x".repeat(2_000));
+    String nested =
+        "{'nested':{'path':'offers','query':{'match':{'offers.text':'zz'}},'inner_hits':{%s}}}";
+    String script =
+        "{'script':{'source':'String s = params.s; for (int i = 0; i < 19; i++) { s += s; } return s;','params':{'s':'x'}}}";
+    return List.of(
+        "{'query':%s}".formatted(nested.formatted("'size':%d,%s".formatted(PART_COUNT, highlight))),
+        "{'query':{'bool':{'should':[%s]}}}"
+            .formatted(
+                joinParts(i -> nested.formatted("'name':'n" + i + "','size':1," + highlight))),
+        "{'query':{'percolate':{'field':'query','documents':[%s]}},%s}"
+            .formatted(joinParts(_ -> PART), highlight),
+        "{'script_fields':{%s}}".formatted(IntStream.range(0, 32).mapToObj(i -> "'s" + i + "':" + script).collect(joining(","))));
+  }
+
+  private static String joinParts(IntFunction<String> createPart) {
+    return IntStream.range(0, PART_COUNT).mapToObj(createPart).collect(joining(","));
   }
 
   @Test
