@@ -36,13 +36,8 @@ final class AliasParser {
     // Serialization drops the literals of numbers, and every node must compile the same filter.
     JsonNode filter =
         Json.parseJson(Json.toBytes(JsonFields.requireObject(fields.path("filter"), "filter")));
-    // A script that fails on one document would fail every search and job of the alias.
-    if (!filter.isEmpty()
-        && RecordTrees.containsRecord(QueryParser.parseQuery(filter), Script.class::isInstance)) {
-      throw WulanException.createIllegalArgument("a script is not supported in an alias filter");
-    }
-    if (!filter.isEmpty() && Query.Knn.occursIn(QueryParser.parseQuery(filter))) {
-      throw WulanException.createIllegalArgument("[knn] is not supported in an alias filter");
+    if (!filter.isEmpty()) {
+      checkFilter(QueryParser.parseQuery(filter));
     }
     return new Alias(
         name,
@@ -51,6 +46,17 @@ final class AliasParser {
         findRouting(fields, "search_routing"),
         JsonFields.findBoolean(fields, "is_write_index"),
         JsonFields.findBoolean(fields, "is_hidden"));
+  }
+
+  /** A script or a saved search that fails would fail every search and job of the alias. */
+  private static void checkFilter(Query filter) {
+    if (RecordTrees.containsRecord(filter, Script.class::isInstance)) {
+      throw WulanException.createIllegalArgument("a script is not supported in an alias filter");
+    } else if (RecordTrees.containsRecord(filter, Query.Percolate.class::isInstance)) {
+      throw WulanException.createIllegalArgument("[percolate] is not supported in an alias filter");
+    } else if (Query.Knn.occursIn(filter)) {
+      throw WulanException.createIllegalArgument("[knn] is not supported in an alias filter");
+    }
   }
 
   static List<AliasAction> parseAction(String type, JsonNode json) {

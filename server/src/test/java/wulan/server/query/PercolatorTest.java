@@ -205,6 +205,16 @@ class PercolatorTest {
         "{'properties':{'parts':{'type':'nested','properties':{'query':{'type':'percolator'}}}}}");
   }
 
+  /** A saved search can have a script, which could fail every search of the alias. */
+  @Test
+  void refusesAnAliasFilterThatPercolates() {
+    createIndex("aliased", "'price':{'type':'long'}");
+    String alias = "{'filter':{'bool':{'filter':{'percolate':{'field':'query','document':{}}}}}}";
+
+    assertThat(cluster.sendExpecting(400, "PUT", "/aliased/_alias/matching", alias).toString())
+        .contains("[percolate] is not supported in an alias filter");
+  }
+
   @Test
   void namesTheDeclaredTypeOfAFieldInAnError() {
     createIndex("typed", "'price':{'type':'scaled_float','scaling_factor':100}");
