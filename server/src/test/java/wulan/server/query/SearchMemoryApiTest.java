@@ -252,9 +252,7 @@ class SearchMemoryApiTest {
   }
 
   static List<String> addsUpThePartsOfOneHitWhileItIsFetched() {
-    String highlight =
-        "'highlight':{'number_of_fragments':0,'pre_tags':['%s'],'post_tags':['y'],'fields':{'*':{}}}"
-            .formatted("x".repeat(2_000));
+    String highlight = createHighlight(2_000);
     String nested =
         "{'nested':{'path':'offers','query':{'match':{'offers.text':'zz'}},'inner_hits':{%s}}}";
     String script =
@@ -265,8 +263,19 @@ class SearchMemoryApiTest {
             .formatted(
                 joinParts(i -> nested.formatted("'name':'n" + i + "','size':1," + highlight))),
         "{'query':{'percolate':{'field':'query','documents':[%s]}},%s}"
-            .formatted(joinParts(_ -> PART), highlight),
-        "{'script_fields':{%s}}".formatted(IntStream.range(0, 32).mapToObj(i -> "'s" + i + "':" + script).collect(joining(","))));
+            .formatted(
+                String.join(",", Collections.nCopies(30, "{'text':'zz'}")),
+                createHighlight(500_000)),
+        "{'script_fields':{%s}}"
+            .formatted(
+                IntStream.range(0, 32)
+                    .mapToObj(i -> "'s" + i + "':" + script)
+                    .collect(joining(","))));
+  }
+
+  private static String createHighlight(int tagLength) {
+    return "'highlight':{'number_of_fragments':0,'pre_tags':['%s'],'post_tags':['y'],'fields':{'*':{}}}"
+        .formatted("x".repeat(tagLength));
   }
 
   private static String joinParts(IntFunction<String> createPart) {
