@@ -38,3 +38,9 @@ On 403 real nodes, seven machines had over half of their CPU time stolen, and th
 | and only a relayed call, reply or replicated write starts a suspicion in return | 60,137 | 0 |
 
 The price is that a node of a large cluster starts about one probe a second for overdue calls once its burst is spent. A budget at the receiver would need no node count, but the probes would still cross the congested link.
+
+## A refused repetition stays due
+
+A review found that a silent route repeated its probes only in every fifth tick, and dropped a repetition that the budget refused. With 400 peers a token arrives every 25 ticks,
+so the routes of one phase took all tokens and the others none. `ProbeBudgetTest` shows that. The review also noted that `limitsTheProbesOfManyOverduePeersAndStillFindsABrokenLink` has three relay candidates,
+and so the rates of a small cluster. At the rates of 400 nodes, with all 400 peers late, a broken link is found only after minutes.

@@ -294,6 +294,7 @@ class SearchCoordinatorTest {
     cluster.simulation.runFor(Nanos.ofMillis(700));
     assertThat(failures).extracting(Failure::status).containsOnly(429);
     cluster.simulation.runFor(Nanos.ofMillis(200));
+    assertThat(failures).extracting(Failure::status).isSubsetOf(429, 503);
     assertThat(failures)
         .filteredOn(failure -> failure.toString().contains("already wait for a copy"))
         .hasSizeGreaterThan(SearchCoordinator.MAX_RUNNING_COUNT)

@@ -37,19 +37,6 @@ public final class TermPrefixes {
     return entries.length;
   }
 
-  /**
-   * Returns the first ordinal from {@code start} on whose shared length is at most {@code length},
-   * or the term count.
-   */
-  int findNextSharingAtMost(int start, int length) {
-    int limit = (length + 1) << Byte.SIZE;
-    int ordinal = start;
-    while (ordinal < entries.length && entries[ordinal] >= limit) {
-      ordinal++;
-    }
-    return ordinal;
-  }
-
   int getSharedLength(int ordinal) {
     return entries[ordinal] >>> Byte.SIZE;
   }

@@ -69,6 +69,10 @@ final class PeerRoute {
   private long stallNanos;
   private boolean suspected;
   private boolean stalled;
+
+  /** Whether the budget has refused a repetition, which stays due so that no route starves. */
+  private boolean repetitionRefused;
+
   private int stallCount;
   private long stallMemoryEndTick;
   private @Nullable NodeAddress relay;
@@ -155,7 +159,10 @@ final class PeerRoute {
             && (stallCount > 0 || tick - lossCheckTick < LOSS_CHECK_TICKS || overdueProbeDue);
     boolean probesRelays = repeatsProbe || (isLossy() && tick % REPEAT_TICKS == 0);
     suspected = false;
-    if ((startsProbe || probesRelays) && !budget.tryTakeToken(selectPurpose(overdueProbeDue))) {
+    boolean refused =
+        (startsProbe || probesRelays) && !budget.tryTakeToken(selectPurpose(overdueProbeDue));
+    repetitionRefused = refused && repeatsProbe && directSilentTicks >= REPEAT_TICKS;
+    if (refused) {
       return new Probes(false, null, 0);
     }
     if (startsProbe) {
@@ -191,7 +198,9 @@ final class PeerRoute {
     } else if (directSilentTicks < REPEAT_TICKS) {
       return directSilentTicks % 2 == 1 && (stalled || stallCount > 0 || tick >= latenessEndTick);
     }
-    return directSilentTicks % REPEAT_TICKS == 0 || (stalled && tick == stallTick + 2);
+    return repetitionRefused
+        || directSilentTicks % REPEAT_TICKS == 0
+        || (stalled && tick == stallTick + 2);
   }
 
   private boolean isLossy() {
