@@ -240,8 +240,8 @@ final class PlacementTracker {
     if (started) {
       node.coldUntilNanos = nowNanos + TrackedNode.WARM_UP_NANOS;
     }
-    if (!hadFailed && node.hasFailed()) {
-      node.failedSinceNanos = nowNanos;
+    if (hadFailed != node.hasFailed()) {
+      node.recordHealthChange(started, nowNanos);
     }
     for (TrackedNode other : nodes.values()) {
       if (!other.info.online() && other.info.getAddress().equals(info.getAddress())) {

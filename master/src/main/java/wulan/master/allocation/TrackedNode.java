@@ -17,6 +17,9 @@ final class TrackedNode {
   /** How long after its start a process is still compiling and filling its caches. */
   static final long WARM_UP_NANOS = Nanos.ofSeconds(90);
 
+  /** Longer than the 15 s after which a node that has rejoined can be marked as slow. */
+  private static final long FLAPPING_NANOS = Nanos.ofSeconds(30);
+
   final NodeDisk disk = new NodeDisk();
   NodeInfo info;
 
@@ -25,6 +28,9 @@ final class TrackedNode {
 
   /** When this master first saw the node offline or slow; meaningless while it is neither. */
   long failedSinceNanos;
+
+  /** A failure before this time continues the previous one. */
+  private long flappingUntilNanos;
 
   long coldUntilNanos = Long.MIN_VALUE;
   long overloadedUntilNanos = Long.MIN_VALUE;
@@ -87,6 +93,20 @@ final class TrackedNode {
   /** Returns whether its copies are rebuilt elsewhere, unless it recovers in time. */
   boolean hasFailed() {
     return !info.online() || info.slow();
+  }
+
+  /**
+   * Records a change of {@link #hasFailed}. A process that fails again soon after its return has
+   * had little time to catch up, so its first failure still determines the start of its rebuild.
+   *
+   * @param restarted whether the node has another process than before
+   */
+  void recordHealthChange(boolean restarted, long nowNanos) {
+    if (!hasFailed()) {
+      flappingUntilNanos = restarted ? 0 : nowNanos + FLAPPING_NANOS;
+    } else if (restarted || nowNanos >= flappingUntilNanos) {
+      failedSinceNanos = nowNanos;
+    }
   }
 
   boolean isCold(long nowNanos) {
