@@ -1,6 +1,6 @@
 # The full node count on real processes
 
-Figures are in `docs/scale.md`. This is how they came about.
+The current figures are in `docs/scale.md`. The first sections describe the runs of release 0.1.0, which held 51,000 operations/s within the bound for 5 minutes, on quieter hosts.
 
 **First run: 400 nodes on 160 cores.** Creating 24,000 copies and publishing worked at the first attempt,
 which I credit to the simulator running the same code. Two things did not:
@@ -86,3 +86,69 @@ their real rate. These questions need 400 cores:
 4. How long does a write wait after the loss of a node, a machine, and a zone with the master, when the delta goes through relays?
 5. Does the pace of moves, which was tuned on a linear model, keep real clients within the bound, and does a drain keep the fan-out?
 6. Is any acknowledged write lost in a power loss of all nodes, and how long does the restart take under traffic?
+
+### A rehearsal on two machines
+
+Sixteen nodes on 16 cores, at half of a node's peak rate, were over the bound for 100 s after their start, while C2 took a third of the cores. Hedges raised the fan-out from 8 to 13.5 meanwhile, which led to their budget.
+The logs of a partition there led to [the master's CPU time in a failover](mass-failover.md). The rehearsal could not show what followed, because that grows with the number of peers.
+
+### The first run collapsed
+
+First traffic of 30,000 operations/s turned the cluster red after 25 s, and it was red in every check for the next 7 minutes, at 12,000 and 8,000 operations/s and during a minute without traffic. The master marked running nodes offline 511 times.
+Steal time averaged 1.3 cores a machine, and seven machines lost over 4 of their 8.
+
+My first guess was cold code, as in the earlier releases, so I lowered the rate. That changed little: at 12,000 an operation sent 83 packets. The minute without traffic decided it, with 435,000 packets a second on the data and search lanes.
+Three mechanisms fed each other:
+
+| mechanism | change |
+|---|---|
+| Every node probed the congested machines, directly and through relays, and probes caused probes. | [One rate for the cluster](probe-budget.md#a-budget-for-each-node-was-not-enough). |
+| Three unanswered peers evicted a node, also if it had a shard's last copy. It rejoined once a ping got through, often within a second. That was 377 of the marks. | A last copy protects its node, and repeated quarantines last 5 to 40 s. |
+| Each eviction and return caused state versions, about 20 a second. Following them took a fifth of the search loops, which rebuilt their directory of copies, and 17% of the data loops. | The directory now rebuilds only the changed shards. |
+
+The second run had all three changes, and other machines, with 0.6 cores stolen instead of 1.0 during the first traffic. So their separate gains on real machines are unknown, and part of the difference is the hosts'.
+
+I also ended that run badly. After a power loss, the cluster was green in 94 s, but the generators read one index at a time, and had not finished after 110 s. I had queued the release of the machines behind that command, so the read-back of that data set is
+incomplete; its finished part found nothing. They now read four indices at once, and the read-back of the second run took 12 s on warm nodes.
+
+**Choosing machines did not work.** Before the first run I replaced seven machines that had much steal time in two load tests of 5 s. Of the seven worst machines of the run, only two had stood out in those tests, and one replacement was among the most often evicted.
+
+### The second run
+
+| question | answer |
+|---|---|
+| 1 | No longer for minutes: 74,000 refusals in 60 s, against 390,000 on release 0.3.0, whose generator was another. A restart under half of the peak still refuses for 140 s. |
+| 2 | None of 30,000 and more for longer than 20 s; lower rates were not tried. At the peak an operation takes 1.87 ms and 11.7 packets, against 2.1 ms and 16.3. |
+| 3 | The lease held on most machines. Nodes on machines with half of their cores stolen were marked offline 145 times: 61 for unreachable peers, 58 for not receiving replies, 14 for missing lease requests, and 12 for silence. |
+| 4 | 0.45 s, 1.3 s and about 3.8 s. In the zone's loss, the election came after 1.5 s, the marks 0.2 s later, 4,026 promotions within another 0.2 s, and 7,000 of 7,805 removals 2.8 s after the cut. |
+| 5 | Undecided, because the bound did not hold without moves either. The pace follows the noise of other machines: one drain took a minute, and another hardly advanced in two. The first drain overlapped with the regrouping, after which the fan-out was the model's 5.9. |
+| 6 | No write was lost. Green took 124 s, half of it after the last primary, while cold nodes were marked slow. |
+
+**The tail belongs to the worst machine.** The median at the peak is 38 ms, and the busiest thread uses a third of a core. But a write touches three nodes and a search seven, so two bad machines of 46 are in over a tenth of the requests.
+A slow mark takes 15 s, and is limited to four nodes at once, while a machine has eight. Most refusals named the busiest index, each of whose 20 nodes gets half of its searches. I did not try its advised replicas.
+
+**A flapping node was never rebuilt.** One node alternated between offline, online and slow for five minutes. Each return restarted the delay of 60 s, and its 100 copies did not catch up in between. Such copies made the zone's loss red.
+A return of under 30 s no longer restarts the delay (`FlappingNodeTest`). That change has not run on real machines.
+
+**Profile at the peak,** from 80 nodes: the search loops take 44% of the samples, of which a quarter runs shard searches; the data loops 27%; the search pools 9%; C2 4%. No method has over 1% except the kernel's scheduling and interrupts, with 18%, and interface dispatch, with 3%.
+
+**What to try next.**
+
+- Mark a whole host as slow at once, and sooner. Its nodes share the cause.
+- Give "does not receive the master's replies" the backoff of the quarantine. It evicted one node five times in 40 s.
+- Send less than 10 kB for each operation, most of it hits on the search lane, through the tunnel that takes a third of the CPU time.
+- Let the pace ignore the requests of slow hosts.
+
+## The cost model and the shared index
+
+Placement counts 105 µs for a search of a 170,000-document shard. With the shared index, `bin/bench-kernel` gave about 18 µs for each further shard. I tried 37 µs, which leaves room for the writes that the model does not measure, with a limit of 4 GiB on a merged group.
+These figures are from the placement model, with the advised replicas and such shards.
+
+| variant | fan-out | hottest node | after a loss |
+|---|---|---|---|
+| unchanged | 14.1 | 1.53 | 2.14 |
+| 37 µs | 10.1 | 2.10 | 2.28 |
+| and advice with a margin of 13% | 10.0 | 1.45 | 2.08 |
+
+It is not in use; the commit "Try a cost model for the shared index" has it. On 300 nodes the last variant left the hottest node at 1.72, and with 850 documents it stayed at 1.62 and 2.19. The cause is not the constants: when the zone rule divides a group into 9 and 1 shards,
+searches mix the copy sets, and equal groups get from 12% to 23% of them. The cover needs to know the copy sets first. The real busiest node had 2.6 times the mean CPU time where the model says 5.8, because coordination is spread evenly and is not in the model.
