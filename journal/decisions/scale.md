@@ -94,7 +94,7 @@ The logs of a partition there led to [the master's CPU time in a failover](mass-
 
 ### The first run collapsed
 
-First traffic of 30,000 operations/s turned the cluster red after 25 s, and it was red in every check for the next 7 minutes, at 12,000 and 8,000 operations/s and during a minute without traffic. The master marked running nodes offline 511 times.
+First traffic of 30,000 operations/s turned the cluster red after 25 s, and it was red for 85% of the next 7 minutes, at 12,000 and 8,000 operations/s and during a minute without traffic. The master marked running nodes offline 511 times.
 Steal time averaged 1.3 cores a machine, and seven machines lost over 4 of their 8.
 
 My first guess was cold code, as in the earlier releases, so I lowered the rate. That changed little: at 12,000 an operation sent 83 packets. The minute without traffic decided it, with 435,000 packets a second on the data and search lanes.
@@ -128,7 +128,7 @@ incomplete; its finished part found nothing. They now read four indices at once,
 A slow mark takes 15 s, and is limited to four nodes at once, while a machine has eight. Most refusals named the busiest index, each of whose 20 nodes gets half of its searches. I did not try its advised replicas.
 
 **A flapping node was never rebuilt.** One node alternated between offline, online and slow for five minutes. Each return restarted the delay of 60 s, and its 100 copies did not catch up in between. Such copies made the zone's loss red.
-A return of under 30 s no longer restarts the delay (`FlappingNodeTest`). That change has not run on real machines.
+A return of under 30 s without a complete catch-up no longer restarts the delay (`FlappingNodeTest`). That change has not run on real machines.
 
 **Profile at the peak,** from 80 nodes: the search loops take 44% of the samples, of which a quarter runs shard searches; the data loops 27%; the search pools 9%; C2 4%. No method has over 1% except the kernel's scheduling and interrupts, with 18%, and interface dispatch, with 3%.
 

@@ -241,13 +241,20 @@ final class PlacementTracker {
       node.coldUntilNanos = nowNanos + TrackedNode.WARM_UP_NANOS;
     }
     if (hadFailed != node.hasFailed()) {
-      node.recordHealthChange(started, nowNanos);
+      node.recordHealthChange(started || !hasOutOfSyncCopy(node), nowNanos);
     }
     for (TrackedNode other : nodes.values()) {
       if (!other.info.online() && other.info.getAddress().equals(info.getAddress())) {
         changedShards.addAll(other.shards);
       }
     }
+  }
+
+  private boolean hasOutOfSyncCopy(TrackedNode node) {
+    return node.shards.stream()
+        .map(shardId -> requireNonNull(findShard(shardId)))
+        .anyMatch(
+            shard -> shard.findCopy(copy -> copy.node() == node && !copy.routing().isInSync()) != null);
   }
 
   private void updateIndex(IndexUuid uuid, Set<ShardId> changedShards) {

@@ -96,15 +96,16 @@ final class TrackedNode {
   }
 
   /**
-   * Records a change of {@link #hasFailed}. A process that fails again soon after its return has
-   * had little time to catch up, so its first failure still determines the start of its rebuild.
+   * Records a change of {@link #hasFailed}. If a process fails again soon after its return and has
+   * not caught up, its first failure still determines the start of its rebuild.
    *
-   * @param restarted whether the node has another process than before
+   * @param restartsDelay whether the node has another process than before, or all of its copies are
+   *     in sync
    */
-  void recordHealthChange(boolean restarted, long nowNanos) {
+  void recordHealthChange(boolean restartsDelay, long nowNanos) {
     if (!hasFailed()) {
-      flappingUntilNanos = restarted ? 0 : nowNanos + FLAPPING_NANOS;
-    } else if (restarted || nowNanos >= flappingUntilNanos) {
+      flappingUntilNanos = restartsDelay ? 0 : nowNanos + FLAPPING_NANOS;
+    } else if (restartsDelay || nowNanos >= flappingUntilNanos) {
       failedSinceNanos = nowNanos;
     }
   }

@@ -1,12 +1,19 @@
 package wulan.master.allocation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import wulan.runtime.Nanos;
+import wulan.runtime.ShardId;
+import wulan.state.StateBuilder;
+import wulan.state.StateChange;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.ClusterSettings;
+import wulan.state.shard.ShardCopy;
+import wulan.state.shard.ShardRouting;
 
 /** The start of a rebuild, for a node that is never offline for the whole delay of 60 s. */
 class FlappingNodeTest {
@@ -18,14 +25,32 @@ class FlappingNodeTest {
     List<NodeInfo> flapping = master.addNodes(4, 1).subList(0, 1);
     master.createIndex("listings", 4, 1);
 
+    master.commitBatch(builder -> removeReplicas(builder, flapping.getFirst()));
+
     for (int failure = 0; failure < 4; failure++) {
       master.setOnline(flapping, true);
-      master.runSeconds(onlineSeconds);
+      master.advanceClock(Nanos.ofSeconds(onlineSeconds));
       master.setOnline(flapping, false);
-      master.runSeconds(20);
+      master.advanceClock(Nanos.ofSeconds(20));
     }
 
-    assertThat(Placements.countCopies(master.getState(), flapping.getFirst()))
-        .isEqualTo(expectsRebuild ? 0 : 2);
+    assertThat(master.recoveryCount > 0).isEqualTo(expectsRebuild);
+  }
+
+  /** Takes the replicas on {@code node} out of their in-sync sets, as a write does. */
+  private static void removeReplicas(StateBuilder builder, NodeInfo node) {
+    for (ShardId shardId : builder.getState().listShardIds()) {
+      ShardRouting routing = requireNonNull(builder.getState().getShard(shardId));
+      List<ShardCopy> copies =
+          routing.copies().stream()
+              .map(
+                  copy ->
+                      copy.nodeId().equals(node.getId())
+                              && copy.allocationId() != routing.primaryAllocationId()
+                          ? copy.markOutOfSync()
+                          : copy)
+              .toList();
+      builder.applyChange(new StateChange.PutShard(shardId, routing.withCopies(copies)));
+    }
   }
 }
