@@ -31,13 +31,10 @@ record GroupSizing(
   private static final int SMALL_FAN_OUT = 4;
 
   /**
-   * Groups exceed the grid's only while their shards cost less than this many requests. Beyond
-   * that, a merge saves too little to be worth its moves.
+   * Groups exceed the grid's only while their shard searches cost less than this many requests. So
+   * only small shards form large groups, and large ones are rebuilt from many sources.
    */
   private static final double MAX_REQUEST_COST_MULTIPLE = 2;
-
-  /** A merged group is rebuilt from few sources, and one of them sends this in about 40 s. */
-  private static final double MAX_MERGED_BYTES = 4L << 30;
 
   /** A group whose shards have grown is split at this factor above its largest size. */
   private static final double MAX_OVERSIZE = 1.5;
@@ -45,7 +42,6 @@ record GroupSizing(
   /**
    * Returns the sizing of {@code index}.
    *
-   * @param shardBytes the mean size of its shards; 0 if unknown
    * @param maxGroupLoad the load above which a group is split, down to {@link #computeMinSize}
    * @param maxMergedLoad at most {@code maxGroupLoad}; divided by the hysteresis, it limits merges
    * @param mayGrow whether the index has enough load for groups beyond their initial size
@@ -55,7 +51,6 @@ record GroupSizing(
       Layout layout,
       int nodeCount,
       SearchLoads.@Nullable IndexLoad load,
-      double shardBytes,
       double maxGroupLoad,
       double maxMergedLoad,
       boolean mayGrow) {
@@ -74,7 +69,7 @@ record GroupSizing(
     }
     int minSize = computeMinSize(requestCost);
     int gridSize = Math.max(initialSize, Layout.GRID_SIDE);
-    double maxSize = Math.max(gridSize, Math.min(MAX_REQUEST_COST_MULTIPLE * requestCost, MAX_MERGED_BYTES / shardBytes));
+    double maxSize = Math.max(gridSize, MAX_REQUEST_COST_MULTIPLE * requestCost);
     double loadSize = copyLoad == 0 ? Double.POSITIVE_INFINITY : maxGroupLoad / copyLoad;
     double mergedSize = copyLoad == 0 ? Double.POSITIVE_INFINITY : maxMergedLoad / copyLoad;
     int mergeSize =

@@ -22,9 +22,6 @@ final class LoadModel {
   /** A node's loss may add this multiple to a group, so that the group's node stays below 2. */
   private static final double MAX_FAILOVER_LOAD = 0.8;
 
-  /** Among three or more copy sets, some groups get this multiple of an even share of searches. */
-  private static final double COPY_SET_SKEW = 1.15;
-
   /** While one group is too busy and cannot be split, others may have this share of its load. */
   static final double MAX_SHARE_OF_BUSIEST_GROUP = 0.7;
 
@@ -97,7 +94,7 @@ final class LoadModel {
         index,
         _ ->
             GroupSizing.computeSizing(
-                tracker.getMetadata(index), layout, nodeCount, null, 0, 0, 0, false));
+                tracker.getMetadata(index), layout, nodeCount, null, 0, 0, false));
   }
 
   double getMeanLoad() {
@@ -117,7 +114,7 @@ final class LoadModel {
       int groupCount = Math.ceilDiv(index.shardCount(), computeSmallestSize(index));
       int neededCount = copyCount;
       while (2 * neededCount * groupCount <= nodeCount
-          && COPY_SET_SKEW * computeSmallestLoad(index, neededCount) > computeMaxLoad(neededCount)) {
+          && computeSmallestLoad(index, neededCount) > computeMaxLoad(neededCount)) {
         neededCount++;
       }
       if (neededCount > copyCount) {
@@ -156,7 +153,6 @@ final class LoadModel {
                 layout,
                 nodeCount,
                 load,
- computeShardBytes(index),
                 Math.max(computeMaxLoad(1 + index.replicaCount()), toleratedLoad),
                 // A node rarely has room for a group near the limit of three copy sets.
                 Math.max(computeMaxLoad(2), toleratedLoad),
@@ -168,14 +164,6 @@ final class LoadModel {
       }
       settledMeanLoad = Math.max(1, totalLoad) / nodeCount;
     }
-  }
-
-  private double computeShardBytes(IndexMetadata index) {
-    long totalBytes = 0;
-    for (TrackedShard shard : tracker.getShards(index.uuid())) {
-      totalBytes += shard.sizeBytes;
-    }
-    return (double) totalBytes / index.shardCount();
   }
 
   /** A lost group's searches are shared by the {@code copyCount - 1} other copy sets. */

@@ -27,7 +27,7 @@ final class SearchLoads {
   // CPU times, of which only the ratios matter. See journal/decisions/request-cost.md.
   private static final double REQUEST_MICROS = 530;
   private static final double SHARD_SEARCH_MICROS = 20;
-  private static final double DOCUMENT_MICROS = 0.0001;
+  private static final double DOCUMENT_MICROS = 0.0005;
 
   /**
    * The load of one index.

@@ -133,7 +133,6 @@ class FullScalePlacementTest {
     cluster.traffic().runSeconds(master, 200);
     assertThat(Placements.findMaxGroupSize(master.getState())).isGreaterThanOrEqualTo(20);
 
-    master.setShardBytes(FULL_SHARD_SIZE * TrafficCluster.DOCUMENT_BYTES);
     new ZipfTraffic(cluster.traffic().indices(), FULL_SHARD_SIZE).runSeconds(master, 300);
 
     assertThat(Placements.findMaxGroupSize(master.getState())).isLessThan(20);
