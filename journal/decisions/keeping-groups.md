@@ -70,4 +70,4 @@ The constants have not been tuned on real processes.
 ## Open
 
 The cost model still counts 20 µs for each shard of a search. With the shared index that is too high, which splits the busiest groups and merges fewer than it could.
-New constants need a measurement of the node request as well, and a bound on the bytes of a merged group.
+[A first attempt](scale.md#the-cost-model-and-the-shared-index) showed that searches must first keep to one copy set.

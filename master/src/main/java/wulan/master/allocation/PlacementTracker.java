@@ -254,7 +254,8 @@ final class PlacementTracker {
     return node.shards.stream()
         .map(shardId -> requireNonNull(findShard(shardId)))
         .anyMatch(
-            shard -> shard.findCopy(copy -> copy.node() == node && !copy.routing().isInSync()) != null);
+            shard ->
+                shard.findCopy(copy -> copy.node() == node && !copy.routing().isInSync()) != null);
   }
 
   private void updateIndex(IndexUuid uuid, Set<ShardId> changedShards) {
