@@ -7,8 +7,11 @@ In a cut of 20 s, 41 of 121 writes to a replicated index failed, until the end. 
 
 | option | verdict |
 |---|---|
-| Ignore indices without replicas | A short congestion would make them red. |
+| Always ignore indices without replicas | An eviction of a node that has only such shards makes nothing available. |
 | End the protection of every last copy after a timeout | A long congestion would again make replicated shards red. |
-| **Ignore indices without replicas after 10 s of a continuous fault, if the node also has replicated shards** | Chosen. Without such shards, an eviction would make nothing available. |
+| Ignore them after 10 s of a continuous fault | Tried first. Writes through the other nodes recovered after 10 s. But a primary that gets a write removes its replica after about 3 s, and is then a last copy itself. |
+| **Ignore them at once if the node also has replicated shards** | Chosen. A congestion can make an index without replicas red. |
 
-**Test.** `UnreachablePairsTest.indexWithoutReplicasDelaysTheFailoverOfOtherIndicesByTenSeconds`.
+**Left.** The last copy of a replicated shard still keeps such a node online, with all its primaries.
+
+**Test.** `UnreachablePairsTest.indexWithoutReplicasDoesNotDelayTheFailoverOfOtherIndices`.

@@ -27,8 +27,8 @@ import wulan.state.node.NodeInfo;
  * count, so nothing is decided on a partition that has ended.
  *
  * <p>A node with a shard's last active copy is not evicted, because a congested machine looks the
- * same and still serves that shard. An index without replicas protects it only for {@link
- * #UNREPLICATED_PROTECTION_NANOS}, because the node's primaries of other indices need a failover.
+ * same and still serves that shard. Indices without replicas count only if it has no other active
+ * copy, because its primaries would otherwise remove their reachable replicas.
  */
 final class UnreachablePairs {
   private static final int FAULTY_NODE_PAIR_COUNT = 3;
@@ -53,9 +53,6 @@ final class UnreachablePairs {
 
   /** An eviction counts as repeated for this long after the minimum of the previous quarantine. */
   private static final long EVICTION_MEMORY_NANOS = Nanos.ofSeconds(60);
-
-  /** How long an index without replicas delays the eviction of a node with replicated shards. */
-  private static final long UNREPLICATED_PROTECTION_NANOS = Nanos.ofSeconds(10);
 
   /** What this master has heard from one process. */
   private static final class Reporter {
@@ -84,9 +81,6 @@ final class UnreachablePairs {
   private final long overdueNanos;
   private final long startNanos;
   private final Map<NodeIdentity, Reporter> reporters = new HashMap<>();
-
-  /** The serving nodes that were faulty in the latest check, with the start of that fault. */
-  private final Map<NodeId, Long> faultStartNanosByNode = new HashMap<>();
 
   /** The latest check that found no faulty node. */
   private long faultlessNanos;
@@ -144,7 +138,7 @@ final class UnreachablePairs {
         (process, reporter) ->
             reporter.quarantined &=
                 heldIds.contains(process.id()) || isFaulty(process.id(), peersByNode, servingIds));
-    NodeInfo faultyNode = selectFaultyNode(state, servingNodes, peersByNode, servingIds, nowNanos);
+    NodeInfo faultyNode = selectFaultyNode(state, servingNodes, peersByNode, servingIds);
     if (faultyNode == null) {
       faultlessNanos = nowNanos;
       return null;
@@ -186,23 +180,27 @@ final class UnreachablePairs {
    * Returns the replaceable node with the most unreachable peers, if it is faulty. An irreplaceable
    * node with more of them explains its pairs, so those are removed from {@code peersByNode}.
    */
-  private @Nullable NodeInfo selectFaultyNode(
+  private static @Nullable NodeInfo selectFaultyNode(
       ClusterState state,
       List<NodeInfo> servingNodes,
       Map<NodeId, Set<NodeId>> peersByNode,
-      Set<NodeId> servingIds,
-      long nowNanos) {
+      Set<NodeId> servingIds) {
     List<NodeInfo> faultyNodes =
         servingNodes.stream()
             .filter(node -> isFaulty(node.getId(), peersByNode, servingIds))
             .toList();
-    Set<NodeId> faultyIds = faultyNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
-    faultStartNanosByNode.keySet().retainAll(faultyIds);
-    faultyIds.forEach(id -> faultStartNanosByNode.putIfAbsent(id, nowNanos));
     if (faultyNodes.isEmpty()) {
       return null;
     }
-    Map<NodeId, Boolean> replaceable = findReplaceableNodes(state, servingIds, nowNanos);
+    Set<NodeId> faultyIds = faultyNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
+    List<IndexState> replicatedIndices =
+        state.indices().values().stream()
+            .filter(index -> index.metadata().replicaCount() > 0)
+            .toList();
+    Map<NodeId, Boolean> replaceable =
+        new HashMap<>(ShardDependencies.findReplaceableNodes(state, faultyIds, servingIds));
+    replaceable.putAll(
+        ShardDependencies.findReplaceableNodes(state, replicatedIndices, faultyIds, servingIds));
     while (true) {
       NodeInfo node =
           Collections.max(
@@ -216,29 +214,6 @@ final class UnreachablePairs {
       peersByNode.remove(node.getId());
       peersByNode.values().forEach(peers -> peers.remove(node.getId()));
     }
-  }
-
-  /** Returns, for each faulty node that has an active copy, whether it may be evicted. */
-  private Map<NodeId, Boolean> findReplaceableNodes(
-      ClusterState state, Set<NodeId> servingIds, long nowNanos) {
-    Map<NodeId, Boolean> replaceable =
-        new HashMap<>(
-            ShardDependencies.findReplaceableNodes(
-                state, faultStartNanosByNode.keySet(), servingIds));
-    Set<NodeId> overdueIds =
-        faultStartNanosByNode.entrySet().stream()
-            .filter(entry -> nowNanos - entry.getValue() >= UNREPLICATED_PROTECTION_NANOS)
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toSet());
-    if (!overdueIds.isEmpty()) {
-      List<IndexState> replicatedIndices =
-          state.indices().values().stream()
-              .filter(index -> index.metadata().replicaCount() > 0)
-              .toList();
-      replaceable.putAll(
-          ShardDependencies.findReplaceableNodes(state, replicatedIndices, overdueIds, servingIds));
-    }
-    return replaceable;
   }
 
   private void updateReporters(ClusterState state, long nowNanos) {

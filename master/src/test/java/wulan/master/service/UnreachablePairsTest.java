@@ -100,18 +100,18 @@ class UnreachablePairsTest {
   }
 
   @Test
-  void indexWithoutReplicasDelaysTheFailoverOfOtherIndicesByTenSeconds() {
+  void indexWithoutReplicasDoesNotDelayTheFailoverOfOtherIndices() {
     zone.forEach(node -> addShard(List.of(node)));
     addShard(List.of(zone.get(0), others.get(0)));
     addShard(List.of(zone.get(1), others.get(1)));
     setOnline(others.get(1), false);
     others.forEach(node -> unreachablePeers.put(node, zone));
 
-    runMillis(10_000, nodes);
-    assertThat(evictedNodes).isEmpty();
+    runMillis(1000, nodes);
+    assertThat(evictedNodes).containsExactly(zone.get(0));
 
     // The second node has the last copy of a replicated shard, and the third has no such shard.
-    runMillis(2000, nodes);
+    runMillis(20_000, nodes);
     assertThat(evictedNodes).containsExactly(zone.get(0));
   }
 
