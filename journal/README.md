@@ -13,12 +13,15 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Checking every answer of the load generator](decisions/benchmark-model.md)
 - [The block cache frees memory by references](decisions/block-cache-references.md)
 - [Block checksums in private memory](decisions/block-checksums.md)
+- [Why a bulk load is not twice as fast as in 0.3.0](decisions/bulk-load.md)
+- [Merging postings and columns in bulk](decisions/bulk-merges.md)
 - [Catching a copy up from the store](decisions/catch-up.md)
 - [Code reviews against Lucene, Netty and the JDK](decisions/code-review.md)
 - [Cold processes and the collector](decisions/cold-processes.md)
 - [Indexing a listing again, instead of an overlay on its columns](decisions/column-overlay.md)
 - [What the fixes after 0.2.0 cost under a steady load](decisions/cost-of-the-correctness-fixes.md)
 - [What the short lease and the fixes cost together](decisions/cost-of-the-lease-and-the-fixes.md)
+- [One analyzed form for both tails, and inversion in batches](decisions/deferred-inversion.md)
 - [Short pool tasks on the thread of their event loop](decisions/detached-tasks.md)
 - [Bounding what one document costs to index](decisions/document-cost.md)
 - [Validating a document before it is acknowledged](decisions/document-validation.md)
@@ -33,6 +36,8 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [The transfer of files](decisions/file-transfer.md)
 - [Formats that can change](decisions/format-evolution.md)
 - [Full disks](decisions/full-disks.md)
+- [A generated class for each record's codec](decisions/generated-codecs.md)
+- [A cache of hits instead of records](decisions/hit-cache.md)
 - [Closing idle connections](decisions/idle-connections.md)
 - [Imports and overload](decisions/imports.md)
 - [Independent check of the promises](decisions/independent-check.md)
@@ -45,6 +50,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A live reindex that catches up](decisions/live-reindex-catch-up.md)
 - [Moving an alias under edits](decisions/live-reindex.md)
 - [Statistics of live documents, corrected for each deletion](decisions/live-statistics.md)
+- [The master's CPU time in the failover of a zone](decisions/mass-failover.md)
 - [One tree of memory budgets](decisions/memory-budget-tree.md)
 - [A merge policy that follows the searches](decisions/merge-policy.md)
 - [Metadata changes and the size of the state](decisions/metadata-changes.md)
@@ -55,7 +61,10 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Paging by score after the last write](decisions/paging-and-merges.md)
 - [A short loop: bin/test and parallel CI](decisions/parallel-ci.md)
 - [One-way and partial partitions](decisions/partial-partitions.md)
+- [Saved searches: indexed requirements, and signatures against mapping changes](decisions/percolator.md)
+- [The highest load of release 0.1.0, beside OpenSearch](decisions/performance-of-0.1.0.md)
 - [Placement](decisions/placement.md)
+- [One budget for the route probes of all peers](decisions/probe-budget.md)
 - [A benchmark of one index of the real size](decisions/production-profile.md)
 - [Deleting the protocols of 0.1.0 and 0.2.0](decisions/protocols-of-earlier-releases.md)
 - [Publishing deltas, and knowing when a change is acknowledged](decisions/publication-and-acknowledgement.md)
@@ -73,6 +82,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Request times replace the request for a commit point](decisions/request-times.md)
 - [Restarted copies, restored masters and retained files](decisions/restarted-copies.md)
 - [Restarted voters: old disks, empty disks and witness marks](decisions/restarted-voters.md)
+- [Result pages and hybrid search as several rankings on one reader](decisions/result-pages.md)
 - [Retention marks snapshots, and proves its ownership by a token](decisions/retention-ownership.md)
 - [JVM options, codecs and the event loop](decisions/runtime-tuning.md)
 - [Restarts that follow only `/_ready`](decisions/safe-restarts.md)
@@ -84,18 +94,23 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A search kernel that ranks best first](decisions/search-kernel.md)
 - [Explicit search phases, and one retry policy](decisions/search-phases.md)
 - [A search sees every acknowledged write](decisions/search-visibility.md)
+- [A shared index that survives a restart](decisions/shared-index-restarts.md)
 - [One derived index for a node's shards of an index](decisions/shared-index.md)
 - [A state lease of 150 ms from a quorum](decisions/short-state-lease.md)
 - [The control plane at 400 and 1,000 simulated nodes](decisions/simulated-scale.md)
 - [The simulator: how it checks, what it found, and what it can miss](decisions/simulator.md)
 - [Fuzzy terms, prefixes, rescoring and deep pages](decisions/site-searches.md)
 - [Late, slow and failed nodes](decisions/slow-nodes.md)
+- [Slow update scripts run outside of their shard's batch](decisions/slow-update-scripts.md)
 - [Snapshots](decisions/snapshots.md)
+- [Searching the long, sorted segments of a shared index](decisions/sorted-segment-execution.md)
 - [Status page](decisions/status-page.md)
 - [Corruption of an open store](decisions/store-corruption.md)
 - [Suggesters scan the dictionary without building automata](decisions/suggesters.md)
 - [A mutable tail segment instead of an IndexWriter](decisions/tail-segment.md)
 - [Four field types as variants of existing ones, and source filters on output](decisions/type-variants.md)
+- [Clusters that need no tuning](decisions/vector-clusters.md)
+- [Vectors as floats and one-bit codes in the segment](decisions/vector-storage.md)
 - [Merging the records of a reindex by stamps](decisions/version-stamps.md)
 - [Telling a torn tail from corruption in the WAL](decisions/wal-layout.md)
 - [One derived codec for messages and stored values](decisions/wire-and-storage-encoding.md)
@@ -103,6 +118,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Write blocks and required copies](decisions/write-blocks.md)
 - [What remains of a write's cost](decisions/write-path-after-request-times.md)
 - [CPU of a single-document write](decisions/write-path-cpu.md)
+- [The messages and wake-ups of a write](decisions/write-path-wake-ups.md)
 - [Retrying writes and gets at the coordinator](decisions/write-retries.md)
 - [Deciding a write by query on the primary](decisions/writes-by-query.md)
 
@@ -174,6 +190,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A moved master reported green without a vote](bugs/control-plane/moved-master-green-without-vote.md)
 - [The next master of a copied cluster committed the original's snapshot](bugs/control-plane/next-master-of-a-copied-cluster.md)
 - [Existing sole copies got no witnesses at finalization](bugs/control-plane/no-witnesses-after-finalization.md)
+- [A connection reset logged a stack trace](bugs/control-plane/preamble-reset-logged.md)
 - [A master's disk looked old after a failed fsync and a later power loss](bugs/control-plane/raft-record-lost-after-a-failed-fsync.md)
 - [Refused fields stalled the master](bugs/control-plane/refused-fields-stalled-the-master.md)
 - [A large relayed response exhausted a master's heap](bugs/control-plane/relay-out-of-heap.md)
@@ -190,6 +207,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Restores, swaps and `force-master` raised terms by unrelated rules](bugs/control-plane/terms-jumped-by-unrelated-rules.md)
 - [One request committed an entry that no master could decode](bugs/control-plane/undecodable-raft-entry.md)
 - [A replica without a target blocked the rebuilds and drains of its shard](bugs/control-plane/unplaceable-replica-blocks-rebuild.md)
+- [An index without replicas prevented the failover of other indices](bugs/control-plane/unreplicated-index-prevented-an-eviction.md)
 - [A sole copy acknowledged writes between the finalization and its first witnesses](bugs/control-plane/unwitnessed-write-after-finalization.md)
 - [A change of many indices blocked the master's state loop](bugs/control-plane/validation-blocked-the-state-loop.md)
 - [The WAL history marked a current disk as old after a rollback](bugs/control-plane/wal-history-after-a-rollback.md)
@@ -227,6 +245,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A reindex missed the documents that changed between its passes](bugs/jobs/reindex-missed-moved-documents.md)
 - [A reindex depended on the order of a rerouted document's records](bugs/jobs/reindex-of-a-rerouted-document.md)
 - [A script that wrote no document dropped the external version](bugs/jobs/script-drops-the-external-version.md)
+- [A reindex counts a skipped document twice if it is created again](bugs/jobs/skipped-document-counted-twice.md)
 - [A slice with `dest.deletes: apply` removed the moved documents of other slices](bugs/jobs/slice-deletes-other-slices.md)
 - [A reindex omits rerouted documents if its source is replaced between two slices](bugs/jobs/source-replaced-between-slices.md)
 - [A swap lifted a block, and a late cancellation reported success](bugs/jobs/swap-guards.md)
@@ -321,6 +340,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 
 ## bugs/search
 
+- [Empty buckets and sums depended on the layout of segments](bugs/search/aggregations-depended-on-segments.md)
 - [A fuzzy clause lowered the score of an exact one under `dfs_query_then_fetch`](bugs/search/blended-global-statistics.md)
 - [Fuzzy scores under `dfs_query_then_fetch` changed during a rolling upgrade](bugs/search/blended-statistics-in-a-mixed-cluster.md)
 - [The boost of a `boosting` query changed its matches](bugs/search/boost-of-a-boosting-query.md)
@@ -353,6 +373,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Paging lost hits whose sort value is -0.0](bugs/search/negative-zero-sort-value.md)
 - [`nested` inside `nested` of the same path was empty](bugs/search/nested-aggregation-of-the-same-path.md)
 - [A number as the text of a query matched nothing](bugs/search/number-as-query-text.md)
+- [One hit exhausted the heap](bugs/search/one-hit-exhausted-the-heap.md)
 - [One outdated cursor failed every search of an `_msearch`](bugs/search/outdated-cursor-failed-a-multi-search.md)
 - [Late and repeated scroll requests skipped pages or failed](bugs/search/outdated-scroll-ids.md)
 - [Pages by score came from different copies](bugs/search/pages-by-score-switched-copies.md)
@@ -403,6 +424,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A snapshot policy stopped when an excluded index was deleted](bugs/snapshots/policy-with-a-missing-exclusion.md)
 - [The systemd unit made the repository read-only](bugs/snapshots/read-only-repository-under-systemd.md)
 - [The verification of a read-only repository passed without a mount](bugs/snapshots/read-only-verification.md)
+- [A deposed master listed a deleted snapshot again](bugs/snapshots/registration-by-a-deposed-master.md)
 - [A repeated registration accepted a bare mount point](bugs/snapshots/repeated-registration-without-a-mount.md)
 - [A repository was identified by its name](bugs/snapshots/repository-identity.md)
 - [A short outage of a repository failed a restore for good](bugs/snapshots/repository-outages.md)

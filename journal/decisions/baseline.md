@@ -4,7 +4,7 @@ The tag `baseline` is commit `aa8b49a`, the first that did the main job on a rea
 release: it can roll back a write after a promotion (P1, fixed in `d1c5ab7`), and later commits do not open
 its data directories.
 
-Highest operations/s on 6 cores, by the method of `docs/performance.md`: three alternating runs with
+Highest operations/s on 6 cores, by the method of `docs/measurements/performance.md`: three alternating runs with
 110 s of warm-up, 88 s of rate search, `-Xms2g` and the newer commit's generator.
 
 | profile | OpenSearch, best of any run | `baseline` | `0cffe31` | ratio of medians | CPU ms an operation, medians |

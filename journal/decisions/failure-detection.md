@@ -25,7 +25,7 @@ after a pause of one.
 
 Real processes, on a machine shared with other work.
 
-- 32 kills and freezes in a cluster of 7 gave exactly 32 offline marks. The times are in `docs/control-plane.md`.
+- 32 kills and freezes in a cluster of 7 gave exactly 32 offline marks. The times are in `docs/internals/control-plane.md`.
 - 48 JVMs started at once on 4 cores: no eviction. Creating 2,400 copies there beside 32 busy loops: no eviction, no
   election. I did not run these with a fixed timeout, so the gain of the lateness term by itself is shown only in
   simulation (`growingHeartbeatDelaysExtendTheTimeout`). 400 real JVMs were not tried here.

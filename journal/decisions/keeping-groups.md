@@ -1,7 +1,7 @@
 # Keeping groups through drains and rebuilds, and moving less
 
 All figures are from the placement model (`PlacementBenchmark`: 400 nodes, 24,000 copies, Zipf traffic, one seed). None is from a real cluster.
-The current ones are in `docs/placement.md`.
+The current ones are in `docs/internals/placement.md`.
 
 ## Problem
 

@@ -36,4 +36,5 @@ The lookups are recorded by a subclass of the schema, so no list of query types 
 
 `recorded-percolator.json` has its responses. Two requests were left out because OpenSearch is wrong: it ignores `boost`, and `exists` missed the five searches of which it had indexed no term.
 At 1 million searches the CPU time was 30 to 34 ms against 1,113 to 1,254 ms. The generated searches match a listing with a probability of 0.027%; the findings for 0.3.0 had 0.15%.
+At 10 million searches and 25 listings/s on 12 cores, the median was 147 to 204 ms, but the p99 2.0 to 2.6 s against a target of 1 s. A popular listing probably has tens of thousands of matches, whose pages run one after another; that was not profiled.
 A sixth of the remaining time parses and compiles each match a second time, for its slots in the fetch phase.

@@ -32,7 +32,7 @@ A 256 MiB file in 512 KiB chunks on ext4, one run, with `fincore` after each ste
 ## Read-ahead on records
 
 The first run with more data than page cache (6.9 GB against 4.2 GB a node; the setup is in
-`docs/replication.md`) collapsed before any recovery. The disks had a read-ahead of 8 MiB, which we were
+`docs/internals/replication.md`) collapsed before any recovery. The disks had a read-ahead of 8 MiB, which we were
 not permitted to change, and Linux applies it around every page fault of a mapping.
 
 | mapping of records and tables | major faults/s a node | disk reads | goodput of 1,500 operations/s |

@@ -1,11 +1,11 @@
 # The recovery throttle
 
-The [background budget](background-budget.md) has replaced this throttle, its tests and its figures in `docs/replication.md`.
+The [background budget](background-budget.md) has replaced this throttle, its tests and its figures in `docs/internals/replication.md`.
 
 ## Problem
 
 Rebuilding a lost node should keep search p99 within 1.1 times its value, while moving twice the bytes
-of OpenSearch's default throttle. The final setup and figures are in `docs/replication.md`. The first two
+of OpenSearch's default throttle. The final setup and figures are in `docs/internals/replication.md`. The first two
 controllers ran on four half-busy machines with 2 cores, for 24 s after raising the replica count of an
 index that was not searched. Rates are for the whole cluster.
 
@@ -99,7 +99,7 @@ pauses only while latency holds it down. The debt of the token bucket is in byte
 One limit that took the smaller of two factors, for searches and for writes, sank under noise: in `RateControllerTest` it ended at
 74 MB/s where it should stay above 134. The lesser signal capped every rise and no fall. Each signal now has its own limit.
 
-On five machines with one production index (the setup is in `docs/replication.md`), the rebuild took 37.5 and 42 s instead of 194 s, but
+On five machines with one production index (the setup is in `docs/internals/replication.md`), the rebuild took 37.5 and 42 s instead of 194 s, but
 search p99 was 2.8 and 5 times its value. The throttle went to its floor within seconds, and that did not help, because the recovery's own
 threads used only about 0.1 of a node's 4 cores. One node at a time was saturated, while others had 1.5 cores of work.
 

@@ -22,7 +22,7 @@ Clusters of up to 32 nodes have no budget for deltas and no relay. A single larg
 
 ## Results
 
-`docs/testing.md` has the figures. At 400 nodes the masters' bytes for creating all indices fell from 241 MB to 9 MB.
+`docs/internals/testing.md` has the figures. At 400 nodes the masters' bytes for creating all indices fell from 241 MB to 9 MB.
 
 Creating 60,000 copies held the master's state thread for 7 s, of which a profile put three quarters in `DistinctGridPlanner`: it counted the repeated pairs of every
 candidate, twice. It now stops at the first candidate without one, which gives the same grid.

@@ -57,7 +57,7 @@ JIT compilers had not finished, so only the ratios mean anything, and runs diffe
 | final; 6 nodes, 12 shards, 300,000 listings; three runs | 1.44, 1.60, 1.72 | 1.73, 1.56, 1.64 | 1.59, 1.49, 1.50 | 1.52, 1.60, 1.47 | 1.65, 1.65, 1.70 |
 | final; 1 node, 4 shards, 800,000 listings; three runs | 1.63, 1.33, 1.99 | 1.86, 2.03, 1.68 | 1.30, 1.37, 1.25 | 1.64, 1.24, 1.54 | 1.87, 2.59, 2.20 |
 
-The target is missed for the newest listings on one node. That plain search is the cheapest, and its promoted query sorts the same category by another field. The latencies are in `docs/feature-timings.md`.
+The target is missed for the newest listings on one node. That plain search is the cheapest, and its promoted query sorts the same category by another field. The latencies are in `docs/measurements/feature-timings.md`.
 A collapse alone took 1.2 to 1.4 times the CPU time of the plain keyword search in those runs, so it is the next thing to profile.
 
 Two changes lie between the builds. Their gains were not measured by themselves.

@@ -54,7 +54,7 @@ The launcher now passes `-Xms`. A pause goal made things worse: the survivors ar
 must be copied whenever the collection comes. Shenandoah's control threads woke every millisecond and took 0.3 cores
 on an idle machine; a 25 ms interval removes that.
 
-G1 stays the default, and `docs/operations.md` gives the Shenandoah options for wide fan-out. On four nodes near
+G1 stays the default, and `docs/guide/operations.md` gives the Shenandoah options for wide fan-out. On four nodes near
 saturation, Shenandoah had the lower p99 on one machine and did not hold 10,000 operations/s on another, where G1
 had. That second run coincided with a slowdown of its host, so it decides nothing. Some JDK builds also lack it.
 

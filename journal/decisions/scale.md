@@ -1,6 +1,6 @@
 # The full node count on real processes
 
-The current figures are in `docs/scale.md`. The first sections describe the runs of release 0.1.0, which held 51,000 operations/s within the bound for 5 minutes, on quieter hosts.
+The current figures are in `docs/measurements/scale.md`. The first sections describe the runs of release 0.1.0, which held 51,000 operations/s within the bound for 5 minutes, on quieter hosts.
 
 **First run: 400 nodes on 160 cores.** Creating 24,000 copies and publishing worked at the first attempt,
 which I credit to the simulator running the same code. Two things did not:
@@ -152,3 +152,5 @@ These figures are from the placement model, with the advised replicas and such s
 
 It is not in use; the commit "Try a cost model for the shared index" has it. On 300 nodes the last variant left the hottest node at 1.72, and with 850 documents it stayed at 1.62 and 2.19. The cause is not the constants: when the zone rule divides a group into 9 and 1 shards,
 searches mix the copy sets, and equal groups get from 12% to 23% of them. The cover needs to know the copy sets first. The real busiest node had 2.6 times the mean CPU time where the model says 5.8, because coordination is spread evenly and is not in the model.
+
+The second run of release 0.4.0 had commit 6ae18bfa with the limits on probes and evictions that followed it, and bf37590e after the power loss.

@@ -9,7 +9,7 @@ term lookups took a quarter of the time.
 
 ## Method
 
-`bin/bench-kernel` ([docs](../../docs/benchmark.md#the-search-kernel)): 10 shards of 170,000 listings after as many updates,
+`bin/bench-kernel` ([docs](../../docs/reference/benchmark.md#the-search-kernel)): 10 shards of 170,000 listings after as many updates,
 3 or 4 segments a shard including the tail, one write for 20 searches, queries that never repeat. The time is one
 thread's CPU time, and includes compiling the query. The builds alternate in one JVM on 4 cores.
 

@@ -22,7 +22,7 @@ A node sends about 2,000 messages a second at peak. A firewall refuses connectio
 | **A short lease from most masters, or else from most witnesses** | **about 60** | Chosen. |
 
 An expiry must be cheap, because a JVM pauses for longer than the lease. So an expiry starts no failover, and a late reply still admits the requests that arrived before the end of its lease.
-[The rules](../../docs/state-lease.md) were first checked in an exhaustive model of 139 million states, which left out Raft, changes of the voters, clean stops, `forget` and the upgrade.
+[The rules](../../docs/internals/state-lease.md) were first checked in an exhaustive model of 139 million states, which left out Raft, changes of the voters, clean stops, `forget` and the upgrade.
 
 ## Where the code differs from the model
 

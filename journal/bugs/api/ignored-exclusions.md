@@ -14,7 +14,7 @@ exclusion that names nothing is a 404. Every change, and every job, also refuses
 aliases but leaves it selected.
 
 A comparison with OpenSearch 3.5 on 2,000 random expressions left 30 differences. In each, OpenSearch kept a name that an exclusion matches:
-`cur*,-current` selects the indices of `current` there, and without the alias's filter. Those differences stay, and `docs/admin-api.md` states them.
+`cur*,-current` selects the indices of `current` there, and without the alias's filter. Those differences stay, and `docs/reference/admin-api.md` states them.
 
 **Cost.** An exclusion of a missing index now needs `ignore_unavailable=true`.
 

@@ -14,4 +14,4 @@ backup again. Both data nodes exited with status 70. A third recovery, on this r
 | count in seconds until finalization | A finalized cluster that has recovered once would stop in the same way after a recovery from a backup of format 2, and no release could end that. |
 | undo the fix | Equal terms can merge two histories without an error, which is worse than a stop that has a remedy. |
 
-`docs/upgrading.md` gives the remedy. No test shows the bug, because it needs the programs of 0.2.0.
+`docs/guide/upgrading.md` gives the remedy. No test shows the bug, because it needs the programs of 0.2.0.

@@ -1,6 +1,6 @@
 # `_cat/indices` listed hidden indices
 
-**Found by** an independent test of the search API. A wildcard matched them, against `docs/settings.md` and OpenSearch 3.5.
+**Found by** an independent test of the search API. A wildcard matched them, against `docs/reference/settings.md` and OpenSearch 3.5.
 
 **Cause.** The table shared the default of `_cat/shards` and `_cat/recovery`, which list hidden indices in OpenSearch too.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Only a corrupt copy asks for that evidence while it is assigned. For such a request, the primary first verifies all its committed files, once for each allocation.
 From format version 3 on, the request names the allocation; before, the primary takes it from its own cluster state, which can lag. If the primary is corrupt too, both copies keep their files,
-and [two restarts](../../../docs/storage.md#lost-documents) return both documents. Keeping the old files beside the new ones was rejected, because it needs twice the space and a recovery without an open store.
+and [two restarts](../../../docs/internals/storage.md#lost-documents) return both documents. Keeping the old files beside the new ones was rejected, because it needs twice the space and a recovery without an open store.
 
 **Test.** `CorruptStoreTest.aDocumentSurvivesIfTheOtherCopyHasAnotherCorruptDocument`.
 

@@ -12,6 +12,6 @@ OpenSearch also has one entry, and keeps the last.
 **Test.** `BlendedStatisticsTest`.
 
 **Other differences.** The same runs, and comparisons of `exists`, mapping changes and `scaled_float` histograms, found cases in which OpenSearch is the less exact or the less strict.
-They are listed in [Queries](../../../docs/queries.md) and [Documents](../../../docs/documents.md#differences-from-opensearch). The most frequent is the order of fuzzy highlights, whose score differences OpenSearch rounds to integers.
+They are listed in [Queries](../../../docs/reference/queries.md) and [Documents](../../../docs/reference/documents.md#differences-from-opensearch). The most frequent is the order of fuzzy highlights, whose score differences OpenSearch rounds to integers.
 
 **Later.** This fix was incomplete for [two blending clauses](two-blending-clauses.md), and its cost in a [rolling upgrade](blended-statistics-in-a-mixed-cluster.md) has been removed.

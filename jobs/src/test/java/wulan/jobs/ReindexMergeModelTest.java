@@ -88,7 +88,9 @@ class ReindexMergeModelTest {
     assertNoViolation();
   }
 
-  /** The migration of docs/jobs.md: the destination gets the events since before its copy. */
+  /**
+   * The migration of docs/reference/jobs.md: the destination gets the events since before its copy.
+   */
   @ParameterizedTest
   @CsvSource({"UNSET,1", "UNSET,2", "EXTERNAL,1", "EXTERNAL,2"})
   void mergesIntoADestinationThatGetsTheFeed(VersionType versionType, int shardCount) {

@@ -195,7 +195,8 @@ class DurableJobTest {
   }
 
   /**
-   * The procedure "Migrating from OpenSearch" of docs/jobs.md, with an export that is out of date.
+   * The procedure "Migrating from OpenSearch" of docs/reference/jobs.md, with an export that is out
+   * of date.
    */
   @Test
   void importsAnExportBesideTheEditsSince() {

@@ -27,7 +27,7 @@ class InstallationCommandsTest {
   private static final Path HOME = Path.of(System.getProperty("wulan.home"));
 
   @ParameterizedTest
-  @ValueSource(strings = {"docs/guide/installation.md", "docs/security.md"})
+  @ValueSource(strings = {"docs/guide/installation.md", "docs/guide/security.md"})
   void repeatedCopyInstallsARenewedCertificate(String page, @TempDir Path directory)
       throws Exception {
     String command = findText(page, "(cp -r certs/\\S+) /etc/wulan/security") + " security";

@@ -36,7 +36,7 @@ class LiveReindexTest {
     cluster.close();
   }
 
-  /** The procedure "Changing a mapping" of docs/jobs.md. */
+  /** The procedure "Changing a mapping" of docs/reference/jobs.md. */
   @Test
   void changesTheMappingAndShardCountUnderEdits() {
     createIndices(

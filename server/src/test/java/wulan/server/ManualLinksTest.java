@@ -53,7 +53,7 @@ class ManualLinksTest {
         listFiles(sources, ".java").forEach(file -> fileNames.add(file.getFileName().toString()));
       }
     }
-    String page = Files.readString(HOME.resolve("docs/code-paths.md"));
+    String page = Files.readString(HOME.resolve("docs/internals/code-paths.md"));
 
     assertThat(CLASS_NAME.matcher(page).results().map(name -> name.group(1) + ".java"))
         .isNotEmpty()

@@ -103,7 +103,7 @@ class ObservabilityTest {
   void documentsEachAlertAndEachMetricThatRulesAndPanelsUse() throws IOException {
     Path home = Path.of(System.getProperty("wulan.home"));
     String rules = Files.readString(home.resolve("deploy/prometheus/alerts.yml"));
-    String manual = Files.readString(home.resolve("docs/observability.md"));
+    String manual = Files.readString(home.resolve("docs/reference/observability.md"));
     String runbook = Files.readString(home.resolve("docs/guide/runbook.md"));
 
     assertThat(
@@ -153,7 +153,8 @@ class ObservabilityTest {
   @Test
   void documentsEveryMetric() throws IOException {
     String manual =
-        Files.readString(Path.of(System.getProperty("wulan.home"), "docs", "observability.md"));
+        Files.readString(
+            Path.of(System.getProperty("wulan.home"), "docs/reference/observability.md"));
     assertThat(
             cluster
                 .sendRequest("GET", "/_metrics", null)

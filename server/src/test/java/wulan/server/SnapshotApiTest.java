@@ -449,7 +449,7 @@ class SnapshotApiTest {
   void backsUpAndRestoresAsTheManualSays() throws IOException {
     createListings("listings", 2);
 
-    List<JsonNode> responses = ManualRequests.sendRequests(cluster, "snapshots.md");
+    List<JsonNode> responses = ManualRequests.sendRequests(cluster, "guide/snapshots.md");
     cluster.sendExpecting(200, "DELETE", "/_plugins/_sm/policies/hourly", null);
 
     assertThat(responses.get(1).at("/snapshot/state").asText()).isEqualTo("SUCCESS");

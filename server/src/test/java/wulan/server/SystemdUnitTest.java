@@ -16,7 +16,7 @@ class SystemdUnitTest {
   void allowsWritesToTheDocumentedRepositoryPath() throws IOException {
     Matcher option =
         Pattern.compile("--repository-path (/[\\w/]+)")
-            .matcher(Files.readString(Path.of("../docs/snapshots.md")));
+            .matcher(Files.readString(Path.of("../docs/guide/snapshots.md")));
 
     assertThat(option.find()).isTrue();
     assertThat(Files.readAllLines(Path.of("../config/wulan.service")))

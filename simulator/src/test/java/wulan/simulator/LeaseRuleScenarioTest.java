@@ -22,9 +22,10 @@ import wulan.state.lease.Grantor;
 import wulan.state.lease.GrantorGroup;
 
 /**
- * One counterexample for each safety rule of the state lease in {@code docs/state-lease.md}:
- * without that rule, the replica serves a state that lacks an acknowledged change. {@code
- * LeaseChecker} runs after every event, and each test ends with all checks of a random run.
+ * One counterexample for each safety rule of the state lease in {@code
+ * docs/internals/state-lease.md}: without that rule, the replica serves a state that lacks an
+ * acknowledged change. {@code LeaseChecker} runs after every event, and each test ends with all
+ * checks of a random run.
  */
 class LeaseRuleScenarioTest {
   private static final long SEED = Long.getLong("wulan.seed", 1);

@@ -9,7 +9,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import wulan.state.admin.ReplicaAdviceRequest;
 import wulan.state.node.NodeInfo;
 
-/** Prints the figures of docs/placement.md for {@code -Dwulan.nodes} data nodes, or 400. */
+/**
+ * Prints the figures of docs/internals/placement.md for {@code -Dwulan.nodes} data nodes, or 400.
+ */
 class PlacementBenchmark {
   private static final int NODE_COUNT = Integer.getInteger("wulan.nodes", 400);
 

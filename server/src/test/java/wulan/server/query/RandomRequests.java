@@ -10,7 +10,7 @@ import wulan.runtime.Json;
 
 /**
  * Generates documents, queries, sorts and aggregations for one mapping from a seed. It avoids the
- * cases in which OpenSearch contradicts itself, which docs/queries.md lists.
+ * cases in which OpenSearch contradicts itself, which docs/reference/queries.md lists.
  */
 final class RandomRequests extends RandomJson {
   private static final String INDEX_DEFINITION =

@@ -26,9 +26,9 @@ import wulan.state.index.Template;
 import wulan.state.settings.Settings;
 
 /**
- * The names and the records of a repository; docs/snapshots.md describes the layout. A name starts
- * with the sequence number of the snapshot that wrote it, and has a random part for each attempt,
- * so it is never used twice.
+ * The names and the records of a repository; docs/guide/snapshots.md describes the layout. A name
+ * starts with the sequence number of the snapshot that wrote it, and has a random part for each
+ * attempt, so it is never used twice.
  */
 public final class RepositoryFormat {
   public static final String ROOT_NAME = "root";

@@ -122,7 +122,8 @@ public final class ClusterSettings {
       REGISTRY.registerSetting(ofBoolean("search.scroll.allow_first_id_reuse", false));
 
   /**
-   * Lets data nodes search their shards of an index through one index; see docs/shared-index.md.
+   * Lets data nodes search their shards of an index through one index; see
+   * docs/internals/shared-index.md.
    */
   public static final Setting<Boolean> SHARED_INDEX_ENABLED =
       REGISTRY.registerSetting(ofBoolean("search.shared_index.enabled", true));

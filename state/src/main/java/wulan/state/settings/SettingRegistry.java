@@ -40,7 +40,7 @@ public final class SettingRegistry {
     throw new WulanException(
         400,
         "settings_exception",
-        "unknown setting [" + key + "]; docs/settings.md lists the supported settings");
+        "unknown setting [" + key + "]; docs/reference/settings.md lists the supported settings");
   }
 
   /** Throws a 400 that names each unknown key and invalid value. A null value is a removal. */

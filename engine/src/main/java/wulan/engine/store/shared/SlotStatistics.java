@@ -67,10 +67,7 @@ final class SlotStatistics {
     this.deletedDocs = deletedDocs;
   }
 
-  /**
-   * Builds the {@link LiveTermCounts} of a large file. It takes about 0.15 s for a million
-   * listings.
-   */
+  /** Builds the {@link LiveTermCounts} of a large file. */
   void trackTerms(SharedSegment.Content content) throws IOException {
     if (content.index().getMaxDoc() >= MIN_TRACKED_DOC_COUNT) {
       trackedTerms = new SoftReference<>(LiveTermCounts.countTerms(content));

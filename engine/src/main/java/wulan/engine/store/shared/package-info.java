@@ -1,4 +1,5 @@
 /**
- * One index for a node's shards of an index, derived from their stores. See docs/shared-index.md.
+ * One index for a node's shards of an index, derived from their stores. See
+ * docs/internals/shared-index.md.
  */
 package wulan.engine.store.shared;
