@@ -1,6 +1,5 @@
 package wulan.dsl.search;
 
-import wulan.api.search.SortKey;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,6 +16,7 @@ import wulan.api.search.Collapse;
 import wulan.api.search.HitsRequest;
 import wulan.api.search.SearchAfter;
 import wulan.api.search.SearchBody;
+import wulan.api.search.SortKey;
 import wulan.api.suggest.Suggester;
 import wulan.dsl.aggregation.AggregationParser;
 import wulan.dsl.json.JsonOptions;

@@ -108,8 +108,9 @@ class ResultPageModelTest {
       }
     }
 
-    if (body.path("sort").size() == 2 && !body.has("promote")
- && (!body.has("collapse") || body.at("/sort/0").asText().equals("_score"))) {
+    if (body.path("sort").size() == 2
+        && !body.has("promote")
+        && (!body.has("collapse") || body.at("/sort/0").asText().equals("_score"))) {
       ObjectNode afterBody = body.deepCopy().put("size", 7);
       for (int offset = 0; offset < Math.min(expected.size(), 15 * 7); offset += 7) {
         JsonNode hits = checkPage(random, afterBody, expected, offset).at("/hits/hits");
