@@ -115,6 +115,14 @@ class ClusterOperationsTest {
         "/_cluster/reroute",
         command.formatted("move", "\"from_node\": \"node-1\", \"to_node\": \"node-2\""));
     cluster.sendOk("GET", "/_cluster/health?wait_for_no_relocating_shards", null);
+    // The former primary stays in sync until its successor has removed it, and could be promoted.
+    TestCluster.waitUntil(
+        () ->
+            cluster
+                    .sendOk("GET", "/_cluster/state/metadata", null)
+                    .at("/metadata/indices/ads/in_sync_allocations/" + shard)
+                    .size()
+                == 1);
     cluster.stopNode(2);
     JsonNode health = cluster.sendOk("GET", "/_cluster/health?wait_for_nodes=2", null);
     assertThat(health.path("status").asText()).isEqualTo("red");
