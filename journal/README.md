@@ -50,6 +50,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A live reindex that catches up](decisions/live-reindex-catch-up.md)
 - [Moving an alias under edits](decisions/live-reindex.md)
 - [Statistics of live documents, corrected for each deletion](decisions/live-statistics.md)
+- [The highest load of `production`, twice during the work on 0.4.0](decisions/load-of-0.4.0.md)
 - [The master's CPU time in the failover of a zone](decisions/mass-failover.md)
 - [One tree of memory budgets](decisions/memory-budget-tree.md)
 - [A merge policy that follows the searches](decisions/merge-policy.md)
