@@ -3,6 +3,10 @@ package wulan.rest.admin;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import wulan.runtime.NodeId;
+import wulan.snapshot.service.SnapshotSchedules;
+import wulan.state.backup.SnapshotPolicy;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.state.ClusterState;
@@ -20,6 +24,9 @@ import wulan.state.node.NodeInfo;
 public final class ClusterWarnings {
   /** A shard whose copies on {@code nodeNames} have a lost or corrupt document. */
   public record DamagedShard(String index, int number, List<String> nodeNames) {}
+
+  /** The threshold of the alert WulanDiskFull in deploy/prometheus/alerts.yml. */
+  private static final double MIN_FREE_DISK_SHARE = 0.1;
 
   private ClusterWarnings() {}
 
@@ -83,6 +90,33 @@ public final class ClusterWarnings {
       }
     }
     return shards;
+  }
+
+  /** Returns the sorted names of the online nodes whose {@code stats} show a nearly full disk. */
+  public static List<String> listNodesWithFullDisk(ClusterState state, Map<NodeId, NodeStats> stats) {
+    return state.nodes().values().stream()
+        .filter(
+            node -> {
+              NodeStats nodeStats = stats.get(node.getId());
+              return node.online()
+                  && nodeStats != null
+                  && nodeStats.diskUsage().freeBytes()
+                      < MIN_FREE_DISK_SHARE * nodeStats.diskUsage().totalBytes();
+            })
+        .map(NodeInfo::name)
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the names of the policies whose last snapshot has failed or is overdue. */
+  public static List<String> listPoliciesWithOldSnapshot(ClusterState state, long nowMillis) {
+    return state.backups().policies().values().stream()
+        .filter(
+            policy ->
+                policy.lastFailure() != null
+                    || nowMillis > SnapshotSchedules.computeOverdueMillis(policy))
+        .map(SnapshotPolicy::name)
+        .toList();
   }
 
   /** Returns whether the cluster still writes an earlier format version than this release's. */

@@ -2,6 +2,8 @@ package wulan.rest.ui;
 
 import java.util.HashSet;
 import java.util.List;
+import wulan.rest.admin.Nodes;
+import wulan.rest.admin.NodeStats;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,6 +33,7 @@ import wulan.state.node.NodeInfo;
 final class StatusCollector {
   private static final String JSON_TYPE = "application/json; charset=UTF-8";
   private static final long MAX_AGE_NANOS = Nanos.ofSeconds(1);
+  private static final long MAX_NODE_STATS_AGE_NANOS = Nanos.ofSeconds(10);
   private static final long NODE_TIMEOUT_NANOS = Nanos.ofSeconds(1);
 
   /** Nodes are polled in batches, between which the data loop serves other requests. */
@@ -49,13 +52,16 @@ final class StatusCollector {
   private final BlockingExecutor executor;
   private final SharedResult<ShardMap> shardMaps;
   private final SharedResult<byte[]> statuses;
+  private final SharedResult<Map<NodeId, NodeStats>> nodeStats;
   private @Nullable ShardMap latestShardMap;
+  private Map<NodeId, NodeStats> latestNodeStats = Map.of();
 
   StatusCollector(AdminContext context) {
     this.context = context;
     executor = context.runtime().getExecutor(NodeRuntime.Pool.WRITE, context.getScheduler());
     shardMaps = new SharedResult<>(context.getScheduler(), MAX_AGE_NANOS, this::loadShardMap);
     statuses = new SharedResult<>(context.getScheduler(), MAX_AGE_NANOS, this::loadStatus);
+ nodeStats = new SharedResult<>(context.getScheduler(), MAX_NODE_STATS_AGE_NANOS, this::loadNodeStats);
     context
         .getLane()
         .rpc()
@@ -92,7 +98,14 @@ final class StatusCollector {
             }));
   }
 
+  private void loadNodeStats(Callback<Map<NodeId, NodeStats>> callback) {
+    pollNodes(
+        Nodes.listOnlineNodes(context.clusterView().getState()), new NodeStats.Query(), callback::onSuccess);
+  }
+
   private void loadStatus(Callback<byte[]> callback) {
+    // The status does not wait for this poll, because a stalled disk delays its response.
+    nodeStats.fetchResult(Callback.createCallback(stats -> latestNodeStats = stats, _ -> {}));
     shardMaps.fetchResult(
         callback.onResult(
             map -> {
@@ -131,7 +144,7 @@ final class StatusCollector {
                       : context.describeIsolation(),
                   context.qualifyClusterHealth(map.state(), map.health()),
                   versions,
-                  copyStats);
+copyStats, latestNodeStats, context.getScheduler().getWallMillis());
           executor.submitTask(() -> Json.toBytes(report.renderJson()), callback);
         });
   }

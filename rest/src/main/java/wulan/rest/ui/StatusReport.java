@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import wulan.rest.admin.NodeStats;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +20,10 @@ import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
 
 /**
- * The body of {@code /_ui/status}. A node that did not answer is absent from the two maps.
+ * The body of {@code /_ui/status}. A node that did not answer is absent from the maps.
  *
  * @param isolation why the serving node lacks a master or the state lease, or null
+ * @param nowMillis the wall time of the report
  */
 record StatusReport(
     ShardMap map,
@@ -30,7 +32,8 @@ record StatusReport(
     @Nullable String isolation,
     Health health,
     Map<NodeId, StatusCollector.AppliedVersion> versions,
-    Map<NodeId, CopyStatsResponse> copyStats) {
+    Map<NodeId, CopyStatsResponse> copyStats,
+ Map<NodeId, NodeStats> nodeStats, long nowMillis) {
   private static final int MAX_LISTED_NAME_COUNT = 5;
 
   ObjectNode renderJson() {
@@ -100,6 +103,14 @@ record StatusReport(
         warnings,
         "These nodes are slow, and other copies have taken over: %s.",
         Nodes.listOnlineNodes(state).stream().filter(NodeInfo::slow).map(NodeInfo::name).toList());
+    addWarning(
+        warnings,
+        "The disks of these nodes are over 90%% full: %s. Writes are refused at the flood-stage watermark.",
+        ClusterWarnings.listNodesWithFullDisk(state, nodeStats));
+    addWarning(
+        warnings,
+        "These policies have no recent complete snapshot: %s.",
+        ClusterWarnings.listPoliciesWithOldSnapshot(state, nowMillis));
     if (ClusterWarnings.isUpgradeUnfinalized(state)) {
       warnings.add(
           "The upgrade is not finalized. Some fixes are off until `wulan admin finalize-upgrade`.");

@@ -3,6 +3,12 @@ package wulan.rest.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import wulan.state.backup.SnapshotSpec;
+import wulan.runtime.Json;
+import wulan.runtime.disk.Disk;
+import java.util.Map;
+import wulan.state.backup.SnapshotPolicy;
+import wulan.state.backup.BackupChange;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +52,43 @@ class ClusterWarningsTest {
 
     assertThat(ClusterWarnings.listMissingVoters(builder.getState())).containsExactly("m3:9700");
     assertThat(ClusterWarnings.listAvailableVoters(builder.getState())).hasSize(2);
+  }
+
+  @Test
+  void diskIsFullBelowATenthOfFreeSpaceOnAnOnlineNode() {
+    Map<NodeId, NodeStats> stats =
+        Map.of(
+            masters.get(0).getId(), createStats(99),
+            masters.get(1).getId(), createStats(101),
+            masters.get(3).getId(), createStats(0));
+
+    assertThat(ClusterWarnings.listNodesWithFullDisk(builder.getState(), stats))
+        .containsExactly("master-0");
+  }
+
+  @Test
+  void snapshotIsOldAfterAFailureOrAfterTheSecondScheduledTime() {
+    long hourMillis = 3_600_000;
+    putPolicy(createHourlyPolicy("failed").withLastStart(2 * hourMillis, "disk full"));
+    putPolicy(createHourlyPolicy("stalled").withLastStart(2 * hourMillis, null).withLastSuccess(hourMillis));
+
+    assertThat(ClusterWarnings.listPoliciesWithOldSnapshot(builder.getState(), 3 * hourMillis))
+        .containsExactly("failed");
+    assertThat(ClusterWarnings.listPoliciesWithOldSnapshot(builder.getState(), 3 * hourMillis + 1))
+        .containsExactly("failed", "stalled");
+  }
+
+  private void putPolicy(SnapshotPolicy policy) {
+    builder.applyChange(new StateChange.ChangeBackups(new BackupChange.PutPolicy(policy.name(), policy)));
+  }
+
+  private static SnapshotPolicy createHourlyPolicy(String name) {
+    SnapshotSpec spec = new SnapshotSpec("backups", List.of(), false, false, false, Json.createObject());
+    return new SnapshotPolicy(name, "", spec, "0 * * * *", "UTC", 1, 10, Long.MAX_VALUE, 0, null);
+  }
+
+  private static NodeStats createStats(long freeBytes) {
+    return new NodeStats(1, "25", 0, 0, 0, 0, 0, 0, 0, 0, List.of(), new Disk.Usage(1000, freeBytes));
   }
 
   private void setVoters(List<NodeInfo> voters) {

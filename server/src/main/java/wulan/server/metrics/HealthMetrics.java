@@ -70,14 +70,7 @@ final class HealthMetrics implements MultiCollector {
             state,
             "snapshot_due_timestamp_seconds",
             "When the second snapshot after a policy's last complete one is due",
-            policy ->
-                SnapshotSchedules.computeLaterStartMillis(
-                        policy,
-                        policy.lastSuccessMillis() > 0
-                            ? policy.lastSuccessMillis()
-                            : policy.lastStartMillis(),
-                        2)
-                    / 1000),
+            policy -> SnapshotSchedules.computeOverdueMillis(policy) / 1000),
         createGauge("red_shards", "Shards without an active primary", figures.redCount()),
         createGauge(
             "damaged_shards", "Shards with a lost or corrupt document", figures.damagedCount()),

@@ -73,6 +73,17 @@ public final class SnapshotSchedules {
   }
 
   /**
+   * Returns when the last complete snapshot of {@code policy} becomes old: the second scheduled
+   * time after its start, or after the policy's last start if no snapshot has completed.
+   */
+  public static long computeOverdueMillis(SnapshotPolicy policy) {
+    return computeLaterStartMillis(
+        policy,
+        policy.lastSuccessMillis() > 0 ? policy.lastSuccessMillis() : policy.lastStartMillis(),
+        2);
+  }
+
+  /**
    * Returns the {@code count}-th scheduled time after {@code millis}, or {@link Long#MAX_VALUE}.
    */
   public static long computeLaterStartMillis(SnapshotPolicy policy, long millis, int count) {
