@@ -4,13 +4,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import wulan.runtime.NodeId;
-import wulan.snapshot.service.SnapshotSchedules;
-import wulan.state.backup.SnapshotPolicy;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import wulan.runtime.NodeId;
+import wulan.snapshot.service.SnapshotSchedules;
 import wulan.state.ClusterState;
 import wulan.state.UpgradeBlockers;
+import wulan.state.backup.SnapshotPolicy;
 import wulan.state.index.IndexMetadata;
 import wulan.state.index.IndexState;
 import wulan.state.lease.Grantor;
@@ -93,7 +93,8 @@ public final class ClusterWarnings {
   }
 
   /** Returns the sorted names of the online nodes whose {@code stats} show a nearly full disk. */
-  public static List<String> listNodesWithFullDisk(ClusterState state, Map<NodeId, NodeStats> stats) {
+  public static List<String> listNodesWithFullDisk(
+      ClusterState state, Map<NodeId, NodeStats> stats) {
     return state.nodes().values().stream()
         .filter(
             node -> {

@@ -2,8 +2,6 @@ package wulan.rest.ui;
 
 import java.util.HashSet;
 import java.util.List;
-import wulan.rest.admin.Nodes;
-import wulan.rest.admin.NodeStats;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -12,6 +10,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import wulan.replication.protocol.CopyStatsRequest;
 import wulan.rest.admin.AdminContext;
+import wulan.rest.admin.NodeStats;
+import wulan.rest.admin.Nodes;
 import wulan.rest.http.RestResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Json;
@@ -61,7 +61,8 @@ final class StatusCollector {
     executor = context.runtime().getExecutor(NodeRuntime.Pool.WRITE, context.getScheduler());
     shardMaps = new SharedResult<>(context.getScheduler(), MAX_AGE_NANOS, this::loadShardMap);
     statuses = new SharedResult<>(context.getScheduler(), MAX_AGE_NANOS, this::loadStatus);
- nodeStats = new SharedResult<>(context.getScheduler(), MAX_NODE_STATS_AGE_NANOS, this::loadNodeStats);
+    nodeStats =
+        new SharedResult<>(context.getScheduler(), MAX_NODE_STATS_AGE_NANOS, this::loadNodeStats);
     context
         .getLane()
         .rpc()
@@ -100,7 +101,9 @@ final class StatusCollector {
 
   private void loadNodeStats(Callback<Map<NodeId, NodeStats>> callback) {
     pollNodes(
-        Nodes.listOnlineNodes(context.clusterView().getState()), new NodeStats.Query(), callback::onSuccess);
+        Nodes.listOnlineNodes(context.clusterView().getState()),
+        new NodeStats.Query(),
+        callback::onSuccess);
   }
 
   private void loadStatus(Callback<byte[]> callback) {
@@ -144,7 +147,9 @@ final class StatusCollector {
                       : context.describeIsolation(),
                   context.qualifyClusterHealth(map.state(), map.health()),
                   versions,
-copyStats, latestNodeStats, context.getScheduler().getWallMillis());
+                  copyStats,
+                  latestNodeStats,
+                  context.getScheduler().getWallMillis());
           executor.submitTask(() -> Json.toBytes(report.renderJson()), callback);
         });
   }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
-import wulan.rest.admin.NodeStats;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +11,7 @@ import wulan.replication.protocol.CopyStats;
 import wulan.replication.protocol.CopyStatsResponse;
 import wulan.rest.admin.ClusterWarnings;
 import wulan.rest.admin.Health;
+import wulan.rest.admin.NodeStats;
 import wulan.rest.admin.Nodes;
 import wulan.runtime.Json;
 import wulan.runtime.Nanos;
@@ -33,7 +33,8 @@ record StatusReport(
     Health health,
     Map<NodeId, StatusCollector.AppliedVersion> versions,
     Map<NodeId, CopyStatsResponse> copyStats,
- Map<NodeId, NodeStats> nodeStats, long nowMillis) {
+    Map<NodeId, NodeStats> nodeStats,
+    long nowMillis) {
   private static final int MAX_LISTED_NAME_COUNT = 5;
 
   ObjectNode renderJson() {

@@ -3,21 +3,21 @@ package wulan.rest.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import wulan.state.backup.SnapshotSpec;
-import wulan.runtime.Json;
-import wulan.runtime.disk.Disk;
 import java.util.Map;
-import wulan.state.backup.SnapshotPolicy;
-import wulan.state.backup.BackupChange;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import wulan.runtime.Json;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
+import wulan.runtime.disk.Disk;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
+import wulan.state.backup.BackupChange;
+import wulan.state.backup.SnapshotPolicy;
+import wulan.state.backup.SnapshotSpec;
 import wulan.state.lease.Grantor;
 import wulan.state.lease.GrantorGroup;
 import wulan.state.lease.GrantorTable;
@@ -70,7 +70,10 @@ class ClusterWarningsTest {
   void snapshotIsOldAfterAFailureOrAfterTheSecondScheduledTime() {
     long hourMillis = 3_600_000;
     putPolicy(createHourlyPolicy("failed").withLastStart(2 * hourMillis, "disk full"));
-    putPolicy(createHourlyPolicy("stalled").withLastStart(2 * hourMillis, null).withLastSuccess(hourMillis));
+    putPolicy(
+        createHourlyPolicy("stalled")
+            .withLastStart(2 * hourMillis, null)
+            .withLastSuccess(hourMillis));
 
     assertThat(ClusterWarnings.listPoliciesWithOldSnapshot(builder.getState(), 3 * hourMillis))
         .containsExactly("failed");
@@ -79,16 +82,19 @@ class ClusterWarningsTest {
   }
 
   private void putPolicy(SnapshotPolicy policy) {
-    builder.applyChange(new StateChange.ChangeBackups(new BackupChange.PutPolicy(policy.name(), policy)));
+    builder.applyChange(
+        new StateChange.ChangeBackups(new BackupChange.PutPolicy(policy.name(), policy)));
   }
 
   private static SnapshotPolicy createHourlyPolicy(String name) {
-    SnapshotSpec spec = new SnapshotSpec("backups", List.of(), false, false, false, Json.createObject());
+    SnapshotSpec spec =
+        new SnapshotSpec("backups", List.of(), false, false, false, Json.createObject());
     return new SnapshotPolicy(name, "", spec, "0 * * * *", "UTC", 1, 10, Long.MAX_VALUE, 0, null);
   }
 
   private static NodeStats createStats(long freeBytes) {
-    return new NodeStats(1, "25", 0, 0, 0, 0, 0, 0, 0, 0, List.of(), new Disk.Usage(1000, freeBytes));
+    return new NodeStats(
+        1, "25", 0, 0, 0, 0, 0, 0, 0, 0, List.of(), new Disk.Usage(1000, freeBytes));
   }
 
   private void setVoters(List<NodeInfo> voters) {
