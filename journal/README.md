@@ -171,6 +171,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [A copied data directory let a third node answer stale searches](bugs/control-plane/copied-witness-counted-twice.md)
 - [Copied directories were told from moves by heuristics](bugs/control-plane/copies-told-from-moves-by-heuristics.md)
 - [A copied directory joined while its original had a state lease](bugs/control-plane/copy-joined-beside-a-leased-original.md)
+- [A node in a crash loop was never rebuilt](bugs/control-plane/crash-loop-prevented-a-rebuild.md)
 - [After `force-master`, health recommended deleting the only copy of the data](bugs/control-plane/deletion-advice-after-force-master.md)
 - [No master was elected over slow links, or behind a master that only sent](bugs/control-plane/election-livelock.md)
 - [Rebalancing never ended on unequal machines](bugs/control-plane/endless-rebalancing.md)

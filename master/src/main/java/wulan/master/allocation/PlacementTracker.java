@@ -241,7 +241,7 @@ final class PlacementTracker {
       node.coldUntilNanos = nowNanos + TrackedNode.WARM_UP_NANOS;
     }
     if (hadFailed != node.hasFailed()) {
-      node.recordHealthChange(started || !hasOutOfSyncCopy(node), nowNanos);
+      node.recordHealthChange(!hasOutOfSyncCopy(node), nowNanos);
     }
     for (TrackedNode other : nodes.values()) {
       if (!other.info.online() && other.info.getAddress().equals(info.getAddress())) {

@@ -96,11 +96,11 @@ final class TrackedNode {
   }
 
   /**
-   * Records a change of {@link #hasFailed}. If a process fails again soon after its return and has
-   * not caught up, its first failure still determines the start of its rebuild.
+   * Records a change of {@link #hasFailed}. If a node fails again soon after its return and has not
+   * caught up, its first failure still determines the start of its rebuild. That also holds for a
+   * new process, so that a node in a crash loop is rebuilt.
    *
-   * @param restartsDelay whether the node has another process than before, or all of its copies are
-   *     in sync
+   * @param restartsDelay whether all copies of the node are in sync
    */
   void recordHealthChange(boolean restartsDelay, long nowNanos) {
     if (!hasFailed()) {

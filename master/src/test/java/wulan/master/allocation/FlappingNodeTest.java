@@ -18,16 +18,19 @@ import wulan.state.shard.ShardRouting;
 /** The start of a rebuild, for a node that is never offline for the whole delay of 60 s. */
 class FlappingNodeTest {
   @ParameterizedTest
-  @CsvSource({"5,true", "35,false"})
-  void onlyALastingReturnRestartsTheDelay(int onlineSeconds, boolean expectsRebuild) {
+  @CsvSource({"5,false,true", "35,false,false", "5,true,true", "35,true,false"})
+  void onlyALastingReturnRestartsTheDelay(
+      int onlineSeconds, boolean restartsProcess, boolean expectsRebuild) {
     ModelMaster master = new ModelMaster(1);
     master.putClusterSetting(ClusterSettings.REBALANCE_ENABLE.key(), "none");
-    List<NodeInfo> flapping = master.addNodes(4, 1).subList(0, 1);
+    NodeInfo node = master.addNodes(4, 1).getFirst();
     master.createIndex("listings", 4, 1);
 
-    master.commitBatch(builder -> removeReplicas(builder, flapping.getFirst()));
+    master.commitBatch(builder -> removeReplicas(builder, node));
 
     for (int failure = 0; failure < 4; failure++) {
+      List<NodeInfo> flapping =
+          List.of(restartsProcess && failure > 0 ? master.createProcess(node, node.getId()) : node);
       master.setOnline(flapping, true);
       master.advanceClock(Nanos.ofSeconds(onlineSeconds));
       master.setOnline(flapping, false);

@@ -253,7 +253,7 @@ public final class ModelMaster implements MasterContext, Scheduler {
     }
   }
 
-  private NodeInfo createProcess(NodeInfo node, NodeId nodeId) {
+  NodeInfo createProcess(NodeInfo node, NodeId nodeId) {
     return new NodeInfo(
         new NodeIdentity(nodeId, Ids.generateId(random), node.getAddress()),
         node.name(),
