@@ -124,11 +124,14 @@ record CopyItems(JobAction action, CopyRules rules, IndexMetadata destination) {
         destination, requireNonNullElse(action.convertRouting(sourceRouting), id));
   }
 
-  /** A delete without an external version refuses no event, so it can only remove a document. */
+  /**
+   * A delete without an external version refuses no event, so it can only remove a document, or the
+   * count of one that a script has skipped.
+   */
   private boolean hasEffect(RoutingDelete delete, boolean moved) {
     return delete.stamp().hasExternalVersion()
         || rules.deletes() == CopyRules.Deletes.APPLY
-        || (moved && delete.sourceSeqNo() >= 0);
+        || ((moved || action.script() != null) && delete.sourceSeqNo() >= 0);
   }
 
   private WriteItem createWrite(ShardItem item, boolean moved, boolean duplicate) {

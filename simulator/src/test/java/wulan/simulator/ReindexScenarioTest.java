@@ -23,6 +23,7 @@ import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
 import wulan.api.job.JobCounts;
 import wulan.api.query.Query;
+import wulan.api.script.Script;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
 import wulan.coordinator.document.ReadOutcome;
@@ -112,6 +113,39 @@ class ReindexScenarioTest {
     long copyCount = IDS.stream().mapToLong(this::countCopies).sum();
     assertThat(summary.slices()).containsExactly(new JobCounts(copyCount, 0, 0, 0, 0, 0));
     assertThat(copyCount).isLessThanOrEqualTo(IDS.size() + 2);
+  }
+
+  /** The nodes of the job and of its shards fail too, so a log can end within a batch. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void countsEachSkippedDocumentOnceWhileItMoves(long seed) {
+    startCluster(seed, 1);
+    versioned = seed % 2 == 0;
+    Map<String, String> routingsById = writeDocuments();
+    Job job =
+        startJob(
+            new JobAction.Copy(
+                "copy",
+                SourceFilter.ALL,
+                false,
+                JobAction.VersionType.UNSET,
+                "keep",
+                false,
+                null,
+                new Script("ctx.op = 'noop'", null)),
+            random.nextInt(1, 4),
+            4,
+            RequestAuthorization.IRREVOCABLE);
+    moveEndNanos = simulation.getNanos() + Nanos.ofSeconds(1);
+    movingCount = IDS.size();
+    routingsById.forEach((id, routing) -> scheduleMove(id, routing, Nanos.ofMillis(300)));
+    simulation.runFor(random.nextLong(Nanos.ofSeconds(5)));
+    checked.cluster.drawElement(checked.cluster.listDataNodes()).getMachine().losePower();
+
+    JobSummary summary = waitForOutcome(job);
+
+    assertThat(summary.abortCause()).isNull();
+    assertThat(summary.slices()).containsExactly(new JobCounts(0, 0, 0, IDS.size(), 0, 0));
   }
 
   @Test
@@ -215,14 +249,19 @@ class ReindexScenarioTest {
   }
 
   private void startCluster(long seed) {
+    startCluster(seed, 0);
+  }
+
+  private void startCluster(long seed, int replicaCount) {
     simulation = new Simulation(seed);
     random = simulation.getRandom();
     checked = new CheckedCluster(simulation, ClusterShape.createShape(3, 1));
     checked.checker.allowRepeatedRoutings();
     checked.supervisor.superviseNodes();
     checked.waitUntilGreen(_ -> true);
-    submitRequest(checked.admin.describeIndex("source", 3, 0, Settings.EMPTY));
-    submitRequest(checked.admin.describeIndex("copy", random.nextInt(1, 5), 0, Settings.EMPTY));
+    submitRequest(checked.admin.describeIndex("source", 3, replicaCount, Settings.EMPTY));
+    submitRequest(
+        checked.admin.describeIndex("copy", random.nextInt(1, 5), replicaCount, Settings.EMPTY));
     checked.waitUntilGreen(_ -> true);
   }
 

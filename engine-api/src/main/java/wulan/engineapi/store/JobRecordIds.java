@@ -2,14 +2,17 @@ package wulan.engineapi.store;
 
 import wulan.runtime.Limit;
 
-/** The IDs under which a store keeps the cursors of jobs. No client can write one of them. */
+/** The IDs under which a store keeps the records of jobs. No client can write one of them. */
 public final class JobRecordIds {
   public static final String ROOT_ID = "";
   public static final String PAGE_ID_PREFIX = "#".repeat(Limit.MAX_ID_BYTES + 1);
 
+  /** The record of a document that the script of a reindex has skipped. */
+  public static final String SKIP_ID_PREFIX = PAGE_ID_PREFIX + "skip:";
+
   private JobRecordIds() {}
 
-  /** Returns whether {@code id} is that of the root or of a page. */
+  /** Returns whether {@code id} is that of the root of the cursors, a page or a skip. */
   public static boolean isRecordId(String id) {
     return id.equals(ROOT_ID) || id.startsWith(PAGE_ID_PREFIX);
   }

@@ -34,7 +34,7 @@ public record CursorRecord(List<JobCursor> cursors, List<Step> steps, @Since(3) 
 
   private static final Codec<CursorRecord> CODEC = RecordCodec.getCodec(CursorRecord.class);
 
-  /** The outcome of one item of the batch. */
+  /** The outcome of one item of the batch, or of a record that precedes its operation. */
   public record Step(JobPosition position, Outcome outcome) {}
 
   /** What an item has done. */
@@ -61,10 +61,14 @@ public record CursorRecord(List<JobCursor> cursors, List<Step> steps, @Since(3) 
     @TypeId(8)
     @Since(4)
     RETRACTED(true, new JobCounts(-1, 0, 0, 0, 0, 0)),
-    /** Wrote only the versions of a document that the job's script skips. */
+    /** Recorded a document that the job's script skips in the {@link SkipLedger}. */
     @TypeId(9)
     @Since(4)
-    EXCLUDED(true, new JobCounts(0, 0, 0, 1, 0, 0));
+    EXCLUDED(true, new JobCounts(0, 0, 0, 1, 0, 0)),
+    /** Recorded that a skipped document has been deleted, moved or copied since. */
+    @TypeId(10)
+    @Since(4)
+    EXCLUSION_RETRACTED(true, new JobCounts(0, 0, 0, -1, 0, 0));
 
     private final boolean writes;
 

@@ -17,6 +17,7 @@ import wulan.api.job.JobPosition;
 import wulan.api.write.CopyRules;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.engineapi.store.JobRecordIds;
 import wulan.replication.job.CursorRecord.Outcome;
 import wulan.replication.log.TermHistory;
 import wulan.replication.version.CopyDecision;
@@ -49,6 +50,9 @@ public final class JobBatchResolver {
   public interface ItemResolver extends CursorTable.RecordReader {
     /** Assigns the next sequence numbers to records whose content is not known yet. */
     void reserveSeqNos(int recordCount);
+
+    /** Appends a tombstone with one of the {@link JobRecordIds} to the operations. */
+    void appendRecord(String id, @Nullable String routing, long version);
 
     /**
      * Returns null if the item has to wait for the next part, and {@link #SKIPPED} if {@code
@@ -180,6 +184,14 @@ public final class JobBatchResolver {
       throws IOException {
     long[] seqNos = advance.seqNos();
     List<WriteResult> results = new ArrayList<>(items.size());
+    SkipLedger ledger =
+        new SkipLedger(
+            advance,
+            resolver,
+            outcome ->
+                steps.add(
+                    new CursorRecord.Step(
+                        steps.isEmpty() ? done : steps.getLast().position(), outcome)));
     WriteResult deferral = null;
     if (startIndex == 0) {
       results.add(SKIPPED);
@@ -194,7 +206,7 @@ public final class JobBatchResolver {
         results.add(deferral != null ? deferral : SKIPPED);
         continue;
       }
-      WriteResult result = resolveItem(job, advance, item, itemIndex);
+      WriteResult result = resolveItem(job, advance, item, itemIndex, ledger);
       if (result == null) {
         break;
       } else if (result instanceof WriteResult.Failed(Failure failure) && failure.isRetryable()) {
@@ -211,7 +223,8 @@ public final class JobBatchResolver {
 
   /** Returns null if the item has to wait for the next part. */
   private @Nullable WriteResult resolveItem(
-      Job job, WriteItem.AdvanceCursor advance, WriteItem item, int itemIndex) throws IOException {
+      Job job, WriteItem.AdvanceCursor advance, WriteItem item, int itemIndex, SkipLedger ledger)
+      throws IOException {
     counting = CopyDecision.Counting.BY_RESULT;
     if (isMatch(item)) {
       return resolver.resolveJobItem(item, itemIndex, null);
@@ -229,6 +242,9 @@ public final class JobBatchResolver {
             decision =
                 new Format3CopyPolicy(findSwapSource(job), advance.source(), sourceReader)
                     .decideItem(item, replaced);
+          }
+          if (advance.script() != null && item.condition() instanceof WriteItem.Merged) {
+            ledger.recordItem(item, excluded, decision, replaced.findLive());
           }
           counting = decision instanceof CopyDecision.Write write ? write.counting() : counting;
           return decision;
@@ -265,8 +281,6 @@ public final class JobBatchResolver {
       case WriteResult.Success _ when counting == CopyDecision.Counting.NONE -> Outcome.UNCOUNTED;
       case WriteResult.Success _ when counting == CopyDecision.Counting.RETRACTION ->
           Outcome.RETRACTED;
-      case WriteResult.Success _ when counting == CopyDecision.Counting.EXCLUSION ->
-          Outcome.EXCLUDED;
       case WriteResult.Success success ->
           switch (success.kind()) {
             case CREATED -> Outcome.CREATED;

@@ -29,9 +29,7 @@ public sealed interface CopyDecision {
     /** It changes only versions, or a document that the job has counted. */
     NONE,
     /** It removes a document that the job has created, and creates again in another shard. */
-    RETRACTION,
-    /** It stores only the versions of a document that a script skips, and counts as a no-op. */
-    EXCLUSION
+    RETRACTION
   }
 
   /** Returns the failure of a live reindex whose source has two live documents with one ID. */

@@ -102,15 +102,10 @@ public final class ReindexConflictPolicy {
             List.of(),
             copy.duplicate(),
             copy.orphan());
-    CopyDecision decision =
-        mergeItem(
-            batch,
-            new WriteItem(item.id(), item.routing(), new WriteItem.Delete(), versions),
-            replaced);
-    return decision instanceof CopyDecision.Write write && write.counting() == Counting.NONE
-        ? new CopyDecision.Write(
-            write.action(), write.routing(), write.versions(), Counting.EXCLUSION)
-        : decision;
+    return mergeItem(
+        batch,
+        new WriteItem(item.id(), item.routing(), new WriteItem.Delete(), versions),
+        replaced);
   }
 
   /** In its {@code secondPass}, a job sends documents that it can have copied and counted. */

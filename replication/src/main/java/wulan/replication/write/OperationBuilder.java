@@ -128,6 +128,28 @@ final class OperationBuilder {
     firstSeqNo += recordCount;
   }
 
+  /** Appends a record of a job to the operations. */
+  void appendRecord(String id, @Nullable String routing, long version) {
+    entries.add(createRecordEntry(getNextSeqNo(), id, routing, version));
+  }
+
+  /** Returns the tombstone that stores a record of a job, which later items can then read. */
+  LogEntry createRecordEntry(long seqNo, String id, @Nullable String routing, long version) {
+    Operation record =
+        new Operation(
+            shard.primaryTerm(),
+            seqNo,
+            id,
+            routing,
+            version,
+            null,
+            index.mapping().version(),
+            Operation.NO_EXTERNAL_VERSION,
+            shard.elapsedMillis());
+    records.addOperation(record);
+    return new LogEntry(record, 0, 0, false);
+  }
+
   private long getNextSeqNo() {
     return firstSeqNo + entries.size();
   }
@@ -209,9 +231,14 @@ final class OperationBuilder {
       WriteItem.@Nullable Action action)
       throws IOException {
     ReplacedRecord replaced = records.readReplacedRecord(item.id(), null, getNextSeqNo());
-    return switch (policy.decideItem(
-        replaced, action == null, () -> records.findReadableSource(item.id()))) {
-      case CopyDecision.Skip _ -> action == null ? NOOP_WITHOUT_DOCUMENT : JobBatchResolver.SKIPPED;
+    CopyDecision decision =
+        policy.decideItem(replaced, action == null, () -> records.findReadableSource(item.id()));
+    if (replaced.seqNo() != getNextSeqNo()) {
+      // The policy has appended records of the job, and a decision depends on its sequence number.
+      return applyPolicy(item, itemIndex, policy, action);
+    }
+    return switch (decision) {
+      case CopyDecision.Skip _ -> JobBatchResolver.SKIPPED;
       case CopyDecision.Conflict(String reason) -> throw createConflict(item, reason);
       case CopyDecision.Write copy -> {
         Target target =

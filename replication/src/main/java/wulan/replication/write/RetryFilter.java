@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import wulan.api.write.WriteItem;
 import wulan.api.write.WriteResult;
+import wulan.engineapi.store.JobRecordIds;
 import wulan.replication.log.LogEntry;
 import wulan.replication.log.RequestTable;
 import wulan.replication.log.ShardLog;
@@ -124,6 +125,7 @@ final class RetryFilter {
         continue;
       }
       List<Integer> unwritten = write.unwrittenItemIndices.remove(id);
+      entryIndex = addJobRecords(resolved, entryIndex, entries);
       if (entryIndex < resolved.entries().size()
           && resolved.entries().get(entryIndex).itemIndex() == itemIndex) {
         LogEntry entry = resolved.entries().get(entryIndex++);
@@ -140,9 +142,21 @@ final class RetryFilter {
         write.filteredSeqNo = entry.operation().seqNo();
       }
     }
+    addJobRecords(resolved, entryIndex, entries);
     if (cursor != null) {
       write.knownResults[0] = cursor.firstResult();
     }
+  }
+
+  /** Adds the records of a job from {@code startIndex} on, and returns the index after them. */
+  private static int addJobRecords(
+      WriteResolver.Resolved resolved, int startIndex, List<LogEntry> entries) {
+    int entryIndex = startIndex;
+    while (entryIndex < resolved.entries().size()
+        && JobRecordIds.isRecordId(resolved.entries().get(entryIndex).operation().id())) {
+      entries.add(resolved.entries().get(entryIndex++));
+    }
+    return entryIndex;
   }
 
   private static List<UnwrittenItem> listUnwrittenItems(PendingWrite write, List<Integer> indices) {

@@ -29,7 +29,7 @@ final class UnappliedOperations {
   private final Map<String, Operation> latestById = new HashMap<>();
 
   /** The part of {@link #latestById} that a job reads without naming it in an item. */
-  private final Map<String, Operation> cursorRecordsById = new HashMap<>();
+  private final Map<String, Operation> jobRecordsById = new HashMap<>();
 
   private final Deque<HeldMemory> heldMemory = new ArrayDeque<>();
   private final Deque<BatchCost> batchCosts = new ArrayDeque<>();
@@ -49,7 +49,7 @@ final class UnappliedOperations {
     operations.add(operation);
     latestById.put(operation.id(), operation);
     if (JobRecordIds.isRecordId(operation.id())) {
-      cursorRecordsById.put(operation.id(), operation);
+      jobRecordsById.put(operation.id(), operation);
     }
   }
 
@@ -64,14 +64,14 @@ final class UnappliedOperations {
 
   /**
    * Adds to {@code target} at least the latest operation of each ID in {@code items} and of each
-   * cursor record.
+   * record of a job.
    */
   void copyLatest(List<WriteItem> items, Map<String, Operation> target) {
     if (latestById.size() < items.size()) {
       target.putAll(latestById);
       return;
     }
-    target.putAll(cursorRecordsById);
+    target.putAll(jobRecordsById);
     for (WriteItem item : items) {
       Operation operation = latestById.get(item.id());
       if (operation != null) {
@@ -90,7 +90,7 @@ final class UnappliedOperations {
       Operation operation = operations.removeFirst();
       if (latestById.get(operation.id()) == operation) {
         latestById.remove(operation.id());
-        cursorRecordsById.remove(operation.id());
+        jobRecordsById.remove(operation.id());
       }
     }
   }

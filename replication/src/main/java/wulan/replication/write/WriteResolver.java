@@ -183,19 +183,8 @@ public final class WriteResolver {
       List<LogEntry> cursorEntries = new ArrayList<>();
       Map<String, String> routingsById = builder.patches.isEmpty() ? part.routingsById() : Map.of();
       for (Map.Entry<String, String> routing : routingsById.entrySet()) {
-        Operation record =
-            new Operation(
-                shard.primaryTerm(),
-                nextSeqNo++,
-                routing.getKey(),
-                routing.getValue(),
-                1,
-                null,
-                index.mapping().version(),
-                Operation.NO_EXTERNAL_VERSION,
-                shard.elapsedMillis());
-        records.addOperation(record);
-        cursorEntries.add(new LogEntry(record, 0, 0, false));
+        cursorEntries.add(
+            builder.createRecordEntry(nextSeqNo++, routing.getKey(), routing.getValue(), 1));
       }
       return completeResolution(
           part.results(), new CursorUpdate(cursorEntries, part.firstResult()));
@@ -204,6 +193,11 @@ public final class WriteResolver {
     @Override
     public void reserveSeqNos(int recordCount) {
       builder.reserveSeqNos(recordCount);
+    }
+
+    @Override
+    public void appendRecord(String id, @Nullable String routing, long version) {
+      builder.appendRecord(id, routing, version);
     }
 
     @Override

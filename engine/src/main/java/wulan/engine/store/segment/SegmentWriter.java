@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IORunnable;
@@ -42,14 +43,20 @@ public final class SegmentWriter {
 
   /**
    * A tombstone can be dropped if it is before {@code elapsedMillis} and up to {@code seqNo},
-   * unless it is a record of job cursors.
+   * unless it is a record of job cursors. The record of a skip stays a week longer, so that it
+   * outlasts its job in an index that keeps no tombstones.
    */
   public record TombstoneExpiry(long elapsedMillis, long seqNo) {
+    private static final long SKIP_RETENTION_MILLIS = TimeUnit.DAYS.toMillis(7);
+
     public static final TombstoneExpiry NONE = new TombstoneExpiry(Long.MIN_VALUE, -1);
     public static final TombstoneExpiry ALL = new TombstoneExpiry(Long.MAX_VALUE, Long.MAX_VALUE);
 
     boolean coversTombstone(Operation tombstone) {
-      return coversPosition(tombstone) && !JobRecordIds.isRecordId(tombstone.id());
+      return coversPosition(tombstone)
+          && (tombstone.id().startsWith(JobRecordIds.SKIP_ID_PREFIX)
+              ? tombstone.elapsedMillis() + SKIP_RETENTION_MILLIS < elapsedMillis
+              : !JobRecordIds.isRecordId(tombstone.id()));
     }
 
     boolean coversPosition(Operation operation) {
