@@ -1,7 +1,8 @@
 # Journal
 
 `decisions/` has one file for each design decision, and `bugs/AREA/` one for each bug. Each file describes the code
-as it was when the file was written. `bin/index-journal` generates this index.
+as it was when the file was written. `measurements/` and `details/` have the figures and the rare cases that the manual omits.
+`bin/index-journal` generates this index.
 
 ## decisions
 
@@ -51,6 +52,7 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [Moving an alias under edits](decisions/live-reindex.md)
 - [Statistics of live documents, corrected for each deletion](decisions/live-statistics.md)
 - [The highest load of `production`, twice during the work on 0.4.0](decisions/load-of-0.4.0.md)
+- [What the manual keeps](decisions/manual.md)
 - [The master's CPU time in the failover of a zone](decisions/mass-failover.md)
 - [One tree of memory budgets](decisions/memory-budget-tree.md)
 - [A merge policy that follows the searches](decisions/merge-policy.md)
@@ -122,6 +124,17 @@ as it was when the file was written. `bin/index-journal` generates this index.
 - [The messages and wake-ups of a write](decisions/write-path-wake-ups.md)
 - [Retrying writes and gets at the coordinator](decisions/write-retries.md)
 - [Deciding a write by query on the primary](decisions/writes-by-query.md)
+
+## measurements
+
+- [Figures that the manual no longer has](measurements/before-0.4.0-was-frozen.md)
+
+## details
+
+- [Details of the control plane and of placement that the manual omits](details/control-plane.md)
+- [Details of the API that the reference omits](details/reference.md)
+- [Details of storage and replication that the manual omits](details/storage-and-replication.md)
+- [The checks and scenarios of the tests at 0.4.0](details/tests.md)
 
 ## bugs/api
 

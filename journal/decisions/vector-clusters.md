@@ -3,7 +3,7 @@
 ## Problem
 
 A scan of codes took about 22 ns a document on the busy test machine: 20 ms for 850,000 unfiltered vectors, where Lucene's HNSW took 7.8. The prototype's postings (4 of 4,096 clusters for each vector) fixed that, but its number of probes was
-tuned for each filter, from 25 to 828. On data without clusters, a fixed number would lose most neighbors without a sign. [The manual](../../docs/reference/vectors.md#measured) has the final figures.
+tuned for each filter, from 25 to 828. On data without clusters, a fixed number would lose most neighbors without a sign. [The manual](../../docs/measurements/vectors-and-saved-searches.md) has the final figures.
 
 ## When to stop probing
 
