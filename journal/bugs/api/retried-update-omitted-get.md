@@ -16,4 +16,4 @@ three more paths: a retry that meets a write block, a full disk or a changed ali
 
 **Cost.** One get for each such item, and nothing otherwise.
 
-**Tests.** `RetryScenarioTest.retriedUpdateReturnsTheCurrentDocumentIfTheWalHasReleasedItsOwn`, `WriteResponsesTest`, and `DocumentCoordinatorTest.updateWhoseSourceIsGoneReturnsTheCurrentDocument` with the three after it.
+**Tests.** `RetryScenarioTest.retriedUpdateReturnsTheCurrentDocumentIfTheWalHasReleasedItsOwn`, `WriteResponsesTest`, and `WriteAuthorizationTest.updateWhoseSourceIsGoneReturnsTheCurrentDocument` with the three after it.

@@ -11,4 +11,4 @@ A fuzzy term selects among the terms of all documents.
 
 **Cost.** Such a query needs a role on the index.
 
-**Test.** `SecurityTest.limitsKeyOfFilteredAliasToItsDocuments`.
+**Test.** `ConfinedCredentialTest.limitsKeyOfFilteredAliasToItsDocuments`.

@@ -15,5 +15,5 @@ Searches, gets, refreshes, jobs and health needed no change.
 
 **Left.** A body that names an alias which only the missed state permits is refused with a 503, because the request has been parsed by then.
 
-**Tests.** `CredentialTimingTest`, `DocumentCoordinatorTest.expiredWriteWaitsForTheLeaseThatItsAuthorizationNeeds` and
+**Tests.** `CredentialTimingTest`, `WriteAuthorizationTest.expiredWriteWaitsForTheLeaseThatItsAuthorizationNeeds` and
 `StateLeaseScenarioTest.writeWithATimeoutOfZeroWaitsForTheEndOfALapse`. Half of the simulator's final probes, which permit no failure, now delay every lease reply by 120 or 400 ms.

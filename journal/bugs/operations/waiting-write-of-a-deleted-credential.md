@@ -13,4 +13,4 @@ an independent test showed that a paused coordinator otherwise returned it. If o
 cannot write through, all of the request's waiting items get a 503.
 
 **Tests.** `SecurityTest.refusesTheWaitingWriteOfADeletedCredential`, `JobScenarioTest.startsNoJobWhoseAuthorizationHasEndedDuringItsPlanning`, and
-`DocumentCoordinatorTest.refusesAWaitingWriteWhoseAuthorizationHasEnded` with the five after it.
+`WriteAuthorizationTest.refusesAWaitingWriteWhoseAuthorizationHasEnded` with the five after it.

@@ -27,4 +27,4 @@ a 429. Without that second, one unavailable shard in the first round would fail 
 **Cost.** A request that writes an ID to two indices takes two rounds, and an outage of the first index fails that ID's later items. Other requests pay one hash map of their IDs.
 
 **Tests.** `ItemOrderTest`, `AliasChangeScenarioTest.reroutedItemDoesNotOverwriteALaterItemThatNamesTheNewIndex`, and
-`DocumentCoordinatorTest.reroutesARefusedItemBeforeALaterItemOfItsId` with the four after it. They replace four tests of the 409, which required concurrent dispatch.
+`IndexReplacementTest.reroutesARefusedItemBeforeALaterItemOfItsId` with the four after it. They replace four tests of the 409, which required concurrent dispatch.

@@ -10,4 +10,4 @@ An independent test of clients found this.
 
 **Cost.** The waiting imports can hold another eighth of the heap, and an overloaded node answers its first 429 later.
 
-**Test.** `DocumentCoordinatorTest.importsWaitForMemoryInABoundedQueue`.
+**Test.** `WriteOverloadTest.importsWaitForMemoryInABoundedQueue`.

@@ -14,4 +14,4 @@ An item keeps its 404 if a later item of the request has addressed its document 
 
 **Cost.** None.
 
-**Tests.** `DocumentCoordinatorTest.reportsAnUnknownOutcomeIfTheAliasOfADeletedIndexHasASuccessor` and the six after it.
+**Tests.** `IndexReplacementTest.reportsAnUnknownOutcomeIfTheAliasOfADeletedIndexHasASuccessor` and the six after it.

@@ -13,5 +13,5 @@ of its writes whenever any alias is added.
 
 **Cost.** If a node fails during the change, writes through that alias wait for its state lease; if all masters fail just then, until one returns. The versions need format version 3.
 
-**Test.** `DocumentCoordinatorTest.holdsOnlyTheWritesThroughAChangedAliasUntilItIsAcknowledged`. Its `holdsWritesAndJobsAfterTheirAliasHasLeftAnotherIndex` and
+**Test.** `IndexReplacementTest.holdsOnlyTheWritesThroughAChangedAliasUntilItIsAcknowledged`. Its `holdsWritesAndJobsAfterTheirAliasHasLeftAnotherIndex` and
 `JobScenarioTest.writeByQueryWaitsUntilNoNodeReadsThroughTheFormerAlias` cover removals and jobs, and each fails if its rule is removed.

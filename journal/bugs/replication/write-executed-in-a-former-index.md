@@ -28,4 +28,4 @@ removed index and a swap, and `WriteExecution` then resolves the name again, wit
 the coordinator's check and the refusal after a swap apply until the upgrade is finalized.
 
 **Tests.** `AliasChangeScenarioTest`, `AliasFaultScenarioTest`, `WriteBlockTest.writeThatIsBeingResolvedGetsNoSequenceNumberAfterItsAliasHasChanged`,
-`DocumentCoordinatorTest.sendsAnUnexecutedWriteToTheRestoredIndexOfItsName` and `MaintenanceFailoverTest.refreshFollowsItsAliasIfItsIndexIsDeletedMeanwhile`.
+`IndexReplacementTest.sendsAnUnexecutedWriteToTheRestoredIndexOfItsName` and `MaintenanceFailoverTest.refreshFollowsItsAliasIfItsIndexIsDeletedMeanwhile`.

@@ -8,4 +8,4 @@ An independent test of client histories found this.
 
 **Fix.** A write that has to wait also asks for the version of its own index, which costs one request to the master.
 
-**Test.** `DocumentCoordinatorTest.writesToAnOldIndexWhileOnlyANewerOneIsUnacknowledged`.
+**Test.** `IndexReplacementTest.writesToAnOldIndexWhileOnlyANewerOneIsUnacknowledged`.

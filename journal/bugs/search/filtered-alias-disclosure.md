@@ -14,4 +14,4 @@ its filtered indices, and such a search needs a role on them.
 
 **Cost.** A confined credential gets a 403 for fuzzy queries without `constant_score`, for phrase prefixes and for `more_like_this`.
 
-**Test.** `SecurityTest.limitsKeyOfFilteredAliasToItsDocuments`.
+**Test.** `ConfinedCredentialTest.limitsKeyOfFilteredAliasToItsDocuments`.

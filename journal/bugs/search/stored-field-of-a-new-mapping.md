@@ -9,4 +9,4 @@ document without the field that this version had added to the mapping, in 10 of 
 
 **Cost.** Such a get waits for the lagging state, within its timeout. Other gets do not.
 
-**Test.** `DocumentCoordinatorTest.waitsForTheMappingOfADocumentOnlyIfTheReadNeedsIt`.
+**Test.** `IndexReplacementTest.waitsForTheMappingOfADocumentOnlyIfTheReadNeedsIt`.

@@ -10,6 +10,6 @@ Both got a 404 `index_not_found_exception`, although the name existed throughout
 **Open.** An unexecuted write still gets the 404, and writes nothing. The metadata does not distinguish a restored index from one that was deleted and created again, which a delayed write must not reach.
 A 503 was rejected too: a later item of the same document can succeed through an alias, and the client's retry would undo it.
 
-**Tests.** `DocumentCoordinatorTest.sendsAGetToTheRestoredIndexOfItsName`. `reportsNo404ForAnUnexecutedWriteIfARestoreHasReplacedTheIndex` is expected to fail.
+**Tests.** `IndexReplacementTest.sendsAGetToTheRestoredIndexOfItsName`. `reportsNo404ForAnUnexecutedWriteIfARestoreHasReplacedTheIndex` is expected to fail.
 
 Release 0.4.0 changed this design; see [write-executed-in-a-former-index](../replication/write-executed-in-a-former-index.md).

@@ -8,4 +8,4 @@
 
 **Cost.** Such a write gets a 503 even if no snapshot has it, and a client's retry can create the index again, like any later write.
 
-**Test.** `DocumentCoordinatorTest.reportsAnUnknownOutcomeIfASnapshotCanRestoreTheDeletedIndex`.
+**Test.** `IndexReplacementTest.reportsAnUnknownOutcomeIfASnapshotCanRestoreTheDeletedIndex`.

@@ -141,10 +141,15 @@ class DetachableEventLoopTest {
             },
             task -> Thread.ofPlatform().start(task));
     SplittableRandom random = new SplittableRandom(1);
+    Thread loopThread = callOnLoop(Thread::currentThread);
 
+    // The random durations race with the standby thread, and the blocked tasks force a takeover.
     for (int i = 0; i < 60; i++) {
       long durationNanos = random.nextLong(Nanos.ofMillis(24));
       detachTask(() -> LockSupport.parkNanos(durationNanos));
+      if (i % 3 == 0) {
+        assertThat(forceTakeover(loopThread)).isNotSameAs(loopThread);
+      }
     }
     stopped.set(true);
 
@@ -163,6 +168,31 @@ class DetachableEventLoopTest {
 
     assertThat(defects).singleElement().hasToString("java.lang.IllegalStateException: defect");
     defects.clear();
+  }
+
+  /** Blocks {@code loopThread} in a detached task until the loop has run an increment. Returns the thread of that increment. */
+  private Thread forceTakeover(Thread loopThread) {
+    while (true) {
+      CompletableFuture<Thread> taskThread = new CompletableFuture<>();
+      CompletableFuture<Void> released = new CompletableFuture<>();
+      detachTask(
+          () -> {
+            taskThread.complete(Thread.currentThread());
+            released.join();
+          });
+      try {
+        // The fallback runs the task on another thread, and then there is no takeover.
+        if (taskThread.join() == loopThread) {
+          long initialCount = callOnLoop(() -> loopTaskCount);
+          while (callOnLoop(() -> loopTaskCount) == initialCount) {
+            LockSupport.parkNanos(OFFER_INTERVAL_NANOS);
+          }
+          return callOnLoop(Thread::currentThread);
+        }
+      } finally {
+        released.complete(null);
+      }
+    }
   }
 
   private long incrementSlowly() {

@@ -46,70 +46,7 @@ import wulan.runtime.network.Rpc;
 import wulan.simulation.SimulatedNetwork;
 import wulan.state.index.IndexOptions;
 
-class SearchCoordinatorTest {
-  private static final long KEEP_ALIVE_NANOS = Nanos.ofSeconds(60);
-
-  private SimulatedSearchCluster cluster = new SimulatedSearchCluster(1);
-
-  /** Explained hits are never fetched in the query round. */
-  private boolean explain;
-
-  private SearchRequest createRequest(int from, int size, @Nullable String preference) {
-    return new SearchRequest(
-        new SearchScope(
-            List.of("listings"),
-            IndexOptions.DEFAULT,
-            List.of(),
-            Preference.parsePreference(preference)),
-        SearchBody.createBody(
-            new Query.MatchAll(),
-            new HitsRequest(
-                from,
-                size,
-                List.of(),
-                false,
-                new FetchOptions(
-                    SourceFilter.ALL,
-                    true,
-                    false,
-                    false,
-                    explain,
-                    List.of(),
-                    List.of(),
-                    null,
-                    List.of(),
-                    false,
-                    List.of()))),
-        Nanos.ofSeconds(10),
-        true,
-        false);
-  }
-
-  private static List<String> listIds(SearchResponse response) {
-    return response.hits().hits().stream().map(hit -> hit.content().id()).toList();
-  }
-
-  /** Searches, and checks that the answer is exactly that of the shards not reported as failed. */
-  private SearchResponse searchAndCheck(Node node, int from, int size) {
-    SearchResponse response = node.searchShards(createRequest(from, size, null));
-    assertThat(response.shardCount()).isEqualTo(SHARD_COUNT);
-    assertThat(response.failures().stream().map(ShardFailure::shard)).doesNotHaveDuplicates();
-    assertThat(response.hits().totalCount())
-        .isEqualTo((long) (SHARD_COUNT - response.failures().size()) * DOCUMENTS_PER_SHARD);
-    assertThat(listIds(response))
-        .isEqualTo(cluster.listExpectedIds(response.failures(), from, size));
-    return response;
-  }
-
-  private SearchResponse searchAndCheck() {
-    return searchAndCheck(cluster.getClientNode(), 0, 20);
-  }
-
-  private void assertAllReadersReleased() {
-    cluster.simulation.runFor(Nanos.ofSeconds(200));
-    assertThat(cluster.nodes).allSatisfy(node -> assertThat(node.readerReferenceCount).isZero());
-  }
-
+class SearchCoordinatorTest extends SearchCoordinatorFixture {
   @Test
   void sendsAtMostOneRequestToEachNodeOfACover() {
     assertThat(searchAndCheck(cluster.nodes.getFirst(), 40, 20).failures()).isEmpty();
@@ -290,11 +227,18 @@ class SearchCoordinatorTest {
       }
     }
 
-    // A search that is not rejected waits for a copy for 750 ms, and then fails with a 503.
-    cluster.simulation.runFor(Nanos.ofMillis(700));
+    // Until three quarters of its timeout, a search that is not rejected waits for a copy.
+    cluster.simulation.runFor(Nanos.ofMillis(749));
     assertThat(failures).extracting(Failure::status).containsOnly(429);
-    cluster.simulation.runFor(Nanos.ofMillis(200));
-    assertThat(failures).extracting(Failure::status).isSubsetOf(429, 503);
+    cluster.simulation.runFor(Nanos.ofMillis(151));
+    assertThat(failures)
+        .filteredOn(failure -> failure.status() != 429)
+        .hasSizeLessThan(SearchCoordinator.MAX_RUNNING_COUNT)
+        .allSatisfy(
+            failure -> {
+              assertThat(failure.status()).isEqualTo(503);
+              assertThat(failure.toString()).contains("not readable");
+            });
     assertThat(failures)
         .filteredOn(failure -> failure.toString().contains("already wait for a copy"))
         .hasSizeGreaterThan(SearchCoordinator.MAX_RUNNING_COUNT)
@@ -315,26 +259,6 @@ class SearchCoordinatorTest {
     assertThat(response.timedOut()).isFalse();
     // The coordinator probes an offline node once, with a timeout of 500 ms.
     assertThat(response.tookMillis()).isLessThan(1_700 + 500);
-  }
-
-  @Test
-  void opensAScrollWithinTheTimeoutOfItsSearch() {
-    SearchRequest base = createRequest(0, 25, null);
-    SearchRequest request =
-        new SearchRequest(base.scope(), base.body(), Nanos.ofSeconds(60), true, false);
-    cluster.listHolders(0).forEach(node -> node.machine.setPaused(true));
-    cluster.simulation.scheduleEvent(
-        Nanos.ofSeconds(40),
-        () -> cluster.listHolders(0).forEach(node -> node.machine.setPaused(false)));
-
-    SearchResponse page =
-        cluster
-            .getClientNode()
-            .callCoordinator(
-                (coordinator, callback) ->
-                    coordinator.openScroll(request, KEEP_ALIVE_NANOS, callback));
-
-    assertThat(page.hits().totalCount()).isEqualTo(SHARD_COUNT * DOCUMENTS_PER_SHARD);
   }
 
   @Test
@@ -472,132 +396,5 @@ class SearchCoordinatorTest {
         () -> statuses.size() == 2_100 * cluster.nodes.size(), Nanos.ofSeconds(60));
     assertThat(statuses).containsOnly(200, 429);
     assertAllReadersReleased();
-  }
-
-  @Test
-  void scrollsThroughEveryHitOnceFromAnyNode() {
-    cluster.allowFirstScrollIdReuse();
-    SearchResponse page = openScroll();
-    ContextId id = ContextId.parseId(page.contextId());
-    List<String> ids = new ArrayList<>();
-    for (int i = 0; !page.hits().hits().isEmpty(); i++) {
-      assertThat(page.hits().totalCount()).isEqualTo(SHARD_COUNT * DOCUMENTS_PER_SHARD);
-      ids.addAll(listIds(page));
-      page = continueScroll(cluster.nodes.get(i % cluster.nodes.size()), id);
-    }
-    assertThat(ids).isEqualTo(cluster.listExpectedIds(List.of(), 0, Integer.MAX_VALUE));
-    assertAllReadersReleased();
-    assertThatThrownBy(() -> continueScroll(cluster.getClientNode(), id))
-        .isInstanceOfSatisfying(
-            WulanException.class,
-            failure -> assertThat(failure.getFailure().status()).isEqualTo(404));
-  }
-
-  @ParameterizedTest(name = "delivery reports lost: {0}")
-  @CsvSource({"false", "true"})
-  void repeatsAScrollPageThatWasNotDelivered(boolean reportsLost) {
-    cluster.allowFirstScrollIdReuse();
-    cluster
-        .simulation
-        .getNetwork()
-        .addFilter(
-            (_, _, message) -> !(reportsLost && message instanceof ContextMessages.Delivery));
-    SearchResponse page = openScroll();
-    ContextId id = ContextId.parseId(page.contextId());
-    List<Node> forwarders =
-        cluster.nodes.stream().filter(node -> node != cluster.getClientNode()).toList();
-    List<String> ids = new ArrayList<>();
-    for (int i = 0; !page.hits().hits().isEmpty(); i++) {
-      ids.addAll(listIds(page));
-      Node forwarder = forwarders.get(i % forwarders.size());
-      if (i % 2 == 0) {
-        Cancellable replyLoss =
-            cluster
-                .simulation
-                .getNetwork()
-                .addFilter(
-                    (_, _, message) ->
-                        !(message instanceof Rpc.Reply reply
-                            && reply.result() instanceof SearchResponse));
-        assertThatThrownBy(() -> continueScroll(forwarder, id))
-            .isInstanceOfSatisfying(
-                WulanException.class,
-                failure -> assertThat(failure.getFailure().status()).isEqualTo(503));
-        replyLoss.cancelTask();
-      } else {
-        // The client disconnects before the response.
-        forwarder.<SearchResponse>callCoordinator(
-            (coordinator, callback) ->
-                coordinator.continueScroll(id, 0, KEEP_ALIVE_NANOS, () -> true, callback));
-      }
-      page = continueScroll(forwarders.get((i + 1) % forwarders.size()), id);
-    }
-    assertThat(ids).isEqualTo(cluster.listExpectedIds(List.of(), 0, Integer.MAX_VALUE));
-  }
-
-  @Test
-  void repeatsAScrollPageForTheScrollIdBeforeIt() {
-    ContextId id = ContextId.parseId(openScroll().contextId());
-    long pageNumber =
-        ContextId.parsePageNumber(continueScroll(cluster.getClientNode(), id).contextId());
-    List<SearchResponse> pages = new ArrayList<>();
-    for (long requestedNumber : List.of(pageNumber, pageNumber, pageNumber + 1)) {
-      pages.add(
-          cluster
-              .getClientNode()
-              .callCoordinator(
-                  (coordinator, callback) ->
-                      coordinator.continueScroll(
-                          id, requestedNumber, KEEP_ALIVE_NANOS, () -> false, callback)));
-    }
-    assertThat(pages)
-        .map(SearchCoordinatorTest::listIds)
-        .containsExactly(
-            cluster.listExpectedIds(List.of(), 50, 25),
-            cluster.listExpectedIds(List.of(), 50, 25),
-            cluster.listExpectedIds(List.of(), 75, 25));
-  }
-
-  @Test
-  void failsAScrollThatLosesAShard() {
-    ContextId id = ContextId.parseId(openScroll().contextId());
-    cluster.nodes.stream()
-        .filter(node -> node.searchCount > 0)
-        .findFirst()
-        .orElseThrow()
-        .machine
-        .killProcess();
-    assertThatThrownBy(() -> continueScroll(cluster.getClientNode(), id))
-        .hasMessageContaining("Partial shards failure");
-  }
-
-  @Test
-  void refusesAScrollOrPointInTimeWithAnUnassignedShard() {
-    cluster.unassignShard(4);
-    assertThatThrownBy(this::openScroll).hasMessageContaining("1 of 12 shards failed");
-    assertThatThrownBy(
-            () ->
-                cluster
-                    .getClientNode()
-                    .<ContextMessages.ContextInfo>callCoordinator(
-                        (coordinator, callback) ->
-                            coordinator.openPointInTime(
-                                SearchScope.createScope(List.of()), KEEP_ALIVE_NANOS, callback)))
-        .hasMessageContaining("1 of 12 shards failed");
-    assertAllReadersReleased();
-  }
-
-  private SearchResponse openScroll() {
-    return cluster
-        .getClientNode()
-        .callCoordinator(
-            (coordinator, callback) ->
-                coordinator.openScroll(createRequest(0, 25, null), KEEP_ALIVE_NANOS, callback));
-  }
-
-  private static SearchResponse continueScroll(Node node, ContextId id) {
-    return node.callCoordinator(
-        (coordinator, callback) ->
-            coordinator.continueScroll(id, 0, KEEP_ALIVE_NANOS, () -> false, callback));
   }
 }

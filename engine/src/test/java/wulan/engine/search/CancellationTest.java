@@ -28,10 +28,12 @@ class CancellationTest {
         new SearchedShard(
             directory,
             """
-            {"title": {"type": "text"}, "code": {"type": "keyword"}, "price": {"type": "long"}}""");
+            {"title": {"type": "text"}, "body": {"type": "text"}, "code": {"type": "keyword"}, "price": {"type": "long"}}""");
+    // A page of equal titles ends the search. No body reaches the sum of its terms' highest scores,
+    // so a search of the default size has to score all of them.
     shard.addDocuments(
         DOC_COUNT,
-        n -> "{\"title\":\"red bike\",\"code\":\"c%d\",\"price\":%d}".formatted(n, n % 977));
+        n -> "{\"title\":\"red bike\",\"body\":\"%s\",\"code\":\"c%d\",\"price\":%d}".formatted(n % 2 == 0 ? "red red red bike" : "red bike bike bike", n, n % 977));
     shard.getStore().forceMerge(1);
     shard.getStore().refreshReader();
   }
@@ -45,6 +47,7 @@ class CancellationTest {
   @ValueSource(
       strings = {
         "{'query':{'match':{'title':'red bike'}},'size':10000}",
+        "{'query':{'match':{'body':'red bike'}}}",
         "{'query':{'match_phrase':{'title':'red bike'}},'size':0}",
         "{'query':{'wildcard':{'code':'*x'}}}",
         "{'query':{'function_score':{'field_value_factor':{'field':'price'}}}}",

@@ -1,0 +1,298 @@
+package wulan.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import wulan.runtime.Json;
+import wulan.runtime.network.NodeAddress;
+import wulan.server.launcher.ClusterLauncher;
+import wulan.server.launcher.ClusterOptions;
+import wulan.server.launcher.Manifest;
+import wulan.server.launcher.NodeClient;
+import wulan.server.launcher.NodeProcess;
+import wulan.server.security.CertificateAuthority;
+import wulan.server.security.SecurityDirectory;
+
+/** A credential for a filtered alias reveals nothing about the documents that the filter excludes. */
+class ConfinedCredentialTest extends SecureClusterFixture {
+  @Test
+  void scoresSearchesOfConfinedKeyByItsOwnDocuments() throws Exception {
+    startCluster(2);
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        """
+        {"settings": {"number_of_shards": 1}, "aliases": {"seller-1": {"filter": {"term": {"seller": "own"}}}}}""");
+    for (String id : List.of("1", "2")) {
+      sendRequest(
+          adminCredential,
+          "PUT",
+          "/listings/_doc/" + id,
+          "{\"seller\":\"own\",\"title\":\"meja\"}");
+    }
+    String key =
+        createCredential("seller", "{\"read\":[\"seller-1\"]}");
+    List<String> expectedScores = readScores(key);
+    assertThat(readScores(adminCredential)).isEqualTo(expectedScores);
+
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings/_doc/3",
+        "{\"seller\":\"other\",\"title\":\"meja jati\"}");
+
+    assertThat(readScores(key)).isEqualTo(expectedScores);
+    assertThat(readScores(adminCredential)).doesNotContainAnyElementsOf(expectedScores);
+  }
+
+  @Test
+  void scriptsOfConfinedKeyRevealNoOtherDocument() throws Exception {
+    startCluster(1);
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        """
+        {"settings": {"number_of_shards": 1}, "aliases": {"seller-1": {"filter": {"wildcard": {"seller": "ow*"}}}}}""");
+    for (String source :
+        List.of("{\"seller\":\"other\",\"price\":777}", "{\"seller\":\"own\",\"price\":1}")) {
+      sendRequest(adminCredential, "POST", "/listings/_doc?refresh=true", source);
+    }
+    String key =
+        createCredential("seller", "{\"read\":[\"seller-1\"]}");
+    String check = "if (doc.price.value > 1) { throw new Exception('' + doc.price.value) } ";
+
+    for (String template :
+        List.of(
+            "{'query':{'script':{'script':'%strue'}}}",
+            "{'query':{'bool':{'must_not':{'script':{'script':'%sfalse'}}}}}",
+            "{'query':{'script_score':{'query':{'match_all':{}},'script':'%s1'}}}",
+            "{'aggs':{'g':{'global':{},'aggs':{'s':{'sum':{'script':'%s1'}}}}}}")) {
+      String body = template.replace('\'', '"').formatted(check);
+      assertThat(sendRequest(adminCredential, "POST", "/listings/_search", body).body().toString())
+          .contains("777");
+      JsonNode response = sendRequest(key, "POST", "/seller-1/_search", body).body();
+      assertThat(response.at("/hits/total/value").asInt()).as("%s", response).isOne();
+    }
+  }
+
+  @Test
+  void suggestsToConfinedKeyOnlyTheWordsOfItsOwnDocuments() throws Exception {
+    startCluster(1);
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        """
+        {"settings": {"number_of_shards": 1}, "aliases": {"seller-1": {"filter": {"term": {"seller": "own"}}}}}""");
+    for (String source :
+        List.of(
+            "{'seller':'other','title':'sepatu sepeda'}", "{'seller':'own','title':'sepeda'}")) {
+      sendRequest(
+          adminCredential, "POST", "/listings/_doc?refresh=true", source.replace('\'', '"'));
+    }
+    String key =
+        createCredential("seller", "{\"read\":[\"seller-1\"]}");
+    String body =
+        """
+        {"suggest": {"text": "sepata", "t": {"term": {"field": "title"}}, "p": {"phrase": {"field": "title"}}}}""";
+
+    JsonNode suggestions =
+        sendRequest(key, "POST", "/seller-1/_search", body).body().path("suggest");
+
+    assertThat(suggestions.findValuesAsText("text"))
+        .containsExactly("sepata", "sepeda", "sepata", "sepeda");
+    assertThat(suggestions.findValuesAsText("freq")).containsExactly("1");
+    for (String path : List.of("/seller-1/_termvectors/1", "/seller-1/_mtermvectors?ids=1")) {
+      assertThat(sendRequest(key, "GET", path, null).status()).as(path).isEqualTo(403);
+    }
+    assertThat(sendRequest(adminCredential, "POST", "/listings/_search", body).body().toString())
+        .contains("sepatu");
+  }
+
+  /** Returns what each kind of request through the alias seller-1 reveals of a score. */
+  private List<String> readScores(String credential) throws Exception {
+    String query = "{\"query\":{\"match\":{\"title\":\"meja\"}}";
+    String score = "/hits/hits/0/_score";
+    String promotion = "{\"promote\":" + query + ",\"positions\":[0]}}";
+    JsonNode firstPage =
+        sendRequest(credential, "POST", "/seller-1/_search?scroll=1m&size=1", query + "}").body();
+    JsonNode pointInTimeId =
+        sendRequest(credential, "POST", "/seller-1/_search/point_in_time?keep_alive=1m", null)
+            .body()
+            .required("pit_id");
+    return Stream.of(
+            firstPage.requiredAt(score),
+            sendRequest(
+                    credential,
+                    "POST",
+                    "/_search/scroll?scroll=1m",
+                    "{\"scroll_id\":" + firstPage.required("_scroll_id") + "}")
+                .body()
+                .requiredAt(score),
+            sendRequest(
+                    credential,
+                    "POST",
+                    "/_search",
+                    query + ",\"pit\":{\"id\":" + pointInTimeId + "}}")
+                .body()
+                .requiredAt(score),
+            sendRequest(
+                    credential,
+                    "POST",
+                    "/seller-1/_search?search_type=dfs_query_then_fetch",
+                    query + "}")
+                .body()
+                .requiredAt(score),
+            sendRequest(credential, "POST", "/seller-1/_search", promotion)
+                .body()
+                .requiredAt(score),
+            sendRequest(credential, "POST", "/seller-1/_count?min_score=0.08", query + "}")
+                .body()
+                .required("count"))
+        .map(JsonNode::asText)
+        .toList();
+  }
+
+  @Test
+  void limitsKeyOfFilteredAliasToItsDocuments() throws Exception {
+    startCluster(1);
+    sendRequest(
+        adminCredential,
+        "PUT",
+        "/listings",
+        """
+        {"mappings": {"properties": {"seller": {"type": "keyword"}, "offers": {"type": "nested"}}},
+         "aliases": {"seller-1": {"filter": {"term": {"seller": "own"}}}, "seller-all": {}}}""");
+    sendRequest(adminCredential, "PUT", "/listings/_doc/1", "{\"seller\":\"own\"}");
+    sendRequest(adminCredential, "PUT", "/listings/_doc/2?refresh", "{\"seller\":\"secret\"}");
+    String key =
+        createCredential("seller", "{\"admin\":[\"seller-1*\"],\"write\":[\"drafts\"]}");
+    String terms = "{\"terms\":{\"field\":\"seller\"}}";
+    for (String path :
+        List.of("/seller-1/_search", "/seller-1*/_search", "/seller-1/_search?scroll=1m")) {
+      assertThat(
+              sendRequest(
+                      key,
+                      "POST",
+                      path,
+                      "{\"aggs\":{\"all\":{\"global\":{},\"aggs\":{\"sellers\":" + terms + "}}}}")
+                  .body()
+                  .toString())
+          .contains("\"key\":\"own\"")
+          .doesNotContain("secret");
+    }
+    assertThat(sendRequest(key, "GET", "/seller-1/_count", null).body().path("count").asInt())
+        .isEqualTo(1);
+    String pointInTime =
+        sendRequest(key, "POST", "/seller-1/_search/point_in_time?keep_alive=1m", null)
+            .body()
+            .path("pit_id")
+            .asText();
+    String allTerms =
+        "\"aggs\":{\"sellers\":" + terms.replace("}}", ",\"min_doc_count\":0}}") + "}";
+    String explainedOffers =
+        "{\"nested\":{\"path\":\"offers\",\"query\":{\"match_all\":{}},\"inner_hits\":{\"explain\":true}}}";
+    String wrapper =
+        "{\"wrapper\":{\"query\":\""
+            + Base64.getEncoder().encodeToString(explainedOffers.getBytes(UTF_8))
+            + "\"}}";
+    assertThat(
+            sendRequest(
+                    key, "POST", "/seller-1/_search", "{\"query\":{\"term\":{\"explain\":\"a\"}}}")
+                .status())
+        .as("a field named explain")
+        .isEqualTo(200);
+    String quotedTilde =
+        "{\"query\":{\"simple_query_string\":{\"query\":\"\\\"secret\\\"~2\",\"flags\":\"%s\"}}}";
+    for (String flags : List.of("ALL", "phrase|near|fuzzy", "-1", "784")) {
+      assertThat(
+              sendRequest(key, "POST", "/seller-1/_count", quotedTilde.formatted(flags)).status())
+          .as("the slop of a phrase with the flags %s", flags)
+          .isEqualTo(200);
+    }
+    for (String refused :
+        List.of(
+            "POST /seller-1/_search {\"query\":" + explainedOffers + "}",
+            "POST /seller-1/_search {\"query\":" + wrapper + "}",
+            "POST /seller-1/_search {\"post_filter\":{\"bool\":{\"must_not\":" + wrapper + "}}}",
+            "POST /seller-1/_search {\"rescore\":{\"query\":{\"rescore_query\":" + wrapper + "}}}",
+            "POST /seller-1/_search {\"query\":{\"function_score\":{\"functions\":[{\"weight\":2,\"filter\":"
+                + wrapper
+                + "}]}}}",
+            "POST /seller-1/_search {\"aggs\":{\"all\":{\"global\":{},\"aggs\":{\"top\":{\"top_hits\":{\"explain\":true}}}}}}",
+            "POST /seller-1/_search {\"collapse\":{\"field\":\"seller\",\"inner_hits\":{\"name\":\"group\",\"explain\":true}}}",
+            "POST /seller-1/_count {\"query\":{\"regexp\":{\"seller\":{\"value\":\"s.*\",\"rewrite\":\"top_terms_1\"}}}}",
+            "POST /seller-1/_search {\"aggs\":{\"a\":{\"filter\":{\"fuzzy\":{\"seller\":\"secrex\"}}}}}",
+            "POST /seller-1/_search {\"query\":{\"match\":{\"seller\":{\"query\":\"a\",\"fuzziness\":1}}}}",
+            "POST /seller-1/_search {\"query\":{\"match_phrase_prefix\":{\"seller\":\"s\"}}}",
+            "POST /seller-1/_search {\"query\":{\"more_like_this\":{\"like\":\"secret\"}}}",
+            "GET /seller-1/_count?q=secrex~1",
+            "POST /seller-1/_count " + quotedTilde.formatted("FUZZY|NEAR"),
+            "POST /seller-1/_count " + quotedTilde.formatted("256"),
+            "POST /seller-1/_count " + quotedTilde.formatted("-17"),
+            "POST /seller-1/_search {\"rescore\":{\"query\":{\"rescore_query\":{\"function_score\":{\"min_score\":0}}}}}",
+            "POST /seller-1/_search {\"sort\":{\"offers.amount\":{\"nested\":{\"path\":\"offers\",\"filter\":{\"function_score\":{\"min_score\":0}}}}}}",
+            "GET /seller-1/_doc/2",
+            "GET /seller-1/_source/2",
+            "POST /seller-1/_mget {\"ids\":[\"2\"]}",
+            "DELETE /seller-1/_doc/2",
+            "PUT /seller-1/_doc/2 {}",
+            "POST /seller-1/_update/2?_source=true {\"doc\":{}}",
+            "GET /seller-1",
+            "GET /seller-1*/_stats",
+            "POST /seller-1/_close",
+            "POST /seller-1/_search?explain=true",
+            "POST /seller-1/_search {" + allTerms + "}",
+            "POST /_search {\"pit\":{\"id\":\"" + pointInTime + "\"}," + allTerms + "}",
+            "POST /seller-1/_search {\"query\":{\"terms\":{\"seller\":{\"index\":\"seller-1\",\"id\":\"2\",\"path\":\"seller\"}}}}",
+            "POST /_reindex {\"source\":{\"index\":\"drafts\"},\"dest\":{\"index\":\"seller-1\"}}")) {
+      String[] words = refused.split(" ");
+      NodeClient.Response response =
+          sendRequest(key, words[0], words[1], words.length > 2 ? words[2] : null);
+      assertThat(response.status()).as(refused).isEqualTo(403);
+      assertThat(response.body().toString()).as(refused).contains("filtered alias [seller-1]");
+    }
+
+    String owner =
+        createCredential("owner", "{\"read\":[\"seller-*\",\"listings\"]}");
+    assertThat(sendRequest(owner, "GET", "/seller-1/_doc/2", null).status()).isEqualTo(200);
+
+    String confinedFuzzy =
+        "{\"query\":{\"fuzzy\":{\"seller\":{\"value\":\"owl\",\"rewrite\":\"constant_score\"}}}}";
+    assertThat(
+            sendRequest(key, "POST", "/seller-1/_count", confinedFuzzy)
+                .body()
+                .path("count")
+                .asInt())
+        .isEqualTo(1);
+    sendRequest(adminCredential, "DELETE", "/listings/_alias/seller-1", null);
+    String pointInTimeSearch = "{\"pit\":{\"id\":\"" + pointInTime + "\"}," + allTerms + "}";
+    assertThat(sendRequest(key, "POST", "/_search", pointInTimeSearch).status()).isEqualTo(403);
+    assertThat(sendRequest(owner, "POST", "/_search", pointInTimeSearch).status()).isEqualTo(200);
+  }
+}
