@@ -92,11 +92,7 @@ public final class VectorClusters implements AutoCloseable {
         && System.nanoTime() - state.nextBuildNanos >= 0
         && searched.stream().anyMatch(snapshot -> lacksPostings(snapshot, field))
         && state.isScheduled.compareAndSet(false, true)) {
-      try {
-        pool.execute(() -> runBuild(field, state));
-      } catch (RejectedExecutionException _) {
-        // The node is stopping.
-      }
+      pool.execute(() -> runBuild(field, state));
     }
   }
 

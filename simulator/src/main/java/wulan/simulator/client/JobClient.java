@@ -70,7 +70,6 @@ public final class JobClient {
 
   private int requestCount;
   private int jobCount;
-  private int failedRequestCount;
   private boolean stopped;
 
   public JobClient(
@@ -130,11 +129,6 @@ public final class JobClient {
 
   public boolean isPrepared() {
     return missingIndices.isEmpty() && missingIds.isEmpty();
-  }
-
-  /** Returns how many writes and gets have failed, whatever the cause. */
-  public int getFailedRequestCount() {
-    return failedRequestCount;
   }
 
   public void startLiveReindex(NodeProcess process) {
@@ -362,7 +356,6 @@ public final class JobClient {
   }
 
   private void checkFailure(Failure failure) {
-    failedRequestCount++;
     checkCondition(failure.isRetryable(), () -> "a client beside a job received " + failure);
   }
 

@@ -10,10 +10,6 @@ public record DiskWatermark(double maxUsedFraction, long minFreeBytes) {
     return Setting.ofScalar(key, defaultText, text -> parseWatermark(key, text));
   }
 
-  public boolean isExceededBy(Disk.Usage usage) {
-    return computeHeadroomBytes(usage) < 0;
-  }
-
   /** Returns how many more bytes fit below the limit, which is negative above it. */
   public long computeHeadroomBytes(Disk.Usage usage) {
     long usedBytes = usage.totalBytes() - usage.freeBytes();
