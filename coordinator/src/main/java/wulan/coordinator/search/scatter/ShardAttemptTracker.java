@@ -3,6 +3,7 @@ package wulan.coordinator.search.scatter;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,7 +137,7 @@ final class ShardAttemptTracker {
     return attempt;
   }
 
-  /** Returns the shards that need a further request. A repeated completion changes nothing. */
+  /** Returns the shards that need a further request, by ordinal. A repeated completion changes nothing. */
   List<ShardProgress> completeAttempt(Attempt attempt, Completion completion, long nowNanos) {
     if (!inFlightAttempts.remove(attempt)) {
       return List.of();
@@ -179,6 +180,7 @@ final class ShardAttemptTracker {
             reopenedShards.stream().filter(shard -> shard.inFlightCount == 0))
         .filter(shard -> !shard.isFinished())
         .distinct()
+        .sorted(Comparator.comparingInt(shard -> shard.shard.getOrdinal()))
         .toList();
   }
 

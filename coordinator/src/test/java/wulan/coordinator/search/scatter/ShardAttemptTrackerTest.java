@@ -89,6 +89,17 @@ class ShardAttemptTrackerTest {
   }
 
   @Test
+  void returnsTheShardsOfSeveralDroppedResultsInOrdinalOrder() {
+    Attempt original = startAttempt(0, 0, 1, 2);
+    completeAttempt(startAttempt(1, 0, 5), Map.of(), 1, 10);
+    completeAttempt(startAttempt(2, 1, 4), Map.of(), 1, 10);
+
+    assertThat(completeAttempt(original, Map.of(), 1, 20))
+        .map(shard -> shard.shard.number())
+        .containsExactly(4, 5);
+  }
+
+  @Test
   void reopensARefusalOfAnOutdatedNodeOnce() {
     completeAttempt(startAttempt(0, 0), Map.of(0, INVALID), 1, 10);
     completeAttempt(startAttempt(1, 1, 2, 3, 4, 5), Map.of(1, INVALID), 2, 10);
