@@ -396,6 +396,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Searches were partial although an in-sync copy ran](bugs/search/partial-searches-beside-running-copies.md)
 - [A phrase with many synonyms missed its own text](bugs/search/phrase-with-many-synonyms.md)
 - [A queued commit delayed the writes of a new term](bugs/search/queued-commit-delayed-a-new-term.md)
+- [The plain highlighter failed beside a `rank_feature` query](bugs/search/rank-feature-and-plain-highlighter.md)
 - [A refined facet counted other documents than the hits](bugs/search/refinement-counted-other-documents.md)
 - [Some bucket paths and options were a 400, and a rescored top hit had the wrong explanation](bugs/search/refused-bucket-paths-and-options.md)
 - [A repeated first scroll ID can skip a page](bugs/search/repeated-first-scroll-id.md)

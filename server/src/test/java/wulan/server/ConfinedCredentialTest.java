@@ -2,41 +2,17 @@ package wulan.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import wulan.runtime.Json;
-import wulan.runtime.network.NodeAddress;
-import wulan.server.launcher.ClusterLauncher;
-import wulan.server.launcher.ClusterOptions;
-import wulan.server.launcher.Manifest;
 import wulan.server.launcher.NodeClient;
-import wulan.server.launcher.NodeProcess;
-import wulan.server.security.CertificateAuthority;
-import wulan.server.security.SecurityDirectory;
 
-/** A credential for a filtered alias reveals nothing about the documents that the filter excludes. */
+/**
+ * A credential for a filtered alias reveals nothing about the documents that the filter excludes.
+ */
 class ConfinedCredentialTest extends SecureClusterFixture {
   @Test
   void scoresSearchesOfConfinedKeyByItsOwnDocuments() throws Exception {
@@ -54,8 +30,7 @@ class ConfinedCredentialTest extends SecureClusterFixture {
           "/listings/_doc/" + id,
           "{\"seller\":\"own\",\"title\":\"meja\"}");
     }
-    String key =
-        createCredential("seller", "{\"read\":[\"seller-1\"]}");
+    String key = createCredential("seller", "{\"read\":[\"seller-1\"]}");
     List<String> expectedScores = readScores(key);
     assertThat(readScores(adminCredential)).isEqualTo(expectedScores);
 
@@ -82,8 +57,7 @@ class ConfinedCredentialTest extends SecureClusterFixture {
         List.of("{\"seller\":\"other\",\"price\":777}", "{\"seller\":\"own\",\"price\":1}")) {
       sendRequest(adminCredential, "POST", "/listings/_doc?refresh=true", source);
     }
-    String key =
-        createCredential("seller", "{\"read\":[\"seller-1\"]}");
+    String key = createCredential("seller", "{\"read\":[\"seller-1\"]}");
     String check = "if (doc.price.value > 1) { throw new Exception('' + doc.price.value) } ";
 
     for (String template :
@@ -115,8 +89,7 @@ class ConfinedCredentialTest extends SecureClusterFixture {
       sendRequest(
           adminCredential, "POST", "/listings/_doc?refresh=true", source.replace('\'', '"'));
     }
-    String key =
-        createCredential("seller", "{\"read\":[\"seller-1\"]}");
+    String key = createCredential("seller", "{\"read\":[\"seller-1\"]}");
     String body =
         """
         {"suggest": {"text": "sepata", "t": {"term": {"field": "title"}}, "p": {"phrase": {"field": "title"}}}}""";
@@ -190,8 +163,7 @@ class ConfinedCredentialTest extends SecureClusterFixture {
          "aliases": {"seller-1": {"filter": {"term": {"seller": "own"}}}, "seller-all": {}}}""");
     sendRequest(adminCredential, "PUT", "/listings/_doc/1", "{\"seller\":\"own\"}");
     sendRequest(adminCredential, "PUT", "/listings/_doc/2?refresh", "{\"seller\":\"secret\"}");
-    String key =
-        createCredential("seller", "{\"admin\":[\"seller-1*\"],\"write\":[\"drafts\"]}");
+    String key = createCredential("seller", "{\"admin\":[\"seller-1*\"],\"write\":[\"drafts\"]}");
     String terms = "{\"terms\":{\"field\":\"seller\"}}";
     for (String path :
         List.of("/seller-1/_search", "/seller-1*/_search", "/seller-1/_search?scroll=1m")) {
@@ -278,8 +250,7 @@ class ConfinedCredentialTest extends SecureClusterFixture {
       assertThat(response.body().toString()).as(refused).contains("filtered alias [seller-1]");
     }
 
-    String owner =
-        createCredential("owner", "{\"read\":[\"seller-*\",\"listings\"]}");
+    String owner = createCredential("owner", "{\"read\":[\"seller-*\",\"listings\"]}");
     assertThat(sendRequest(owner, "GET", "/seller-1/_doc/2", null).status()).isEqualTo(200);
 
     String confinedFuzzy =

@@ -1,30 +1,11 @@
 package wulan.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import wulan.runtime.Json;
 import wulan.runtime.network.NodeAddress;
@@ -32,9 +13,7 @@ import wulan.server.launcher.ClusterLauncher;
 import wulan.server.launcher.ClusterOptions;
 import wulan.server.launcher.Manifest;
 import wulan.server.launcher.NodeClient;
-import wulan.server.launcher.NodeProcess;
 import wulan.server.security.CertificateAuthority;
-import wulan.server.security.SecurityDirectory;
 
 /** Starts node processes with TLS and an admin credential for each test. */
 abstract class SecureClusterFixture {
@@ -76,8 +55,8 @@ abstract class SecureClusterFixture {
     return ClusterLauncher.startCluster(options);
   }
 
-  NodeClient.Response sendRequest(
-      String credential, String method, String path, String body) throws Exception {
+  NodeClient.Response sendRequest(String credential, String method, String path, String body)
+      throws Exception {
     return new NodeClient(authority.getNodeDirectory().getCaCertificate(), credential)
         .sendRequest(
             method,

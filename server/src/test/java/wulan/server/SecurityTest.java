@@ -1,11 +1,8 @@
 package wulan.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -15,21 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import wulan.runtime.Json;
 import wulan.runtime.network.NodeAddress;
-import wulan.server.launcher.ClusterLauncher;
-import wulan.server.launcher.ClusterOptions;
 import wulan.server.launcher.Manifest;
 import wulan.server.launcher.NodeClient;
 import wulan.server.launcher.NodeProcess;
@@ -110,8 +100,7 @@ class SecurityTest extends SecureClusterFixture {
   void letsAFeedFindItsIndexAndAliasWithTheWriteRole() throws Exception {
     startCluster(1);
     sendRequest(adminCredential, "PUT", "/feed-1", "{\"aliases\":{\"feed\":{},\"other\":{}}}");
-    String key =
-        createCredential("sink", "{\"write\":[\"feed*\"]}");
+    String key = createCredential("sink", "{\"write\":[\"feed*\"]}");
 
     NodeClient.Response existing = sendRequest(key, "PUT", "/feed-1", null);
     assertThat(existing.body().at("/error/type").asText())

@@ -170,7 +170,10 @@ class DetachableEventLoopTest {
     defects.clear();
   }
 
-  /** Blocks {@code loopThread} in a detached task until the loop has run an increment. Returns the thread of that increment. */
+  /**
+   * Blocks {@code loopThread} in a detached task until the loop has run an increment. Returns the
+   * thread of that increment.
+   */
   private Thread forceTakeover(Thread loopThread) {
     while (true) {
       CompletableFuture<Thread> taskThread = new CompletableFuture<>();

@@ -2,26 +2,16 @@ package wulan.coordinator.document;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import wulan.api.document.DocumentRead;
 import wulan.api.document.DocumentWrite;
 import wulan.api.document.RequestAuthorization;
-import wulan.api.document.SourceFilter;
 import wulan.api.document.WriteOptions;
 import wulan.api.document.WriteOutcome;
 import wulan.api.write.RefreshPolicy;
@@ -37,7 +27,6 @@ import wulan.replication.protocol.WriteResponse;
 import wulan.runtime.Callback;
 import wulan.runtime.Failure;
 import wulan.runtime.IndexUuid;
-import wulan.runtime.Json;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
@@ -55,12 +44,8 @@ import wulan.state.MasterRequest;
 import wulan.state.StateBuilder;
 import wulan.state.StateChange;
 import wulan.state.StateDelta;
-import wulan.state.StateSnapshot;
-import wulan.state.backup.BackupChange;
-import wulan.state.backup.RepositoryDefinition;
 import wulan.state.index.Alias;
 import wulan.state.index.IndexMetadata;
-import wulan.state.index.Rerouting;
 import wulan.state.mapping.Mapping;
 import wulan.state.node.NodeInfo;
 import wulan.state.settings.Settings;
@@ -70,8 +55,7 @@ import wulan.state.shard.ShardRouting;
 /** A coordinator whose master, cluster state and primaries each test controls. */
 abstract class DocumentCoordinatorFixture {
   static final ShardId SHARD_ID = new ShardId(new IndexUuid(1), 0);
-  static final WriteOptions OPTIONS =
-      new WriteOptions(Nanos.ofSeconds(10), RefreshPolicy.NONE, 1);
+  static final WriteOptions OPTIONS = new WriteOptions(Nanos.ofSeconds(10), RefreshPolicy.NONE, 1);
   static final WriteResult CREATED =
       new WriteResult.Success(WriteResult.Kind.CREATED, 1, 0, 1, 2, 2, null);
   static final WriteResponse.Outcome UNVERIFIED = new WriteResponse.RetryUnverified(41, 0);

@@ -1,27 +1,11 @@
 package wulan.coordinator.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.fail;
-import static org.assertj.core.api.Assertions.tuple;
 import static wulan.coordinator.search.SimulatedSearchCluster.DOCUMENTS_PER_SHARD;
 import static wulan.coordinator.search.SimulatedSearchCluster.SHARD_COUNT;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import wulan.api.aggregation.Aggregation;
-import wulan.api.aggregation.AggregationResult;
-import wulan.api.aggregation.AggregationType;
-import wulan.api.aggregation.Bucket;
-import wulan.api.aggregation.BucketOrder;
-import wulan.api.aggregation.ValueSource;
 import wulan.api.document.SourceFilter;
 import wulan.api.query.Query;
 import wulan.api.search.FetchOptions;
@@ -30,20 +14,8 @@ import wulan.api.search.SearchBody;
 import wulan.api.search.SearchResponse;
 import wulan.api.search.ShardFailure;
 import wulan.coordinator.search.SimulatedSearchCluster.Node;
-import wulan.coordinator.search.context.ContextId;
-import wulan.coordinator.search.protocol.ContextMessages;
-import wulan.coordinator.search.protocol.SearchMessages;
 import wulan.coordinator.search.routing.Preference;
-import wulan.runtime.Callback;
-import wulan.runtime.Cancellable;
-import wulan.runtime.Failure;
-import wulan.runtime.Json;
 import wulan.runtime.Nanos;
-import wulan.runtime.WulanException;
-import wulan.runtime.network.Lane;
-import wulan.runtime.network.NodeAddress;
-import wulan.runtime.network.Rpc;
-import wulan.simulation.SimulatedNetwork;
 import wulan.state.index.IndexOptions;
 
 /** A simulated cluster, and searches whose answers are checked. */

@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.queries.function.FunctionScoreQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.join.ToParentBlockJoinQuery;
 import org.apache.lucene.search.uhighlight.FieldOffsetStrategy;
@@ -27,6 +28,7 @@ import wulan.engine.document.SchemaField;
 import wulan.engine.query.CombinedScoreQuery;
 import wulan.engine.query.PhrasePrefixQuery;
 import wulan.engine.query.QueryCompiler;
+import wulan.engine.query.RankFeatureQuery;
 import wulan.state.mapping.FieldType;
 
 /** Highlights one field with Lucene's unified highlighter, by analyzing its source values. */
@@ -138,6 +140,8 @@ final class FieldHighlighting extends UnifiedHighlighter {
       case CombinedScoreQuery functionScore -> functionScore.getQuery();
       case FunctionScoreQuery functionScore -> functionScore.getWrappedQuery();
       case ToParentBlockJoinQuery nested -> nested.getChildQuery();
+      // Its rewrite reads a column, which the highlighter's index of one text lacks.
+      case RankFeatureQuery _ -> MatchNoDocsQuery.INSTANCE;
       default -> null;
     };
   }

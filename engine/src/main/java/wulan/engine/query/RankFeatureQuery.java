@@ -20,7 +20,7 @@ import wulan.state.mapping.TypeVariant;
  * {@code FeatureField}. An instance stands for a saturation without a pivot, and rewrites to one
  * whose pivot is about the geometric mean of the shard's live values.
  */
-final class RankFeatureQuery extends Query {
+public final class RankFeatureQuery extends Query {
   /** A feature keeps 9 significant bits. */
   private static final int DROPPED_BIT_COUNT = 15;
 

@@ -33,7 +33,9 @@ class CancellationTest {
     // so a search of the default size has to score all of them.
     shard.addDocuments(
         DOC_COUNT,
-        n -> "{\"title\":\"red bike\",\"body\":\"%s\",\"code\":\"c%d\",\"price\":%d}".formatted(n % 2 == 0 ? "red red red bike" : "red bike bike bike", n, n % 977));
+        n ->
+            "{\"title\":\"red bike\",\"body\":\"%s\",\"code\":\"c%d\",\"price\":%d}"
+                .formatted(n % 2 == 0 ? "red red red bike" : "red bike bike bike", n, n % 977));
     shard.getStore().forceMerge(1);
     shard.getStore().refreshReader();
   }

@@ -210,6 +210,28 @@ class MappingOptionsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"plain", "unified", "fvh"})
+  void highlightsTheTextBesideAFeatureWithTheDefaultPivot(String highlighter) {
+    String index = "highlighted-" + highlighter;
+    createIndex(
+        index,
+        """
+        {'properties': {'clicks': {'type': 'rank_feature'},
+          'title': {'type': 'text', 'term_vector': 'with_positions_offsets'}}}""",
+        "{'clicks': 8, 'title': 'red bike'}");
+    String body =
+        """
+        {'query': {'bool': {'must': {'match': {'title': 'bike'}}, 'should': {'rank_feature': {'field': 'clicks'}}}},
+         'highlight': {'type': '%s', 'fields': {'title': {}}}}""";
+
+    assertThat(
+            sendOk("POST", "/" + index + "/_search", body.formatted(highlighter))
+                .at("/hits/hits/0/highlight/title/0")
+                .asText())
+        .isEqualTo("red <em>bike</em>");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"'linear': {}", "'log': {'scaling_factor': 2}"})
   void ranksByAFeatureWhoseScoresExceedOne(String function) {
     String index = "unbounded-" + Integer.toHexString(function.hashCode());

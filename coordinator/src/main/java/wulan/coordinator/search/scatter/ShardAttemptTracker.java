@@ -137,7 +137,10 @@ final class ShardAttemptTracker {
     return attempt;
   }
 
-  /** Returns the shards that need a further request, by ordinal. A repeated completion changes nothing. */
+  /**
+   * Returns the shards that need a further request, by ordinal. A repeated completion changes
+   * nothing.
+   */
   List<ShardProgress> completeAttempt(Attempt attempt, Completion completion, long nowNanos) {
     if (!inFlightAttempts.remove(attempt)) {
       return List.of();
