@@ -347,10 +347,8 @@ public final class LuceneNodeSearcher implements NodeSearcher {
           !preparation.requiresShards && reader.isAligned() && reader.shared() == null;
       if (isMissing) {
         missingFeeds.add(feed);
-      } else if (feed.isCovered()) {
-        feed.recordOwnSearch();
       }
-      needsOwnIndex |= !isMissing || !feed.isCovered();
+      needsOwnIndex |= !feed.isCovered() || (!isMissing && feed.recordOwnSearch());
     }
     Shard first = shards.getFirst();
     SharedIndex index =

@@ -115,7 +115,7 @@ public final class LuceneShardStore implements ShardStore {
     maintenance =
         nodeMaintenance.registerShard(
             files.getDirectory(),
-            health,
+            state,
             compactor,
             collector,
             usage,

@@ -145,14 +145,14 @@ final class StoreMaintenance implements Closeable {
   /** {@code mergeListener} runs on the merge thread after each merge. */
   Shard registerShard(
       StoreDirectory directory,
-      StoreHealth health,
+      StoreState state,
       SegmentCompactor compactor,
       ValueCollector collector,
       TailUsage usage,
       FilterStatistics filterStatistics,
       IORunnable mergeListener) {
     Shard shard =
-        new Shard(directory, health, compactor, collector, usage, filterStatistics, mergeListener);
+        new Shard(directory, state, compactor, collector, usage, filterStatistics, mergeListener);
     shards.add(shard);
     return shard;
   }
@@ -216,6 +216,7 @@ final class StoreMaintenance implements Closeable {
   final class Shard {
     private final StoreDirectory directory;
     private final StoreHealth health;
+    private final ShardFeed feed;
     private final SegmentCompactor compactor;
     private final ValueCollector collector;
     private final TailUsage usage;
@@ -237,20 +238,20 @@ final class StoreMaintenance implements Closeable {
     /** As {@link #lastSearchTick}, without the searches that a shared index has served. */
     private volatile long lastIndexSearchTick;
 
-    private volatile boolean awaitsImport;
     private volatile long lastWriteTick = tick;
     private volatile boolean idleCheckPending = true;
 
     private Shard(
         StoreDirectory directory,
-        StoreHealth health,
+        StoreState state,
         SegmentCompactor compactor,
         ValueCollector collector,
         TailUsage usage,
         FilterStatistics filterStatistics,
         IORunnable mergeListener) {
       this.directory = directory;
-      this.health = health;
+      health = state.getHealth();
+      feed = state.getFeed();
       this.collector = collector;
       this.filterStatistics = filterStatistics;
       this.mergeListener = mergeListener;
@@ -274,15 +275,29 @@ final class StoreMaintenance implements Closeable {
     /**
      * Records a search that may need only the store's records, because a shared index serves it.
      */
-    void recordFetch(ShardFeed feed) {
+    void recordFetch() {
       if (lastSearchTick != tick) {
-        awaitsImport = feed.isAwaitingImport();
+
         boolean wasSearched = isSearched();
         lastSearchTick = tick;
         if (!wasSearched) {
           schedulePreload();
         }
       }
+    }
+
+    /** See {@link ShardFeed#recordOwnSearch}. */
+    boolean recordOwnSearch(int docCount) {
+      boolean isFrequent = traffic.recordOwnSearch(docCount);
+      if (isFrequent) {
+        recordSearch();
+      }
+      return isFrequent;
+    }
+
+    /** Also holds before the first search after a restart, so that an idle member is not merged. */
+    private boolean isServedBySharedIndex() {
+      return feed.isCovered() && !isIndexSearched();
     }
 
     boolean isIndexSearched() {
@@ -323,9 +338,9 @@ final class StoreMaintenance implements Closeable {
     }
 
     Goal getGoal() {
-      if (isSearched() && !isIndexSearched()) {
+      if (isServedBySharedIndex() && (isSearched() || isIdle())) {
         // An import gains more from the node's background budget than the merges of its shards.
-        return awaitsImport ? Goal.FEW_MERGES : Goal.CHEAP_WRITES;
+        return feed.isAwaitingImport() ? Goal.FEW_MERGES : Goal.CHEAP_WRITES;
       }
       return isIdle() ? Goal.FEW_SEGMENTS : isSearched() ? traffic.getGoal() : Goal.FEW_MERGES;
     }
@@ -446,7 +461,7 @@ final class StoreMaintenance implements Closeable {
         Pacer pacer = createPacer(WorkClass.OPTIMIZATION, health::ensureOpen);
         compactor.preloadSegments();
         // Without its records in the cache, a fetch only takes a system call more.
-        if (!isIndexSearched() && !awaitsImport) {
+        if (!isIndexSearched() && !feed.isAwaitingImport()) {
           pacer.paceWork();
         }
       } catch (IOException exception) {
@@ -529,7 +544,7 @@ final class StoreMaintenance implements Closeable {
                   createPacer(WorkClass.OPTIMIZATION, health::ensureOpen),
                   LossPolicy.NONE,
                   views ->
-                      isSearched() && !isIndexSearched()
+                      isServedBySharedIndex()
                           ? null
                           : MergePlanner.selectReordering(views, filterStatistics));
       if (merged) {

@@ -32,8 +32,8 @@ record StoreMember(
   }
 
   @Override
-  public void recordOwnSearch() {
-    maintenance.recordSearch();
+  public boolean recordOwnSearch() {
+    return maintenance.recordOwnSearch(state.getMaxDoc());
   }
 
   @Override

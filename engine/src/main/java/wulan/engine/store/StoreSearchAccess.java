@@ -43,7 +43,7 @@ final class StoreSearchAccess {
   @Nullable ShardSnapshot acquireSnapshot() {
     StoreSnapshot snapshot = state.acquireSnapshot();
     if (state.getFeed().isCovered()) {
-      maintenance.recordFetch(state.getFeed());
+      maintenance.recordFetch();
     } else {
       maintenance.recordSearch();
     }

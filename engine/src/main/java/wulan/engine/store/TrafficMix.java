@@ -18,13 +18,29 @@ final class TrafficMix {
   /** Periods have equal weights, so that a bulk load is forgotten as quickly as a single write. */
   private static final double PERIOD_WEIGHT = 0.1;
 
+  /**
+   * Rewriting this many documents takes about 50 ms, which one search in 5 s repays in 20 minutes.
+   */
+  private static final int DOCS_PER_RECENT_SEARCH = 8192;
+
+  private final LongAdder ownSearchCount = new LongAdder();
   private final LongAdder searchCount = new LongAdder();
   private final LongAdder writeCount = new LongAdder();
   private double searchShare = (LOW_SEARCH_SHARE + HIGH_SEARCH_SHARE) / 2;
+  private volatile double recentOwnSearchCount;
   private volatile Goal goal = Goal.FEW_SEGMENTS;
 
   void recordSearch() {
     searchCount.increment();
+  }
+
+  /**
+   * Records a search that a shared index has left to the copy's own index of {@code docCount}
+   * documents. Returns whether such searches are frequent enough to maintain that index for them.
+   */
+  boolean recordOwnSearch(int docCount) {
+    ownSearchCount.increment();
+    return (recentOwnSearchCount + ownSearchCount.sum()) * DOCS_PER_RECENT_SEARCH >= docCount;
   }
 
   void recordWrites(int count) {
@@ -37,7 +53,10 @@ final class TrafficMix {
   }
 
   /** Adds the counts since the previous call to the average. Returns whether the goal changed. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread ends the periods.
   boolean endPeriod() {
+    recentOwnSearchCount =
+        (1 - PERIOD_WEIGHT) * recentOwnSearchCount + ownSearchCount.sumThenReset();
     double searches = searchCount.sumThenReset();
     double total = searches + writeCount.sumThenReset();
     if (total > 0) {

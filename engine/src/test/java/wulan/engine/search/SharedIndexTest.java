@@ -26,6 +26,7 @@ import wulan.api.query.Query;
 import wulan.api.search.Hit;
 import wulan.dsl.query.QueryParser;
 import wulan.engine.document.IndexSchemas;
+import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.LuceneStoreProvider;
 import wulan.engine.store.ShardSnapshot;
 import wulan.engine.store.TestIndices;
@@ -235,6 +236,30 @@ class SharedIndexTest {
       hitCount += searchShared(json.replace('\'', '"')).size();
     }
     assertThat(hitCount).isGreaterThan(300);
+  }
+
+  @Test
+  void ordersAMemberOnlyForFrequentSearchesOfItsOwnIndex() throws IOException {
+    openGroup(Long.MAX_VALUE);
+    for (int id = 0; id < 20_000; id++) {
+      group.applyEdit(0, "large" + id, "{\"kind\":\"k1\"}");
+    }
+    group.waitUntilServed();
+    FilterStatistics statistics = provider.findFilterStatistics(new ShardId(new IndexUuid(1), 0));
+    long sampleCount = statistics.getSampleCount();
+    ShardSearchRequest job = SearchedGroup.parseJob("{\"query\":{\"term\":{\"kind\":\"k2\"}}}");
+    List<Shard> shards = group.acquireShards(List.of(0));
+
+    group.getSearcher().searchShards(job, shards, () -> {});
+    group.getSearcher().searchShards(job, shards, () -> {});
+    assertThat(statistics.getSampleCount()).isEqualTo(sampleCount);
+
+    waitUntil(
+        () -> {
+          group.getSearcher().searchShards(job, shards, () -> {});
+          return statistics.getSampleCount() > sampleCount;
+        });
+    SearchedGroup.releaseShards(shards);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package wulan.engine.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static wulan.engine.store.TestIndices.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,8 +12,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.engine.document.IndexSchemas;
 import wulan.engine.index.format.FilterStatistics;
 import wulan.engine.store.LuceneStoreProvider;
@@ -24,6 +26,7 @@ import wulan.engineapi.search.NodeSearcher.Shard;
 import wulan.engineapi.search.PartialResult;
 import wulan.engineapi.search.ShardSearchRequest;
 import wulan.runtime.IndexUuid;
+import wulan.runtime.memory.MemoryBudgets;
 
 /**
  * A shared segment that is large and sorted by several keys, with many equal scores, returns what
@@ -42,11 +45,16 @@ class SortedSegmentTest {
       new SplittableRandom(Integer.getInteger("wulan.test.seed", 1));
   private long time;
 
-  @Test
-  void returnsWhatLuceneReturns(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsWhatLuceneReturns(boolean isHeapReserved, @TempDir Path directory)
+      throws IOException {
+    MemoryBudgets memory = new MemoryBudgets();
+    memory.heap.addBytes(isHeapReserved ? memory.heap.getLimitBytes() : 0);
     IndexSchemas schemas = new IndexSchemas();
     try (LuceneStoreProvider provider =
-        TestIndices.createProvider(directory, schemas, LIMITS, StoreDirectory::new)) {
+        memory.callBound(
+            () -> TestIndices.createProvider(directory, schemas, LIMITS, StoreDirectory::new))) {
       SearchedGroup group = new SearchedGroup(provider, schemas, SHARD_COUNT);
       group.addFields("{\"city\":{\"type\":\"keyword\"},\"status\":{\"type\":\"keyword\"}}");
       for (int id = 0; id < SHARD_COUNT * ID_COUNT; id++) {
@@ -79,6 +87,9 @@ class SortedSegmentTest {
       SharedIndexes.Stats stats = provider.getSharedIndexes().computeStats();
       assertThat(stats.lastFailure()).isNull();
       assertThat(stats.servedSearchCount()).isGreaterThanOrEqualTo(SEARCH_COUNT);
+      assertThat(stats.termCountBytes() == 0).isEqualTo(isHeapReserved);
+      provider.getSharedIndexes().setEnabled(false);
+      waitUntil(() -> provider.getSharedIndexes().computeStats().termCountBytes() == 0);
     }
   }
 

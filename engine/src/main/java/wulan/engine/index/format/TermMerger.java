@@ -9,7 +9,7 @@ import org.apache.lucene.util.BytesRefIterator;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.RadixSorter;
 
-/** Visits the distinct terms of a few ascending iterators in order. Used by one thread. */
+/** Visits the distinct terms of ascending iterators in order. Used by one thread. */
 final class TermMerger {
   private final BytesRefIterator[] inputs;
 
@@ -22,13 +22,18 @@ final class TermMerger {
   /** The inputs that are at the current term, ascending. */
   private final int[] matchingInputs;
 
+  /** The other inputs that have a term, as a binary heap by that term and then by their index. */
+  private final int[] heap;
+
   private int matchCount;
+  private int heapSize;
 
   TermMerger(BytesRefIterator... inputs) {
     this.inputs = inputs;
     heads = new BytesRef[inputs.length];
     prefixes = new long[inputs.length];
     matchingInputs = new int[inputs.length];
+    heap = new int[inputs.length];
     Arrays.setAll(matchingInputs, input -> input);
     matchCount = inputs.length;
   }
@@ -41,26 +46,51 @@ final class TermMerger {
       if (head != heads[input]) { // Most iterators reuse one object, which saves a write barrier.
         heads[input] = head;
       }
-      prefixes[input] = head == null ? Long.MAX_VALUE : readPrefix(head);
+      if (head != null) {
+        prefixes[input] = readPrefix(head);
+        addToHeap(input);
+      }
     }
-    long minPrefix = Long.MAX_VALUE;
-    for (long prefix : prefixes) {
-      minPrefix = Math.min(minPrefix, prefix);
-    }
-    BytesRef lowest = null;
     matchCount = 0;
-    for (int input = 0; input < heads.length; input++) {
-      BytesRef head = prefixes[input] == minPrefix ? heads[input] : null;
-      int order = head == null ? 1 : lowest == null ? -1 : compareEqualPrefixes(head, lowest);
-      if (order < 0) {
-        lowest = head;
-        matchCount = 0;
-      }
-      if (order <= 0) {
-        matchingInputs[matchCount++] = input;
-      }
+    while (heapSize > 0 && (matchCount == 0 || compareHeads(heap[0], matchingInputs[0]) == 0)) {
+      matchingInputs[matchCount++] = pollHeap();
     }
-    return lowest;
+    return matchCount == 0 ? null : getTerm();
+  }
+
+  private void addToHeap(int input) {
+    int index = heapSize++;
+    for (; index > 0 && precedes(input, heap[(index - 1) / 2]); index = (index - 1) / 2) {
+      heap[index] = heap[(index - 1) / 2];
+    }
+    heap[index] = input;
+  }
+
+  private int pollHeap() {
+    int first = heap[0];
+    int last = heap[--heapSize];
+    int index = 0;
+    for (int child = 1; child < heapSize; child = 2 * index + 1) {
+      child += child + 1 < heapSize && precedes(heap[child + 1], heap[child]) ? 1 : 0;
+      if (precedes(last, heap[child])) {
+        break;
+      }
+      heap[index] = heap[child];
+      index = child;
+    }
+    heap[index] = last;
+    return first;
+  }
+
+  private boolean precedes(int leftInput, int rightInput) {
+    int order = compareHeads(leftInput, rightInput);
+    return order != 0 ? order < 0 : leftInput < rightInput;
+  }
+
+  private int compareHeads(int leftInput, int rightInput) {
+    return prefixes[leftInput] != prefixes[rightInput]
+        ? Long.compare(prefixes[leftInput], prefixes[rightInput])
+        : compareEqualPrefixes(requireNonNull(heads[leftInput]), requireNonNull(heads[rightInput]));
   }
 
   /** Returns the last result of {@link #advanceTerm}, which was not null. */

@@ -11,6 +11,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
+import wulan.runtime.memory.MemoryBudget;
 
 /**
  * The live document frequencies, by slot, of the text terms of medium frequency in one large
@@ -63,8 +64,12 @@ final class LiveTermCounts {
     }
   }
 
-  /** Returns null if {@code content}, which is of a file, has no term to track. */
-  static @Nullable LiveTermCounts countTerms(SharedSegment.Content content) throws IOException {
+  /**
+   * Returns null if {@code content}, which is of a file, has no term to track, or if the result
+   * does not fit in {@code memory}.
+   */
+  static @Nullable LiveTermCounts countTerms(
+      SharedSegment.Content content, MemoryBudget.Reservation memory) throws IOException {
     int maxDoc = content.index().getMaxDoc();
     List<Postings> terms = new ArrayList<>();
     for (FieldInfo info : content.index().getFieldInfos()) {
@@ -88,7 +93,13 @@ final class LiveTermCounts {
     }
     terms.subList(termCount, terms.size()).clear();
     terms.sort(Comparator.comparingLong(Postings::getTermId));
-    return terms.isEmpty() ? null : new LiveTermCounts(content, terms);
+    long byteCount =
+        (long) Integer.BYTES * maxDoc
+            + Character.BYTES * terms.stream().mapToLong(Postings::getDocFreq).sum()
+            + (Long.BYTES + (long) Integer.BYTES * content.slotSet().length()) * termCount;
+    return terms.isEmpty() || !memory.tryReserveBytes(byteCount)
+        ? null
+        : new LiveTermCounts(content, terms);
   }
 
   /**

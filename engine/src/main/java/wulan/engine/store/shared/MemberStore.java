@@ -42,8 +42,8 @@ public interface MemberStore {
 
   OrderGoal createOrderGoal();
 
-  /** Counts a search of the shard's own index, toward its merges and its order. Never blocks. */
-  void recordOwnSearch();
+  /** See {@link ShardFeed#recordOwnSearch}. Never blocks. */
+  boolean recordOwnSearch();
 
   /** Removes the shard's own index from the block cache, unless searches have read it recently. */
   void evictUnsearchedIndex();

@@ -73,9 +73,12 @@ public final class ShardFeed {
     covered = newCovered;
   }
 
-  /** Records that a search of a covered shard has needed its own index. For any thread. */
-  public void recordOwnSearch() {
-    requireNonNull(store).recordOwnSearch();
+  /**
+   * Records that a search of a covered shard has needed its own index. Returns whether such
+   * searches are frequent enough to decide its merges and its order. For any thread.
+   */
+  public boolean recordOwnSearch() {
+    return requireNonNull(store).recordOwnSearch();
   }
 
   /** Returns whether the shared index has this shard, or is importing it. For any thread. */

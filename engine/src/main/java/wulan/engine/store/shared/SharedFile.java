@@ -26,6 +26,7 @@ import wulan.engine.store.file.ReadableFile;
 import wulan.engine.store.file.ReferenceCount;
 import wulan.engine.store.file.Section;
 import wulan.engine.store.file.StoreFiles;
+import wulan.runtime.memory.MemoryBudget;
 
 /**
  * A shared segment in a file that has only an index section, and always the latest format. The file
@@ -46,6 +47,7 @@ final class SharedFile extends SharedSegment {
   private final Column keys;
   private final Content content;
   private final ReferenceCount references;
+  private final MemoryBudget.Reservation termCountMemory;
 
   /** The lowest and the highest key of each slot, alternately. */
   private final long[] keyRanges = new long[2 * SharedFields.SLOT_COUNT];
@@ -57,8 +59,10 @@ final class SharedFile extends SharedSegment {
    *
    * @param failureListener is called when a block is corrupt or unreadable, once this has returned
    */
-  SharedFile(StoreFiles files, String name, Consumer<IOException> failureListener)
+  SharedFile(SharedIndexes node, String name, Consumer<IOException> failureListener)
       throws IOException {
+    StoreFiles files = node.getFiles();
+    termCountMemory = node.termCountBudget.createReservation();
     ReadableFile file = new ReadableFile(files.getDirectory(), name);
     Closeable resource = file;
     AtomicBoolean opened = new AtomicBoolean();
@@ -90,7 +94,7 @@ final class SharedFile extends SharedSegment {
       throw exception;
     }
     opened.set(true);
-    references = files.retainOpenFile(name, List.of(resource));
+    references = files.retainOpenFile(name, List.of(resource, termCountMemory::close));
   }
 
   /**
@@ -101,20 +105,21 @@ final class SharedFile extends SharedSegment {
    * @param failureListener is called when a block of the file is corrupt or unreadable
    */
   static WriteResult writeFile(
-      StoreFiles files,
+      SharedIndexes node,
       String name,
       List<IndexMerger.Input> inputs,
       OrderGoal goal,
       IORunnable abortCheck,
       Consumer<IOException> failureListener)
       throws IOException {
-    try (BlockFileWriter writer = new BlockFileWriter(files.getDirectory(), name, FORMAT)) {
+    try (BlockFileWriter writer =
+        new BlockFileWriter(node.getFiles().getDirectory(), name, FORMAT)) {
       int[][] docMaps;
       try (IndexOutput output = writer.createSection(SECTION)) {
         docMaps = IndexMerger.writeIndex(inputs, goal, output, abortCheck);
       }
       SharedFile file =
-          writer.finishFile(new byte[0], _ -> new SharedFile(files, name, failureListener));
+          writer.finishFile(new byte[0], _ -> new SharedFile(node, name, failureListener));
       try {
         file.trackTerms();
       } catch (IOException | RuntimeException exception) {
@@ -175,7 +180,7 @@ final class SharedFile extends SharedSegment {
 
   /** See {@link SlotStatistics#trackTerms}. */
   void trackTerms() throws IOException {
-    statistics.trackTerms(content);
+    statistics.trackTerms(content, termCountMemory);
     trackingTerms = true;
   }
 

@@ -237,7 +237,7 @@ public final class SharedIndex {
           for (String name : restoredNames) {
             node.getFiles().retainFile(name);
             try {
-              files.add(new SharedFile(node.getFiles(), name, restored::reportFailure));
+              files.add(new SharedFile(node, name, restored::reportFailure));
             } catch (IOException | RuntimeException exception) {
               LOGGER.info("the shared file {} is discarded: {}", name, exception.toString());
             } finally {

@@ -46,6 +46,8 @@ public final class SharedIndexes implements Closeable {
   /** Bounds the heap of the restores and small imports that run at a time. */
   private static final int MAX_SMALL_IMPORT_COUNT = 4;
 
+  private static final int TERM_COUNT_HEAP_DIVISOR = 4;
+
   /** Derived data never takes the last so many bytes of a disk. */
   private static final long MIN_FREE_BYTES = 64 << 20;
 
@@ -53,6 +55,7 @@ public final class SharedIndexes implements Closeable {
    * The current sizes, and the searches since the node's start.
    *
    * @param shardCount the shard copies that shared indexes serve
+   * @param termCountBytes the heap that the {@link LiveTermCounts} have reserved
    * @param unsupportedSearchCount the searches of such copies that needed their own indexes
    * @param failedSearchCount the searches that were repeated on the shards after an exception
    * @param importedDocCount the documents that imports have copied from the shards
@@ -63,6 +66,7 @@ public final class SharedIndexes implements Closeable {
       int shardCount,
       int segmentCount,
       long fileBytes,
+      long termCountBytes,
       long servedSearchCount,
       long unsupportedSearchCount,
       long failedSearchCount,
@@ -89,6 +93,10 @@ public final class SharedIndexes implements Closeable {
   private final BackgroundBudget budget;
   private final IntSupplier formatVersion;
   private final MemoryBudget heap = MemoryBudgets.getCurrent().heap;
+
+  /** Bounds the {@link LiveTermCounts} of all files. */
+  final MemoryBudget termCountBudget = heap.createShare(TERM_COUNT_HEAP_DIVISOR);
+
   private final AtomicLong heapBytes = new AtomicLong();
   private final ScheduledExecutorService timer;
 
@@ -161,6 +169,7 @@ public final class SharedIndexes implements Closeable {
         states.stream().mapToInt(SharedState::getServedCount).sum(),
         states.stream().mapToInt(SharedState::getSegmentCount).sum(),
         computeFileBytes(),
+        termCountBudget.getUsedBytes(),
         servedSearchCount.sum(),
         unsupportedSearchCount.sum(),
         failedSearchCount.sum(),
@@ -224,13 +233,12 @@ public final class SharedIndexes implements Closeable {
     return heapBytes.get() > limits.tailBudgetBytes();
   }
 
-  /** Returns where to write a file of {@code byteCount}, or refuses if the disk has little room. */
-  StoreFiles prepareFiles(long byteCount) throws IOException {
+  /** Precedes the write of a file of {@code byteCount}, and refuses if the disk has little room. */
+  void prepareDirectory(long byteCount) throws IOException {
     Files.createDirectories(files.getDirectory().getPath());
     files.checkFreeSpace(
         MIN_FREE_BYTES + byteCount + FREE_SPACE_FACTOR_TO_WRITE * (computeFileBytes() + byteCount),
         "a shared index");
-    return files;
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the timer thread writes the tick.

@@ -8,7 +8,6 @@ import org.apache.lucene.util.IORunnable;
 import wulan.engine.index.format.IndexMerger;
 import wulan.engine.index.format.OrderGoal;
 import wulan.engine.store.file.Pacer;
-import wulan.engine.store.file.StoreFiles;
 import wulan.runtime.IndexUuid;
 import wulan.runtime.budget.WorkClass;
 
@@ -66,7 +65,7 @@ record SharedWriter(
       WorkClass workClass,
       IORunnable abortCheck)
       throws IOException {
-    StoreFiles files = node.prepareFiles(estimatedBytes);
+    node.prepareDirectory(estimatedBytes);
     Pacer pacer =
         new Pacer(
             node.getBudget(),
@@ -77,7 +76,7 @@ record SharedWriter(
             });
     SharedFile.WriteResult result =
         SharedFile.writeFile(
-            files,
+            node,
             SharedFileNames.createName(index),
             inputs,
             orderSupplier.get(),

@@ -13,6 +13,7 @@ import wulan.engine.index.Column;
 import wulan.engine.index.FieldTerms;
 import wulan.engine.index.Postings;
 import wulan.engine.index.Workspace;
+import wulan.runtime.memory.MemoryBudget;
 
 /**
  * The statistics of each slot's live documents in one shared segment. A result is kept with its
@@ -67,10 +68,11 @@ final class SlotStatistics {
     this.deletedDocs = deletedDocs;
   }
 
-  /** Builds the {@link LiveTermCounts} of a large file. */
-  void trackTerms(SharedSegment.Content content) throws IOException {
+  /** Builds the {@link LiveTermCounts} of a large file, if they fit in {@code memory}. */
+  void trackTerms(SharedSegment.Content content, MemoryBudget.Reservation memory)
+      throws IOException {
     if (content.index().getMaxDoc() >= MIN_TRACKED_DOC_COUNT) {
-      trackedTerms = new SoftReference<>(LiveTermCounts.countTerms(content));
+      trackedTerms = new SoftReference<>(LiveTermCounts.countTerms(content, memory));
     }
   }
 
