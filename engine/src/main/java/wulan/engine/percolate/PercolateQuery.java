@@ -29,6 +29,7 @@ import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.IdentityQuery;
 import wulan.api.query.Query.Percolate;
 import wulan.engine.document.IndexSchema;
 import wulan.engine.document.SchemaField;
@@ -47,9 +48,9 @@ import wulan.state.mapping.TypeVariant;
 /**
  * Matches the saved searches that match one of its documents, with the highest score that they give
  * one. Each candidate is compiled by the {@link QueryCompiler} and run on the documents.
- * Thread-safe; it equals only itself.
+ * Thread-safe.
  */
-public final class PercolateQuery extends Query {
+public final class PercolateQuery extends IdentityQuery {
   /** Above the cost of every other clause, which can exclude a saved search that fails. */
   private static final float MATCH_COST = 1e7f;
 
@@ -263,15 +264,5 @@ public final class PercolateQuery extends Query {
   @Override
   public String toString(String defaultField) {
     return "percolate(" + fields.path() + ")";
-  }
-
-  @Override
-  public boolean equals(Object other) {
-    return this == other;
-  }
-
-  @Override
-  public int hashCode() {
-    return System.identityHashCode(this);
   }
 }

@@ -20,11 +20,12 @@ import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.IdentityQuery;
 import wulan.api.query.Query.FunctionScore;
 import wulan.api.query.ScoreFunction;
 
 /** The query of function_score. Its functions are opaque, so it equals only itself. */
-public final class CombinedScoreQuery extends Query {
+public final class CombinedScoreQuery extends IdentityQuery {
   /** Takes doc IDs of one segment, in any order. */
   interface DocumentFunction {
     double computeValue(int doc) throws IOException;
@@ -160,16 +161,6 @@ public final class CombinedScoreQuery extends Query {
   @Override
   public String toString(String defaultField) {
     return "function_score(" + query.toString(defaultField) + ", " + options.functions() + ")";
-  }
-
-  @Override
-  public boolean equals(Object other) {
-    return this == other;
-  }
-
-  @Override
-  public int hashCode() {
-    return System.identityHashCode(this);
   }
 
   private final class CombinedWeight extends Weight {

@@ -9,6 +9,7 @@ import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
+import wulan.engine.index.IdentityQuery;
 import wulan.api.query.Query.Knn;
 import wulan.engine.document.SchemaField;
 import wulan.engine.field.VectorHandler;
@@ -22,7 +23,7 @@ import wulan.state.mapping.VectorFormat;
  * Matches a shard's nearest neighbors among the matches of a filter. It rewrites to their documents
  * and scores, which it keeps so that every pass of a search sees the same ones. Thread-safe.
  */
-public final class KnnQuery extends Query {
+public final class KnnQuery extends IdentityQuery {
   /** A searcher of a shard. */
   public interface Evaluator {
     /** Returns a query with the documents and scores of the shard's neighbors. */
@@ -117,15 +118,5 @@ public final class KnnQuery extends Query {
   @Override
   public String toString(String defaultField) {
     return "knn(" + request.field() + ")";
-  }
-
-  @Override
-  public boolean equals(Object other) {
-    return this == other;
-  }
-
-  @Override
-  public int hashCode() {
-    return System.identityHashCode(this);
   }
 }

@@ -25,10 +25,11 @@ import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.IOBooleanSupplier;
+import wulan.engine.index.IdentityQuery;
 import wulan.engine.column.ColumnQuery;
 
 /** Matches any of many inclusive ranges of a date or an IP field, as one clause. Thread-safe. */
-final class RangeSetQuery extends Query {
+final class RangeSetQuery extends IdentityQuery {
   private final String field;
   private final List<ColumnQuery.Condition> ranges;
 
@@ -133,15 +134,5 @@ final class RangeSetQuery extends Query {
   @Override
   public String toString(String defaultField) {
     return field + ":" + ranges.size() + " ranges";
-  }
-
-  @Override
-  public boolean equals(Object other) {
-    return this == other;
-  }
-
-  @Override
-  public int hashCode() {
-    return System.identityHashCode(this);
   }
 }

@@ -1,5 +1,6 @@
 package wulan.engine.query;
 
+import wulan.engine.index.IdentityQuery;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.ConstantScoreScorer;
 import org.apache.lucene.search.ConstantScoreWeight;
@@ -13,7 +14,7 @@ import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
 
 /** The {@code script} query. Its script is opaque, so it equals only itself. */
-public final class ScriptQuery extends Query {
+public final class ScriptQuery extends IdentityQuery {
   /** Above the cost of every other clause, which can exclude the documents on which it fails. */
   private static final float MATCH_COST = 1e6f;
 
@@ -63,15 +64,5 @@ public final class ScriptQuery extends Query {
   @Override
   public String toString(String defaultField) {
     return "script";
-  }
-
-  @Override
-  public boolean equals(Object other) {
-    return this == other;
-  }
-
-  @Override
-  public int hashCode() {
-    return System.identityHashCode(this);
   }
 }

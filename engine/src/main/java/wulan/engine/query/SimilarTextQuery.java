@@ -24,6 +24,7 @@ import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.similarities.ClassicSimilarity;
+import wulan.engine.index.IdentityQuery;
 import wulan.api.document.SourcePaths;
 import wulan.engine.analysis.ListLines;
 import wulan.engine.document.IndexSchema;
@@ -37,7 +38,7 @@ import wulan.state.index.IndexSettings;
  * The query of more_like_this, which selects its terms by each shard's frequencies. It equals only
  * itself.
  */
-final class SimilarTextQuery extends Query {
+final class SimilarTextQuery extends IdentityQuery {
   /** The most tokens of one text that count. */
   private static final int MAX_TOKEN_COUNT = 5000;
 
@@ -188,15 +189,5 @@ final class SimilarTextQuery extends Query {
   @Override
   public String toString(String defaultField) {
     return "more_like_this(" + paths + ")";
-  }
-
-  @Override
-  public boolean equals(Object other) {
-    return this == other;
-  }
-
-  @Override
-  public int hashCode() {
-    return System.identityHashCode(this);
   }
 }

@@ -15,10 +15,11 @@ import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
+import wulan.engine.index.IdentityQuery;
 import wulan.engine.index.SortedDocs;
 
 /** Matches the neighbors that a search has found in one shard's reader, with their scores. */
-public final class NeighborsQuery extends Query {
+public final class NeighborsQuery extends IdentityQuery {
   private final class NeighborScorer extends Scorer {
     private final float boost;
     private final DocIdSetIterator iterator;
@@ -127,15 +128,5 @@ public final class NeighborsQuery extends Query {
   @Override
   public String toString(String defaultField) {
     return "neighbors(" + field + ")";
-  }
-
-  @Override
-  public boolean equals(Object other) {
-    return this == other;
-  }
-
-  @Override
-  public int hashCode() {
-    return System.identityHashCode(this);
   }
 }

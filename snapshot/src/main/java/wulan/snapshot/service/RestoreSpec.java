@@ -128,13 +128,7 @@ public record RestoreSpec(
         }
         aliases.put(
             name,
-            new Alias(
-                name,
-                alias.filter(),
-                alias.indexRouting(),
-                alias.searchRouting(),
-                alias.writeIndex(),
-                alias.hidden()));
+            alias.withName(name));
       }
     }
     SortedMap<String, JsonNode> settings = new TreeMap<>(stored.settings().values());

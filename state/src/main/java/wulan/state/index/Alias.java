@@ -15,4 +15,8 @@ public record Alias(
     @Nullable String indexRouting,
     @Nullable String searchRouting,
     @Nullable Boolean writeIndex,
-    @Nullable Boolean hidden) {}
+    @Nullable Boolean hidden) {
+  public Alias withName(String newName) {
+    return new Alias(newName, filter, indexRouting, searchRouting, writeIndex, hidden);
+  }
+}

@@ -77,13 +77,7 @@ public final class IndexTemplates {
         String name = alias.name().replace("{index}", request.name());
         aliases.put(
             name,
-            new Alias(
-                name,
-                alias.filter(),
-                alias.indexRouting(),
-                alias.searchRouting(),
-                alias.writeIndex(),
-                alias.hidden()));
+            alias.withName(name));
       }
     }
     mapping.addLayer(request.mapping(), true);
