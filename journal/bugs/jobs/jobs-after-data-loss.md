@@ -15,4 +15,4 @@ Copying again from the start would not remove the documents that the source has 
 **Cost.** The operator has to start the job again, even if nothing was lost. In format version 2 the definition lacks the sums, so an owner
 notices only a loss during its own time.
 
-**Test.** `JobScenarioTest.swapFailsAfterDataLossIsAccepted`.
+**Test.** `SwapScenarioTest.swapFailsAfterDataLossIsAccepted`.

@@ -8,4 +8,4 @@
 it could acknowledge a write that the destination never gets. If it sent the write to the destination, a master that had not moved the alias would discard it with the job.
 So the wait is intended.
 
-**Test.** `JobScenarioTest.heldWriteWaitsForAMasterAndExecutesOnce`.
+**Test.** `SwapScenarioTest.heldWriteWaitsForAMasterAndExecutesOnce`.

@@ -6,4 +6,4 @@ all documents were intact.
 The binary search for the first operation to send read the headers of deleted records too, and so did the scans of jobs. It now moves to the next live record,
 which costs a pass over the segment's deletion bits at worst.
 
-`LargeValueTest.catchUpsAndScansReadNoDeletedRecord` shows it.
+`CorruptLargeValueTest.catchUpsAndScansReadNoDeletedRecord` shows it.

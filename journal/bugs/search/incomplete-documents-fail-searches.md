@@ -12,5 +12,5 @@ reads these documents' values, and indexes the segment again if they are intact 
 The cost is availability: one such document fails the searches of its missing fields until it is overwritten or deleted. Documents that an earlier release
 indexed incompletely have no term, and are not detected.
 
-`LargeValueTest.aDocumentThatIsIndexedWithoutACorruptValueFailsSearchesUntilItIsRepaired`, `StoredSourceTest` and
+`CorruptLargeValueTest.aDocumentThatIsIndexedWithoutACorruptValueFailsSearchesUntilItIsRepaired`, `StoredSourceTest` and
 `CorruptStoreTest.searchReportsAShardWithAnIncompleteDocumentUntilThatIsOverwritten` show it.

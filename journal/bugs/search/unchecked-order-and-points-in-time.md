@@ -5,4 +5,4 @@
 **Fix.** Each search records the score or sort field of its hits, which must descend. One operation in a hundred, formerly a plain search, opens a point in
 time and pages through it on another node. Its pages are checked as one search that ran during the opening request. No violation was found in 27 fault tests.
 
-**Test.** `HistoryCheckerTest.detectsHitsInTheWrongOrder`, and every fault test.
+**Test.** `SearchHistoryCheckerTest.detectsHitsInTheWrongOrder`, and every fault test.

@@ -11,4 +11,4 @@ the Zstandard block headers and confirms the frame by its checksum. It copies th
 
 **Cost.** Each such patch can read all value files of the shard once, during which the shard applies no write.
 
-**Test.** `LargeValueTest.aPatchKeepsTheValuesOfARecordWhoseHeaderIsCorrupt`.
+**Test.** `CorruptLargeValueTest.aPatchKeepsTheValuesOfARecordWhoseHeaderIsCorrupt`.

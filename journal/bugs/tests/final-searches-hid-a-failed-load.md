@@ -8,4 +8,4 @@ or a sorted search, so the deadline could end a run in which no request had fail
 
 **Fix.** That rule counts only searches before the recovery, and each final round sends both kinds.
 
-**Test.** `HistoryCheckerTest.rejectsARecordingInWhichOnlyAFinalSearchSucceeded`.
+**Test.** `SearchHistoryCheckerTest.rejectsARecordingInWhichOnlyAFinalSearchSucceeded`.

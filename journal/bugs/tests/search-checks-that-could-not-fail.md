@@ -13,4 +13,4 @@ with the pages of a point in time through another node. The load's operations an
 
 **Cost.** A few requests at the end of a run. A history that an earlier release has stored names no kinds, and gets the earlier checks.
 
-**Tests.** `HistoryCheckerTest.rejectsARecordingInWhichOneKindOfSearchNeverHadTwoHits`, `detectsAnIncompleteLaterPage`, `detectsAnIgnoredSort` and `detectsHitsInTheWrongOrder`.
+**Tests.** `SearchHistoryCheckerTest.rejectsARecordingInWhichOneKindOfSearchNeverHadTwoHits`, `detectsAnIncompleteLaterPage`, `detectsAnIgnoredSort` and `detectsHitsInTheWrongOrder`.

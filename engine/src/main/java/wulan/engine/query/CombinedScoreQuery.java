@@ -20,9 +20,9 @@ import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
 import org.jspecify.annotations.Nullable;
-import wulan.engine.index.IdentityQuery;
 import wulan.api.query.Query.FunctionScore;
 import wulan.api.query.ScoreFunction;
+import wulan.engine.index.IdentityQuery;
 
 /** The query of function_score. Its functions are opaque, so it equals only itself. */
 public final class CombinedScoreQuery extends IdentityQuery {

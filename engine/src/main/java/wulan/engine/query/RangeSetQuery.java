@@ -18,15 +18,14 @@ import org.apache.lucene.search.ConstantScoreScorer;
 import org.apache.lucene.search.ConstantScoreWeight;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.IOBooleanSupplier;
-import wulan.engine.index.IdentityQuery;
 import wulan.engine.column.ColumnQuery;
+import wulan.engine.index.IdentityQuery;
 
 /** Matches any of many inclusive ranges of a date or an IP field, as one clause. Thread-safe. */
 final class RangeSetQuery extends IdentityQuery {

@@ -1,17 +1,16 @@
 package wulan.engine.query;
 
-import wulan.engine.index.IdentityQuery;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.ConstantScoreScorer;
 import org.apache.lucene.search.ConstantScoreWeight;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
-import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.search.Weight;
+import wulan.engine.index.IdentityQuery;
 
 /** The {@code script} query. Its script is opaque, so it equals only itself. */
 public final class ScriptQuery extends IdentityQuery {

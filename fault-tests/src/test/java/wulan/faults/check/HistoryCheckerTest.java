@@ -11,37 +11,24 @@ import static wulan.faults.history.Event.WriteKind.COMPARE_AND_SET;
 import static wulan.faults.history.Event.WriteKind.CREATE;
 import static wulan.faults.history.Event.WriteKind.DELETE;
 import static wulan.faults.history.Event.WriteKind.INDEX;
-import static wulan.faults.history.Event.WriteKind.PUBLISH;
-import static wulan.faults.history.Event.WriteKind.REPUBLISH;
-import static wulan.faults.history.Event.WriteKind.SELL;
 import static wulan.faults.history.Event.WriteKind.UPDATE;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import wulan.faults.check.Violation.Rule;
 import wulan.faults.history.Call;
 import wulan.faults.history.Document;
 import wulan.faults.history.Event;
 import wulan.faults.history.Event.CopyScan;
-import wulan.faults.history.Event.Facets;
 import wulan.faults.history.Event.Get;
 import wulan.faults.history.Event.MetadataChange;
 import wulan.faults.history.Event.MetadataRead;
 import wulan.faults.history.Event.Outcome;
-import wulan.faults.history.Event.PageStatus;
 import wulan.faults.history.Event.Recovery;
-import wulan.faults.history.Event.Refresh;
-import wulan.faults.history.Event.Search;
-import wulan.faults.history.Event.SearchKind;
-import wulan.faults.history.Event.ShardCounts;
 import wulan.faults.history.Event.StatePoll;
 import wulan.faults.history.Event.Write;
 import wulan.faults.history.Event.WriteKind;
@@ -53,27 +40,7 @@ import wulan.faults.history.Revision;
  * Each test plants a violation, most beside a valid history that differs in one event. A call at
  * time {@code t} lasts from {@code 10t} to {@code 10t + 5}, so calls with equal times overlap.
  */
-class HistoryCheckerTest {
-  private static final Key KEY = new Key(0, 0);
-  private static final ShardCounts COMPLETE = new ShardCounts(2, 2, 2, 0, Set.of());
-  private static final Write FIRST = createWrite(1, 101, INDEX, APPLIED_TO_ABSENT, 1);
-  private static final Write SECOND = createWrite(2, 102, INDEX, APPLIED_TO_EXISTING, 2);
-  private static final Document OTHER_DOCUMENT =
-      new Document(new Key(KEY.group(), 1), new Revision(1, 2, 1, 0), 102, 102, true);
-  private static final Write OTHER_WRITE =
-      new Write(
-          createCall(1, 200),
-          OTHER_DOCUMENT.key(),
-          102,
-          INDEX,
-          0,
-          0,
-          APPLIED_TO_ABSENT,
-          false,
-          OTHER_DOCUMENT.revision());
-  private static final List<Document> SORTED_HITS = List.of(OTHER_DOCUMENT, createDocument(101, 1));
-  private static final List<Double> SORT_VALUES = List.of(102.0, 101.0);
-
+class HistoryCheckerTest extends HistoryCheckerFixture {
   @Test
   void detectsAStaleGet() {
     assertValid(FIRST, SECOND, createGet(2, 101, 1), createGet(2, 102, 2));
@@ -179,202 +146,6 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsFacetsThatDisagreeWithTheHits() {
-    List<Document> hits = List.of(createDocument(101, 1));
-    assertValid(
-        FIRST,
-        new Search(
-            createCall(2, 200),
-            KEY.group(),
-            COMPLETE,
-            false,
-            1,
-            hits,
-            List.of(),
-            new Facets(1, 101),
-            SearchKind.SCORED,
-            List.of()));
-    assertViolates(
-        Rule.WRONG_CONTENT,
-        FIRST,
-        new Search(
-            createCall(2, 200),
-            KEY.group(),
-            COMPLETE,
-            false,
-            1,
-            hits,
-            List.of(),
-            new Facets(2, 101),
-            SearchKind.SCORED,
-            List.of()));
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void detectsHitsInTheWrongOrder(SearchKind kind) {
-    assertValid(FIRST, OTHER_WRITE, createOrderedSearch(kind, SORTED_HITS, SORT_VALUES));
-    assertViolates(
-        Rule.WRONG_CONTENT,
-        FIRST,
-        OTHER_WRITE,
-        createOrderedSearch(kind, SORTED_HITS.reversed(), SORT_VALUES.reversed()));
-    List<Double> missingValues = List.of(Search.MISSING_SORT_VALUE, Search.MISSING_SORT_VALUE);
-    assertViolates(
-        Rule.WRONG_CONTENT,
-        FIRST,
-        OTHER_WRITE,
-        createOrderedSearch(kind, SORTED_HITS, missingValues));
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"SORTED", "POINT_IN_TIME"})
-  void detectsAnIgnoredSort(SearchKind kind) {
-    for (List<Double> sortValues : List.of(List.of(1.0, 1.0), SORT_VALUES)) {
-      assertViolates(
-          Rule.WRONG_CONTENT,
-          FIRST,
-          OTHER_WRITE,
-          createOrderedSearch(kind, SORTED_HITS.reversed(), sortValues));
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"SCROLL", "POINT_IN_TIME"})
-  void detectsAnIncompleteLaterPage(SearchKind kind) {
-    PageStatus completePage = new PageStatus(COMPLETE, false);
-    assertValid(
-        FIRST,
-        OTHER_WRITE,
-        createOrderedSearch(kind, SORTED_HITS, SORT_VALUES, completePage, completePage));
-    for (PageStatus page :
-        List.of(
-            new PageStatus(createPartialCounts(0), false),
-            new PageStatus(new ShardCounts(2, 1, 1, 0, Set.of()), false),
-            new PageStatus(COMPLETE, true))) {
-      assertViolates(
-          Rule.SHARD_ACCOUNTING,
-          FIRST,
-          OTHER_WRITE,
-          createOrderedSearch(kind, SORTED_HITS, SORT_VALUES, completePage, page));
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void rejectsARecordingInWhichOneKindOfSearchNeverHadTwoHits(SearchKind missingKind) {
-    List<Event> events = new ArrayList<>();
-    for (SearchKind kind : SearchKind.values()) {
-      int hitCount = kind == missingKind ? 1 : 2;
-      events.add(
-          createOrderedSearch(
-              kind, SORTED_HITS.subList(0, hitCount), SORT_VALUES.subList(0, hitCount)));
-    }
-    assertThat(HistoryChecker.findViolations(new History(events)))
-        .filteredOn(violation -> violation.evidence().startsWith("no search"))
-        .containsExactly(
-            new Violation(
-                Rule.INCOMPLETE_HISTORY,
-                "no search of the kind " + missingKind + " succeeded with several hits"));
-  }
-
-  @Test
-  void checksAStoredHistoryWithoutSearchKinds(@TempDir Path directory) throws IOException {
-    Path file = directory.resolve("history.jsonl");
-    new History(
-            List.of(
-                FIRST,
-                OTHER_WRITE,
-                createOrderedSearch(SearchKind.SORTED, SORTED_HITS, SORT_VALUES)))
-        .writeHistory(file);
-    Files.writeString(
-        file, Files.readString(file).replace(",\"kind\":\"SORTED\",\"pages\":[]", ""));
-
-    History history = History.readHistory(file);
-
-    assertThat(HistoryChecker.findContradictions(history)).isEmpty();
-    assertThat(history.findMissingSearchKinds()).isEmpty();
-  }
-
-  @Test
-  void detectsASoldListingThatReturns() {
-    Write publish = createWrite(1, 101, PUBLISH, APPLIED_TO_ABSENT, 1);
-    Write sell = createWrite(2, 102, SELL, APPLIED_TO_EXISTING, 2);
-    assertValid(publish, sell, createWrite(3, 103, REPUBLISH, CONFLICT, 0));
-    assertViolates(
-        Rule.SOLD_LISTING_RETURNED,
-        publish,
-        sell,
-        createWrite(3, 103, REPUBLISH, APPLIED_TO_ABSENT, 1));
-  }
-
-  @Test
-  void detectsASearchHitThatIsRolledBack() {
-    Write unknown = createWrite(2, 102, INDEX, UNKNOWN, 0);
-    Search search = createSearch(3, COMPLETE, createDocument(102, 2));
-    assertValid(FIRST, unknown, search, createWrite(4, 103, INDEX, APPLIED_TO_EXISTING, 3));
-    assertViolates(
-        Rule.DIRTY_READ,
-        FIRST,
-        unknown,
-        search,
-        createWrite(4, 103, INDEX, APPLIED_TO_EXISTING, 2));
-    assertViolates(Rule.STALE_GET, FIRST, unknown, search, createGet(4, 101, 1));
-  }
-
-  @Test
-  void detectsASearchThatMissesAWriteOfUnknownOutcomeAfterARefresh() {
-    Write unknown = createWrite(2, 102, INDEX, UNKNOWN, 0);
-    Get get = createGet(3, 102, 2);
-    Search search = createSearch(5, COMPLETE, createDocument(101, 1));
-    assertValid(FIRST, unknown, get, createRefresh(3), search);
-    assertValid(FIRST, unknown, get, createRefresh(5), search);
-    assertViolates(Rule.STALE_SEARCH, FIRST, unknown, get, createRefresh(4), search);
-  }
-
-  @Test
-  void detectsASearchThatMissesAnAcknowledgedWrite() {
-    assertValid(FIRST, SECOND, createSearch(2, COMPLETE, createDocument(101, 1)));
-    assertViolates(
-        Rule.STALE_SEARCH, FIRST, SECOND, createSearch(3, COMPLETE, createDocument(101, 1)));
-    assertViolates(Rule.SILENTLY_PARTIAL_SEARCH, FIRST, createSearch(2, COMPLETE));
-  }
-
-  @Test
-  void detectsAStaleSearchWhileANodeLacksAStateVersion() {
-    assertViolates(
-        Rule.STALE_SEARCH,
-        FIRST,
-        SECOND,
-        createSearch(4, COMPLETE, createDocument(101, 1)),
-        createPoll(0, "uuid", 1, "one"),
-        createPoll(9, "uuid", 3, "three"));
-  }
-
-  @Test
-  void detectsASearchThatMissesADeleteWhoseRepetitionReturnedNotFound() {
-    Write unknownDelete = createWrite(2, 102, DELETE, UNKNOWN, 0);
-    Search search = createSearch(4, COMPLETE, createDocument(101, 1));
-    assertValid(FIRST, unknownDelete, search);
-    assertViolates(
-        Rule.STALE_SEARCH, FIRST, unknownDelete, createWrite(3, 103, UPDATE, MISSING, 0), search);
-  }
-
-  @Test
-  void detectsASilentlyPartialSearch() {
-    assertValid(FIRST, createRefresh(2), createSearch(3, createPartialCounts(0)));
-    assertViolates(
-        Rule.SILENTLY_PARTIAL_SEARCH, FIRST, createRefresh(2), createSearch(3, COMPLETE));
-  }
-
-  @Test
-  void detectsWrongShardCounts() {
-    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 2, 1, 0, Set.of())));
-    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 1, 1, 0, Set.of())));
-    assertViolates(Rule.SHARD_ACCOUNTING, createSearch(1, new ShardCounts(2, 2, 1, 1, Set.of())));
-  }
-
-  @Test
   void detectsDivergentOrIncompleteCopies() {
     CopyScan current = createScan("a", createDocument(101, 1));
     assertValid(FIRST, createRefresh(2), current, createScan("b", createDocument(101, 1)));
@@ -459,52 +230,6 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsAPartialSearchThatNamesAnotherShard() {
-    Document document = createDocument(101, 1);
-    CopyScan scan = createScan("a", document);
-    assertValid(FIRST, createRefresh(2), createSearch(3, createPartialCounts(0)), scan);
-    assertValid(FIRST, createRefresh(2), createSearch(3, createPartialCounts(1), document), scan);
-    assertViolates(
-        Rule.SILENTLY_PARTIAL_SEARCH,
-        FIRST,
-        createRefresh(2),
-        createSearch(3, createPartialCounts(1)),
-        scan);
-    assertViolates(
-        Rule.SHARD_ACCOUNTING, FIRST, createSearch(3, createPartialCounts(0), document), scan);
-  }
-
-  @Test
-  void detectsATimeoutWithoutAFailedShardAndAWrongTotal() {
-    assertViolates(
-        Rule.SHARD_ACCOUNTING,
-        new Search(
-            createCall(1, 200),
-            0,
-            COMPLETE,
-            true,
-            0,
-            List.of(),
-            List.of(),
-            null,
-            SearchKind.SCORED,
-            List.of()));
-    assertViolates(
-        Rule.WRONG_CONTENT,
-        new Search(
-            createCall(1, 200),
-            0,
-            createPartialCounts(0),
-            false,
-            1,
-            List.of(),
-            List.of(),
-            null,
-            SearchKind.SCORED,
-            List.of()));
-  }
-
-  @Test
   void detectsAStaleCopyInASupersededScan() {
     Write unknown = createWrite(1, 101, INDEX, UNKNOWN, 0);
     CopyScan current = createScan("a", createDocument(101, 1)).markSuperseded();
@@ -584,33 +309,11 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsASoldListingInASearch() {
-    Write publish = createWrite(1, 101, PUBLISH, APPLIED_TO_ABSENT, 1);
-    Write sell = createWrite(2, 102, SELL, APPLIED_TO_EXISTING, 2);
-    Search search = createSearch(4, COMPLETE, createDocument(101, 1));
-    assertViolates(Rule.STALE_SEARCH, publish, sell, search);
-  }
-
-  @Test
   void rejectsARecordingInWhichNoGetSucceeded() {
     History history = new History(List.of(FIRST, new Get(createCall(2, 503), KEY, false, null)));
     assertThat(HistoryChecker.findViolations(history))
         .contains(new Violation(Rule.INCOMPLETE_HISTORY, "no Get succeeded"))
         .doesNotContain(new Violation(Rule.INCOMPLETE_HISTORY, "no Write succeeded"));
-  }
-
-  @Test
-  void rejectsARecordingInWhichOnlyAFinalSearchSucceeded() {
-    Violation expected = new Violation(Rule.INCOMPLETE_HISTORY, "no Search succeeded");
-    Recovery recovery = new Recovery(createCall(3, 200), "");
-    assertThat(
-            HistoryChecker.findViolations(
-                new History(List.of(recovery, createSearch(4, COMPLETE)))))
-        .contains(expected);
-    assertThat(
-            HistoryChecker.findViolations(
-                new History(List.of(recovery, createSearch(2, COMPLETE)))))
-        .doesNotContain(expected);
   }
 
   @Test
@@ -629,46 +332,6 @@ class HistoryCheckerTest {
                 new Recovery(createCall(13, 200), "")));
     history.writeHistory(directory.resolve("history.jsonl"));
     assertThat(History.readHistory(directory.resolve("history.jsonl"))).isEqualTo(history);
-  }
-
-  private static void assertValid(Event... events) {
-    assertThat(HistoryChecker.findContradictions(new History(List.of(events)))).isEmpty();
-  }
-
-  private static void assertViolates(Rule rule, Event... events) {
-    assertThat(HistoryChecker.findContradictions(new History(List.of(events))))
-        .extracting(Violation::rule)
-        .contains(rule);
-  }
-
-  private static ShardCounts createPartialCounts(int failedShard) {
-    return new ShardCounts(2, 2, 1, 1, Set.of(failedShard));
-  }
-
-  private static Call createCall(long time, int status) {
-    return new Call("node", 10 * time, 10 * time, 10 * time + 5, status, "");
-  }
-
-  private static Revision createRevision(long version) {
-    return version == 0 ? null : new Revision(version, version, 1, 0);
-  }
-
-  private static Document createDocument(long writeId, long version) {
-    return new Document(KEY, createRevision(version), writeId, writeId, true);
-  }
-
-  private static Write createWrite(
-      long time, long writeId, WriteKind kind, Outcome outcome, long version) {
-    return new Write(
-        createCall(time, outcome == FAILED || outcome == UNKNOWN ? 503 : 200),
-        KEY,
-        writeId,
-        kind,
-        0,
-        0,
-        outcome,
-        false,
-        createRevision(version));
   }
 
   private static Write createCompareAndSet(
@@ -720,53 +383,7 @@ class HistoryCheckerTest {
         null);
   }
 
-  private static Get createGet(long time, long writeId, long version) {
-    return new Get(createCall(time, 200), KEY, true, createDocument(writeId, version));
-  }
-
   private static Get createEmptyGet(long time) {
     return new Get(createCall(time, 404), KEY, true, null);
-  }
-
-  private static Refresh createRefresh(long time) {
-    return new Refresh(createCall(time, 200), true);
-  }
-
-  private static Search createSearch(long time, ShardCounts shards, Document... hits) {
-    return new Search(
-        createCall(time, 200),
-        KEY.group(),
-        shards,
-        false,
-        hits.length,
-        List.of(hits),
-        List.of(),
-        null,
-        SearchKind.SCORED,
-        List.of());
-  }
-
-  private static Search createOrderedSearch(
-      SearchKind kind, List<Document> hits, List<Double> sortValues, PageStatus... pages) {
-    return new Search(
-        createCall(2, 200),
-        KEY.group(),
-        COMPLETE,
-        false,
-        hits.size(),
-        hits,
-        sortValues,
-        null,
-        kind,
-        List.of(pages));
-  }
-
-  private static CopyScan createScan(String nodeName, Document... documents) {
-    return new CopyScan(createCall(9, 200), 0, false, 0, nodeName, List.of(documents));
-  }
-
-  /** Returns a poll of {@code node}, whose state has one active copy on each of {@code holders}. */
-  private static StatePoll createPoll(long time, String clusterUuid, long version, String hash) {
-    return new StatePoll(createCall(time, 200), clusterUuid, version, hash, "master");
   }
 }

@@ -126,9 +126,7 @@ public record RestoreSpec(
           throw WulanException.createIllegalArgument(
               "several aliases of index [%s] are renamed to [%s]".formatted(stored.name(), name));
         }
-        aliases.put(
-            name,
-            alias.withName(name));
+        aliases.put(name, alias.withName(name));
       }
     }
     SortedMap<String, JsonNode> settings = new TreeMap<>(stored.settings().values());

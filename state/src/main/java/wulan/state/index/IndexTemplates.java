@@ -75,9 +75,7 @@ public final class IndexTemplates {
       mapping.addLayer(layer.mapping(), refusesLayerConflicts);
       for (Alias alias : layer.aliases()) {
         String name = alias.name().replace("{index}", request.name());
-        aliases.put(
-            name,
-            alias.withName(name));
+        aliases.put(name, alias.withName(name));
       }
     }
     mapping.addLayer(request.mapping(), true);
