@@ -20,6 +20,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Code reviews against Lucene, Netty and the JDK](decisions/code-review.md)
 - [Cold processes and the collector](decisions/cold-processes.md)
 - [Indexing a listing again, instead of an overlay on its columns](decisions/column-overlay.md)
+- [Congested hosts](decisions/congested-hosts.md)
 - [What the fixes after 0.2.0 cost under a steady load](decisions/cost-of-the-correctness-fixes.md)
 - [What the short lease and the fixes cost together](decisions/cost-of-the-lease-and-the-fixes.md)
 - [One analyzed form for both tails, and inversion in batches](decisions/deferred-inversion.md)
@@ -194,6 +195,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [`force-master` at a new address left the cluster without a master](bugs/control-plane/force-master-at-a-new-address.md)
 - [A fuzzy term passed the check of a filtered alias](bugs/control-plane/fuzzy-term-after-a-quotation-mark.md)
 - [Healthy nodes were evicted for their unreachable peers](bugs/control-plane/healthy-nodes-evicted-for-unreachable-pairs.md)
+- [An isolated node kept its primaries](bugs/control-plane/isolated-node-kept-its-primaries.md)
 - [`force-master` of 0.2.0 chooses a lower term after one of this release](bugs/control-plane/lower-term-after-a-release-rollback.md)
 - [A mapping change of many indices ended the master](bugs/control-plane/mapping-change-of-many-indices.md)
 - [A shard served nothing after `force-master` lost a mapping change](bugs/control-plane/mapping-version-lost-by-force-master.md)

@@ -44,3 +44,19 @@ The price is that a node of a large cluster starts about one probe a second for 
 A review found that a silent route repeated its probes only in every fifth tick, and dropped a repetition that the budget refused. With 400 peers a token arrives every 25 ticks,
 so the routes of one phase took all tokens and the others none. `ProbeBudgetTest` shows that. The review also noted that `limitsTheProbesOfManyOverduePeersAndStillFindsABrokenLink` has three relay candidates,
 and so the rates of a small cluster. At the rates of 400 nodes, with all 400 peers late, a broken link is found only after minutes.
+
+## The longest silence goes first
+
+The order of the last probe spent the tokens on peers that answer anyway, 400 of them before the broken one. But a late peer's replies are answers too, so its silence is bounded by its lateness, while that of a broken link grows.
+Routes now get the tokens in the order of their silence, or of the age of their oldest call, since their last probe. Nodes that the master has marked offline come last. The rates are unchanged.
+
+| 400 peers answer after | time to find a broken link to another peer |
+|---|---|
+| 0.3 s | 1.3 s |
+| 1.5 s | 5.4 s |
+
+Before, the second case and a lost call ran into the timeout of 60 s (`RpcTest.findsABrokenLinkWithinSecondsAmongHundredsOfLatePeers`). The test of the congested machine has 68,947 messages instead of 60,137, because a probe that the budget has refused now stays due.
+Hundreds of peers that are silent and still online remain indistinguishable from broken links, for the 10 s until the master marks them.
+
+**A probe that was never sent.** The router dropped a direct probe while the send queue was full, but the route counted it as unanswered, so the next relayed answer was a stall.
+Not counting it would be wrong too, because a broken link also fills its queue. The first probe of a silence now joins the full queue (`RpcTest.fullSendQueueOfAnIntactLinkCausesNoRelay`).

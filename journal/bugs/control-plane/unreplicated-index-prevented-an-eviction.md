@@ -12,6 +12,6 @@ In a cut of 20 s, 41 of 121 writes to a replicated index failed, until the end. 
 | Ignore them after 10 s of a continuous fault | Tried first. Writes through the other nodes recovered after 10 s. But a primary that gets a write removes its replica after about 3 s, and is then a last copy itself. |
 | **Ignore them at once if the node also has replicated shards** | Chosen. A congestion can make an index without replicas red. |
 
-**Left.** The last copy of a replicated shard still keeps such a node online, with all its primaries.
+**Replaced** by [a slow mark for every node with a last copy](isolated-node-kept-its-primaries.md), which also keeps the index without replicas available.
 
-**Test.** `UnreachablePairsTest.indexWithoutReplicasDoesNotDelayTheFailoverOfOtherIndices`.
+**Test.** `SlowNodeScenarioTest.indexWithoutReplicasNeitherTurnsRedNorDelaysTheFailoverOfOtherIndices`.

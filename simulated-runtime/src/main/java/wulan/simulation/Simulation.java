@@ -59,7 +59,12 @@ public final class Simulation {
 
   /** Adds a stopped machine with an empty disk, at the address {@code name:9700}. */
   public SimulatedMachine addMachine(String name) {
-    SimulatedMachine machine = new SimulatedMachine(this, new NodeAddress(name, 9700));
+    return addMachine(new NodeAddress(name, 9700));
+  }
+
+  /** Machines with the same host in their {@code address} share nothing in the simulation. */
+  public SimulatedMachine addMachine(NodeAddress address) {
+    SimulatedMachine machine = new SimulatedMachine(this, address);
     machines.put(machine.getAddress(), machine);
     return machine;
   }

@@ -221,6 +221,92 @@ class RpcTest {
     assertThat(sendPing(0)).isEqualTo("answered");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1500})
+  void findsABrokenLinkWithinSecondsAmongHundredsOfLatePeers(int latenessMillis) {
+    callLatePeers(latenessMillis);
+    simulation
+        .getNetwork()
+        .partitionNetwork(List.of(getAddress(caller)), List.of(getAddress(callee)));
+    long startNanos = simulation.getNanos();
+
+    assertThat(sendPing(0)).isEqualTo(Rpc.DISCONNECTED);
+
+    System.out.printf("found after %d ms%n", Nanos.toMillis(simulation.getNanos() - startNanos));
+    assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(10));
+    assertThat(sendPing(0)).isEqualTo("answered");
+  }
+
+  @Test
+  void findsALostCallWithinSecondsAmongHundredsOfLatePeers() {
+    callLatePeers(1500);
+    simulation.getNetwork().blockOneWay(getAddress(callee), getAddress(caller));
+    simulation.scheduleEvent(Nanos.ofMillis(50), simulation.getNetwork()::healPartitions);
+    long startNanos = simulation.getNanos();
+
+    assertThat(sendPing(0)).isEqualTo(Rpc.DISCONNECTED);
+
+    assertThat(simulation.getNanos() - startNanos).isLessThan(Nanos.ofSeconds(5));
+  }
+
+  /** Lets the caller exhaust its budget with 200 calls a second to 400 peers that answer late. */
+  private void callLatePeers(int latenessMillis) {
+    List<NodeAddress> peers = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      NodeRuntime peer = simulation.addMachine("peer-" + i).startProcess();
+      registerPingHandler(peer);
+      peers.add(getAddress(peer));
+    }
+    simulation
+        .getNetwork()
+        .addRetransmissionRule(
+            (source, destination, _) ->
+                destination.equals(getAddress(caller)) && peers.contains(source)
+                    ? Nanos.ofMillis(latenessMillis)
+                    : 0);
+    List<NodeAddress> candidates = new ArrayList<>(peers);
+    candidates.add(getAddress(callee));
+    Lane lane = caller.getLane(Lane.Kind.DATA);
+    lane.rpc().setRelayCandidates(() -> candidates);
+    AtomicInteger callCount = new AtomicInteger();
+    Runnable callNextPeer =
+        () ->
+            lane.rpc()
+                .callNode(
+                    peers.get(callCount.getAndIncrement() % peers.size()),
+                    new Ping(0),
+                    TIMEOUT_NANOS,
+                    Callback.createCallback(_ -> {}, _ -> {}));
+    lane.scheduler()
+        .executeTask(() -> lane.scheduler().scheduleRepeating(Nanos.ofMillis(5), callNextPeer));
+    simulation.runFor(Nanos.ofSeconds(60));
+  }
+
+  /** The first probe is due while the queue is full, which drains before the relay answers. */
+  @Test
+  void fullSendQueueOfAnIntactLinkCausesNoRelay() {
+    Lane lane = caller.getLane(Lane.Kind.DATA);
+    lane.rpc().setRelayCandidates(() -> List.of(getAddress(relay)));
+    List<Message> relayedCalls = recordRelayedCalls();
+    Callback<Ping> callback = Callback.createCallback(_ -> {}, _ -> {});
+    calleeMachine.setPaused(true);
+    lane.scheduler()
+        .executeTask(
+            () -> {
+              while (lane.network().isWritable(getAddress(callee))) {
+                lane.rpc()
+                    .callNode(
+                        getAddress(callee), new Ping(Nanos.ofSeconds(5)), TIMEOUT_NANOS, callback);
+              }
+            });
+    simulation.runFor(Nanos.ofMillis(250));
+    calleeMachine.setPaused(false);
+    simulation.runFor(Nanos.ofMillis(100));
+
+    assertThat(sendPing(0)).isEqualTo("answered");
+    assertThat(relayedCalls).isEmpty();
+  }
+
   /** A congested machine delays a fifth of its packets by a retransmission. */
   @Test
   void probesOfACongestedMachineAreBoundedForTheClusterAndEndWithTheCalls() {

@@ -13,6 +13,7 @@ import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
+import wulan.runtime.ShardId;
 import wulan.runtime.network.Lane;
 import wulan.runtime.network.NodeAddress;
 import wulan.simulation.CpuModel;
@@ -279,6 +280,116 @@ class SlowNodeScenarioTest {
     assertThat(describeDamage()).isEqualTo("4 evictions, 0 red shards");
   }
 
+  @Test
+  void isolatedNodeKeepsItsLastCopiesWhileItsOtherPrimariesFailOver() {
+    SimulatedNode isolated = dataNodes.getLast();
+    SimulatedNode partner = findPartner(isolated);
+    Runnable restart = checked.supervisor.holdNode(partner);
+    partner.getMachine().killProcess();
+    runSeconds(1);
+    List<SimulatedNode> others =
+        dataNodes.stream().filter(node -> node != isolated && node != partner).toList();
+    List<ShardId> lastCopyShards =
+        listShardsWithPrimary(isolated).stream()
+            .filter(id -> getState().getShard(id).listActiveCopies(getState()).size() == 1)
+            .toList();
+    assertThat(listShardsWithPrimary(isolated)).hasSizeGreaterThan(lastCopyShards.size());
+    startLoad(dataNodes.stream().filter(node -> node != partner).toList(), 200);
+    runSeconds(3);
+    Cancellable relayBlock = network.blockRelays();
+    network.partitionNetwork(List.of(isolated.getAddress()), listAddresses(others));
+
+    runSeconds(4);
+
+    assertThat(listShardsWithPrimary(isolated)).isNotEmpty().isEqualTo(lastCopyShards);
+    assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
+    relayBlock.cancelTask();
+    network.healPartitions();
+    runSeconds(7);
+    assertThat(listSlowNodes()).isEmpty();
+    restart.run();
+  }
+
+  @Test
+  void indexWithoutReplicasNeitherTurnsRedNorDelaysTheFailoverOfOtherIndices() {
+    checked.admin.createIndex(
+        cluster.listMasters().getFirst().getProcess(),
+        checked.admin.describeIndex("unreplicated", 12, 0, Settings.EMPTY),
+        indices::add);
+    checked.waitUntilGreen(_ -> true);
+    SimulatedNode isolated = dataNodes.getLast();
+    List<SimulatedNode> others = dataNodes.subList(0, 11);
+    startLoad(others, 100);
+    Cancellable relayBlock = network.blockRelays();
+    network.partitionNetwork(List.of(isolated.getAddress()), listAddresses(others));
+
+    runSeconds(30);
+
+    assertThat(load.takeMaxWriteMillis()).isLessThan(3000);
+    assertThat(listSlowNodes()).containsExactly(isolated.getName());
+    assertThat(describeDamage()).isEqualTo(NO_DAMAGE);
+    relayBlock.cancelTask();
+  }
+
+  /** Each node of that index has at most one replication partner, and its primary gets no write. */
+  @Test
+  void isolatedNodeWithoutReplicationTrafficFailsOver() {
+    checked.admin.createIndex(
+        cluster.listMasters().getFirst().getProcess(),
+        checked.admin.describeIndex("small", 1, 1, Settings.EMPTY),
+        indices::addFirst);
+    checked.waitUntilGreen(_ -> true);
+    SimulatedNode isolated =
+        dataNodes.stream()
+            .filter(node -> !listShardsWithPrimary(node).isEmpty())
+            .findFirst()
+            .orElseThrow();
+    List<SimulatedNode> others = dataNodes.stream().filter(node -> node != isolated).toList();
+    startLoad(others, 20);
+    runSeconds(3);
+    Cancellable relayBlock = network.blockRelays();
+    network.partitionNetwork(List.of(isolated.getAddress()), listAddresses(others));
+
+    runSeconds(10);
+
+    assertThat(describeDamage()).isEqualTo("1 evictions, 0 red shards");
+    assertThat(load.takeMaxWriteMillis()).isLessThan(3000);
+    relayBlock.cancelTask();
+  }
+
+  @Test
+  void noNodeIsMarkedAsSlowWhileMostAreColdAfterARestart() {
+    dataNodes.forEach(node -> node.getMachine().killProcess());
+    runSeconds(1);
+    checked.waitUntilGreen(_ -> true);
+    startLoad(dataNodes, 20);
+    dataNodes.getLast().getMachine().setSyncNanos(Nanos.ofMillis(600));
+
+    runSeconds(60);
+    assertThat(listSlowNodes()).isEmpty();
+
+    runSeconds(35);
+    assertThat(listSlowNodes()).containsExactly(dataNodes.getLast().getName());
+  }
+
+  @Test
+  void slowNodeKeepsItsMarkThroughAnEviction() {
+    SimulatedNode slowNode = dataNodes.getLast();
+    startLoad(dataNodes.subList(0, 11), 20);
+    slowNode.getMachine().setSyncNanos(Nanos.ofSeconds(1));
+    runSeconds(25);
+
+    for (int pauseSeconds : List.of(4, 12)) {
+      slowNode.getMachine().setPaused(true);
+      runSeconds(pauseSeconds);
+      slowNode.getMachine().setPaused(false);
+      runSeconds(3);
+
+      assertThat(load.getEvictionCount()).isEqualTo(pauseSeconds < 6 ? 0 : 1);
+      assertThat(listSlowNodes()).containsExactly(slowNode.getName());
+    }
+  }
+
   /** The state lane's connection, which the node has opened, still carries the master's answers. */
   @Test
   void primaryWithABlockedPortIsReplacedAndRemovesNoReplica() {
@@ -357,6 +468,15 @@ class SlowNodeScenarioTest {
         .map(copy -> cluster.getNode(getState().getNode(copy.nodeId()).getAddress()))
         .findFirst()
         .orElseThrow();
+  }
+
+  private List<ShardId> listShardsWithPrimary(SimulatedNode node) {
+    ClusterState state = getState();
+    NodeId nodeId = node.getProcess().getIdentity().id();
+    return state.listShardIds().stream()
+        .filter(id -> id.index().equals(indices.getFirst().uuid()))
+        .filter(id -> state.getShard(id).findActivePrimary(state).nodeId().equals(nodeId))
+        .toList();
   }
 
   private boolean isJoined(SimulatedNode node) {

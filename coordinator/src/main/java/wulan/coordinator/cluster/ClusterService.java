@@ -127,7 +127,7 @@ public final class ClusterService {
     long nowNanos = controlLoop.getNanos();
     if (nowNanos - heartbeatNanos >= Heartbeat.INTERVAL_NANOS) {
       heartbeatNanos = nowNanos;
-      monitor.handleTick();
+      monitor.handleTick(applier.getState());
       heartbeatClient.handleTick();
     }
   }

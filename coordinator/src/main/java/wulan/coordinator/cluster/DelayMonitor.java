@@ -3,7 +3,9 @@ package wulan.coordinator.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import wulan.master.protocol.Heartbeat;
+import wulan.runtime.NodeIdentity;
 import wulan.runtime.NodeRuntime;
 import wulan.runtime.network.Lane;
 import wulan.runtime.task.Scheduler;
@@ -27,6 +29,7 @@ final class DelayMonitor {
   private final Supplier<NodeReport> reportSupplier;
   private final DiskProbe diskProbe;
   private final LinkProbe linkProbe;
+  private final IsolationProbe isolationProbe;
 
   /** The latest samples, oldest first. */
   private volatile List<Sample> samples;
@@ -41,6 +44,7 @@ final class DelayMonitor {
     this.reportSupplier = reportSupplier;
     this.diskProbe = new DiskProbe(runtime, view);
     this.linkProbe = new LinkProbe(runtime);
+    this.isolationProbe = new IsolationProbe(runtime);
     this.samples = List.of(new Sample(reportSupplier.get(), dataLoop.getNanos(), 0, 0));
   }
 
@@ -53,7 +57,8 @@ final class DelayMonitor {
    * Looks for progress of the data loop, once a heartbeat interval on the control loop. A stall is
    * counted in these ticks, so that a pause of the whole process is none.
    */
-  void handleTick() {
+  void handleTick(ClusterState state) {
+    isolationProbe.handleTick(state);
     long taskCount = dataLoop.getStartedTaskCount();
     stalledTickCount = taskCount == observedTaskCount ? stalledTickCount + 1 : 0;
     observedTaskCount = taskCount;
@@ -67,14 +72,18 @@ final class DelayMonitor {
   /** Returns the latest report of the node's services, with the delays. */
   NodeReport createReport() {
     NodeReport report = samples.getLast().report();
+    // A late data loop has an outdated list.
+    List<NodeIdentity> silentReplicas =
+        getLoopDelayNanos() < Heartbeat.INTERVAL_NANOS ? report.unreachablePeers() : List.of();
     return new NodeReport(
         report.walPosition(),
         report.oldestPendingSyncNanos(),
         report.diskUsage(),
         Math.max(getDelayNanos(), linkProbe.getDelayNanos()),
         stalledTickCount * Heartbeat.INTERVAL_NANOS,
-        // A late data loop has an outdated list.
-        getLoopDelayNanos() < Heartbeat.INTERVAL_NANOS ? report.unreachablePeers() : List.of());
+        Stream.concat(silentReplicas.stream(), isolationProbe.listUnreachablePeers().stream())
+            .distinct()
+            .toList());
   }
 
   long getDelayNanos() {

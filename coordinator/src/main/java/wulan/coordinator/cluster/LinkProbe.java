@@ -85,22 +85,27 @@ final class LinkProbe {
     peers.forEach(this::sendPing);
   }
 
-  /**
-   * Returns the online data nodes that follow this one in the ring of node IDs, or none if it holds
-   * no data.
-   */
   private List<NodeIdentity> selectPeers(ClusterState state) {
-    NodeInfo localNode = state.findProcess(identity);
+    return listRingSuccessors(state, identity).stream()
+        // The master's own delay would be in both paths.
+        .filter(node -> !node.getId().equals(state.masterId()))
+        .limit(PEER_COUNT)
+        .map(NodeInfo::identity)
+        .toList();
+  }
+
+  /**
+   * Returns the other online data nodes in the ring of node IDs, starting after {@code process}, or
+   * none if that is no data node.
+   */
+  static List<NodeInfo> listRingSuccessors(ClusterState state, NodeIdentity process) {
+    NodeInfo localNode = state.findProcess(process);
     if (localNode == null || !localNode.dataNode()) {
       return List.of();
     }
     return state.nodes().values().stream()
-        .filter(node -> node.online() && node.dataNode() && !node.getId().equals(identity.id()))
-        // The master's own delay would be in both paths.
-        .filter(node -> !node.getId().equals(state.masterId()))
-        .sorted(Comparator.comparing(node -> node.getId().compareTo(identity.id()) < 0))
-        .limit(PEER_COUNT)
-        .map(NodeInfo::identity)
+        .filter(node -> node.online() && node.dataNode() && !node.getId().equals(process.id()))
+        .sorted(Comparator.comparing(node -> node.getId().compareTo(process.id()) < 0))
         .toList();
   }
 

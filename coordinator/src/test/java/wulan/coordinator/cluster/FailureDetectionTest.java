@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import wulan.coordinator.cluster.ControlPlaneCluster.Node;
+import wulan.master.protocol.Heartbeat;
 import wulan.master.protocol.JoinRequest;
 import wulan.master.protocol.Publication;
+import wulan.runtime.Cancellable;
 import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.simulation.SimulatedDisk;
@@ -70,6 +72,27 @@ class FailureDetectionTest {
   void nodeThatCannotHearTheMasterIsMarkedOffline() {
     cluster.network.blockOneWay(cluster.awaitLeader().getAddress(), target.getAddress());
     assertThat(runUntilOffline()).isLessThan(3500);
+  }
+
+  @Test
+  void growingReplyDelaysExtendTheTimeout() {
+    assertNoNewVersion(
+        () -> {
+          for (long millis = 900; millis < 2900; millis += 400) {
+            blockReplies(millis);
+          }
+          blockReplies(3800);
+        });
+  }
+
+  private void blockReplies(long millis) {
+    Cancellable filter =
+        cluster.network.addFilter(
+            (_, destination, message) ->
+                !(destination.equals(target.getAddress()) && message instanceof Heartbeat.Reply));
+    cluster.simulation.runFor(Nanos.ofMillis(millis));
+    filter.cancelTask();
+    cluster.runSeconds(1);
   }
 
   @Test

@@ -158,7 +158,8 @@ final class DemandAssessor {
    * Returns how long before the end of the default delay the rebuild of {@code shard} starts: the
    * time that its file copy takes within the budget. It then ends no sooner than the delay, so a
    * node that returns in time still keeps its copy. A clean shutdown, and a delay that the index
-   * sets, announce a return, and are waited for in full. So is an unfinished copy, which resumes.
+   * sets, announce a return, and are waited for in full. So is an unfinished copy, which resumes. A
+   * slow node has been failing since before its mark, so it gets the longest head start.
    */
   private long computeHeadStartNanos(
       TrackedShard shard, TrackedShard.Copy failedCopy, IndexMetadata index) {
@@ -166,6 +167,8 @@ final class DemandAssessor {
         || failedCopy.node().info.hasStoppedCleanly()
         || index.settings().values().containsKey(IndexSettings.NODE_LEFT_DELAY.key())) {
       return 0;
+    } else if (failedCopy.node().info.slow()) {
+      return MAX_HEAD_START_NANOS;
     }
     long bytesPerSecond = ClusterSettings.BACKGROUND_BYTES_PER_SECOND.getValue(tracker.getState());
     return Math.min(MAX_HEAD_START_NANOS, Nanos.ofSeconds(shard.sizeBytes / bytesPerSecond));

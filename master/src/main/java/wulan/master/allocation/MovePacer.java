@@ -6,7 +6,8 @@ import wulan.state.admin.ClientLatencyReport;
 /**
  * Limits how many moves and hand-overs start each second in the whole cluster. Rebuilds are not
  * limited. Under traffic the rate starts low, rises while the share of slow client requests stays
- * near its baseline, and halves otherwise.
+ * near its baseline, and halves otherwise. While the baseline itself breaks the p99, as with a slow
+ * machine, no rate can restore it, and the rate does not fall below the initial one.
  */
 final class MovePacer {
   private static final long WINDOW_NANOS = 2 * ClientLatencyReport.INTERVAL_NANOS;
@@ -27,6 +28,12 @@ final class MovePacer {
 
   private static final double MAX_TOLERATED_SHARE = 0.02;
 
+  /** The share of slow requests that a p99 allows. */
+  private static final double P99_SHARE = 0.01;
+
+  /** After this long, the rate can fall again, so that the baseline is measured anew. */
+  private static final long BASELINE_EXPIRY_NANOS = Nanos.ofSeconds(60);
+
   /** So few slow requests in a window are noise, whatever their share. */
   private static final int IGNORED_SLOW_COUNT = 2;
 
@@ -39,6 +46,9 @@ final class MovePacer {
 
   /** The share of slow requests without moves. */
   private double baselineShare;
+
+  /** Until then, the baseline is known to be above {@link #P99_SHARE}. */
+  private long degradedUntilNanos = Long.MIN_VALUE;
 
   private double permitCount;
   private long refillNanos;
@@ -83,27 +93,36 @@ final class MovePacer {
     windowEndNanos = nowNanos + WINDOW_NANOS;
     hasTraffic = requestCount > 0;
     if (hasTraffic) {
-      adjustSpeed();
+      adjustSpeed(nowNanos);
     }
     quietWindowCount = Math.min(quietWindowCount, SETTLING_WINDOW_COUNT) + 1;
     requestCount = 0;
     slowCount = 0;
   }
 
-  private void adjustSpeed() {
+  private void adjustSpeed(long nowNanos) {
     boolean quiet = quietWindowCount > SETTLING_WINDOW_COUNT;
     double toleratedShare =
         baselineShare + Math.clamp(baselineShare / 2, MIN_TOLERATED_SHARE, MAX_TOLERATED_SHARE);
+    boolean tolerated = slowCount <= toleratedShare * requestCount + IGNORED_SLOW_COUNT;
     // Requests that are slow at the lowest rate are slow for another reason.
     if (quiet || speed == MIN_SPEED) {
       baselineShare = (baselineShare + (double) slowCount / requestCount) / 2;
+      // The rate stays the lowest until the baseline has risen to the measured share.
+      degradedUntilNanos =
+          tolerated && baselineShare > P99_SHARE
+              ? nowNanos + BASELINE_EXPIRY_NANOS
+              : Long.MIN_VALUE;
     }
     if (quiet) {
       speed = INITIAL_SPEED;
-    } else if (slowCount > toleratedShare * requestCount + IGNORED_SLOW_COUNT) {
+    } else if (!tolerated) {
       speed = Math.max(MIN_SPEED, speed / 2);
     } else if (quietWindowCount == 0) {
       speed = Math.min(1, speed * SPEED_GROWTH);
+    }
+    if (nowNanos < degradedUntilNanos) {
+      speed = Math.max(speed, INITIAL_SPEED);
     }
   }
 }

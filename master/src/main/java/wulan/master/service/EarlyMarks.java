@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import wulan.runtime.NodeId;
-import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
 
@@ -36,21 +35,14 @@ final class EarlyMarks {
    * Returns those of the online and unsuspected {@code nodes} that the caller marks at {@code
    * tick}.
    *
-   * @param missesReplies whether a node's heartbeats show that it does not receive this master
+   * @param overdue whether a node seems to have failed
    */
   List<NodeInfo> selectNodes(
-      ClusterState state, List<NodeInfo> nodes, Predicate<NodeInfo> missesReplies, long tick) {
+      ClusterState state, List<NodeInfo> nodes, Predicate<NodeInfo> overdue, long tick) {
     if (state.grantors().isLegacy()) {
       return List.of();
     }
-    double clusterLateness =
-        FailureDetector.computeClusterLateness(
-            nodes.stream().mapToDouble(node -> contacts.getLatenessTicks(node.identity())));
-    List<NodeInfo> failedNodes =
-        nodes.stream()
-            .filter(NodeInfo::dataNode)
-            .filter(node -> isOverdue(node.identity(), clusterLateness) || missesReplies.test(node))
-            .toList();
+    List<NodeInfo> failedNodes = nodes.stream().filter(NodeInfo::dataNode).filter(overdue).toList();
     Set<NodeId> failedIds = failedNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
     markTicks.removeIf(markTick -> tick - markTick > WINDOW_TICKS);
     int maxMarkCount = Math.max(MIN_MARK_COUNT, nodes.size() * MAX_MARKED_PERCENT / 100);
@@ -70,8 +62,8 @@ final class EarlyMarks {
     return selected;
   }
 
-  private boolean isOverdue(NodeIdentity process, double clusterLateness) {
-    double latenessTicks = Math.max(contacts.getLatenessTicks(process), clusterLateness);
-    return contacts.getSilenceTicks(process) > SILENCE_TICKS + (long) (2 * latenessTicks);
+  /** Returns whether the lease requests of {@code node} have stopped. */
+  boolean isSilent(NodeInfo node, double latenessTicks) {
+    return contacts.getSilenceTicks(node.identity()) > SILENCE_TICKS + (long) (2 * latenessTicks);
   }
 }

@@ -3,9 +3,11 @@ package wulan.master.service;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.DoubleStream;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import wulan.master.protocol.Heartbeat;
 import wulan.runtime.Nanos;
@@ -14,14 +16,15 @@ import wulan.runtime.network.Network;
 import wulan.runtime.network.NodeAddress;
 import wulan.state.ClusterState;
 import wulan.state.node.NodeInfo;
+import wulan.state.settings.ClusterSettings;
 
 /**
  * Decides which online nodes have failed, for one term. Control loop only.
  *
  * <p>Time is counted in ticks of that loop, so a pause of the master makes no node look silent. The
- * timeout grows with the recent lateness of a node's heartbeats or of the whole cluster's, with
- * repeated evictions of the node, and while most nodes are silent. {@link EarlyMarks} shortens it
- * for a few nodes.
+ * timeout grows with the recent lateness of a node, of its host or of the whole cluster, with
+ * repeated evictions of the node, while it is slow, and while most nodes are silent. {@link
+ * EarlyMarks} shortens it for a few nodes.
  */
 final class FailureDetector {
   static final long TICK_NANOS = Nanos.ofMillis(100);
@@ -32,6 +35,10 @@ final class FailureDetector {
   /** A node that has been silent this long has missed a heartbeat. */
   private static final int OVERDUE_TICKS = 2 * HEARTBEAT_TICKS;
 
+  /** A longer wait for a reply is a failure, and predicts no further lateness. */
+  private static final int MAX_REPLY_LATENESS_TICKS = 35;
+
+  private static final int MAX_TIMEOUT_DOUBLING_COUNT = 2;
   private static final double LATENESS_DECAY_PER_TICK = 0.99;
   private static final int TOLERATED_EVICTION_COUNT = 2;
   private static final int EVICTION_MEMORY_TICKS = 300;
@@ -46,7 +53,10 @@ final class FailureDetector {
     long appliedVersion;
     long pendingSyncNanos;
     long stalledNanos;
+    long delayNanos;
     boolean heard;
+
+    /** The longest recent delay of a heartbeat or of a reply, which decays. */
     double latenessTicks;
 
     /** Connection failures since the last heartbeat. */
@@ -63,6 +73,8 @@ final class FailureDetector {
 
   private final Network network;
   private final Consumer<Suspicion> onSuspicion;
+  private final Consumer<Set<NodeIdentity>> onIsolation;
+  private final NodeContacts contacts;
   private final EarlyMarks earlyMarks;
   private final Map<NodeIdentity, Observation> observations = new LinkedHashMap<>();
   private ClusterState state;
@@ -70,9 +82,20 @@ final class FailureDetector {
   private final UnreachablePairs pairs =
       new UnreachablePairs(OVERDUE_TICKS * TICK_NANOS, tick * TICK_NANOS);
 
-  /** Each node starts with the silence and the lateness that {@code contacts} has observed. */
+  /**
+   * Each node starts with the silence that {@code contacts} has observed.
+   *
+   * @param onIsolation receives {@link UnreachablePairs#listIsolatedProcesses} in each tick that
+   *     has any
+   */
   FailureDetector(
-      Network network, NodeContacts contacts, ClusterState state, Consumer<Suspicion> onSuspicion) {
+      Network network,
+      NodeContacts contacts,
+      ClusterState state,
+      Consumer<Suspicion> onSuspicion,
+      Consumer<Set<NodeIdentity>> onIsolation) {
+    this.contacts = contacts;
+    this.onIsolation = onIsolation;
     this.earlyMarks = new EarlyMarks(contacts);
     this.network = network;
     this.state = state;
@@ -83,7 +106,6 @@ final class FailureDetector {
       long silenceTicks = node.getId().equals(state.masterId()) ? OVERDUE_TICKS : 0;
       if (!state.grantors().isLegacy()) {
         silenceTicks = Math.max(silenceTicks, contacts.getSilenceTicks(node.identity()));
-        observation.latenessTicks = contacts.getLatenessTicks(node.identity());
       }
       observation.heartbeatTick -= silenceTicks;
       network.sendMessage(node.getAddress(), new Heartbeat.Probe());
@@ -112,11 +134,19 @@ final class FailureDetector {
     if (observation.heard && !observation.suspected && latenessTicks < MAX_SILENCE_TICKS) {
       observation.latenessTicks = Math.max(observation.latenessTicks, (double) latenessTicks);
     }
+    long replyLatenessTicks =
+        observation.heartbeatTick - observation.roundTripTick - HEARTBEAT_TICKS;
+    if (observation.missedReplyCount > 0
+        && heartbeat.masterTick() > observation.roundTripTick
+        && replyLatenessTicks <= MAX_REPLY_LATENESS_TICKS) {
+      observation.latenessTicks = Math.max(observation.latenessTicks, (double) replyLatenessTicks);
+    }
     observation.heard = true;
     observation.heartbeatTick = tick;
     observation.disconnectCount = 0;
     pairs.recordHeartbeat(state, sender, heartbeat.report().unreachablePeers(), tick * TICK_NANOS);
     observation.stalledNanos = heartbeat.report().stalledNanos();
+    observation.delayNanos = heartbeat.report().delayNanos();
     observation.pendingSyncNanos = heartbeat.report().oldestPendingSyncNanos();
     observation.missedReplyCount =
         heartbeat.masterTick() > observation.roundTripTick ? 0 : observation.missedReplyCount + 1;
@@ -155,15 +185,16 @@ final class FailureDetector {
             .filter(observation -> tick - observation.heartbeatTick > OVERDUE_TICKS)
             .count();
     boolean massSilence = overdueCount > 2 && overdueCount * 2 > watched.size();
-    double clusterLateness =
-        computeClusterLateness(
-            watched.stream().mapToDouble(observation -> observation.latenessTicks));
+    ToDoubleFunction<NodeInfo> latenessTicks = computeLateness(nodes);
     for (int i = 0; i < nodes.size(); i++) {
       Observation observation = watched.get(i);
+      if (tick - observation.evictionTick > EVICTION_MEMORY_TICKS) {
+        observation.evictionCount = 0;
+      }
       String reason =
           findFailure(
               observation,
-              massSilence ? MAX_SILENCE_TICKS : computeTimeoutTicks(observation, clusterLateness));
+              massSilence ? MAX_SILENCE_TICKS : computeTimeoutTicks(nodes.get(i), latenessTicks));
       if (reason != null) {
         suspectNode(nodes.get(i), reason);
       } else if (observation.disconnectCount == 1) {
@@ -175,8 +206,15 @@ final class FailureDetector {
     }
     List<NodeInfo> unsuspectedNodes =
         nodes.stream().filter(node -> !watchNode(node).suspected).toList();
-    Predicate<NodeInfo> missesReplies = node -> missesReplies(watchNode(node), clusterLateness);
-    for (NodeInfo node : earlyMarks.selectNodes(state, unsuspectedNodes, missesReplies, tick)) {
+    Predicate<NodeInfo> missesReplies =
+        node -> missesReplies(watchNode(node), latenessTicks.applyAsDouble(node));
+    // A process that has rejoined was evicted for a pause or a congestion, which tends to recur.
+    Predicate<NodeInfo> overdue =
+        node ->
+            watchNode(node).evictionCount == 0
+                && (missesReplies.test(node)
+                    || earlyMarks.isSilent(node, latenessTicks.applyAsDouble(node)));
+    for (NodeInfo node : earlyMarks.selectNodes(state, unsuspectedNodes, overdue, tick)) {
       suspectNode(
           node,
           (missesReplies.test(node)
@@ -184,11 +222,7 @@ final class FailureDetector {
                   : "its lease requests have stopped")
               + ", and other nodes can take over its shards");
     }
-    NodeInfo faultyNode =
-        pairs.quarantineFaultyNode(state, node -> watchNode(node).suspected, tick * TICK_NANOS);
-    if (faultyNode != null) {
-      suspectNode(faultyNode, "several data nodes cannot exchange messages with it");
-    }
+    checkPairs();
     if (tick % MAX_SILENCE_TICKS == 0) {
       observations
           .entrySet()
@@ -197,6 +231,24 @@ final class FailureDetector {
                   tick - entry.getValue().heartbeatTick > MAX_SILENCE_TICKS
                       && state.findProcess(entry.getKey()) == null);
     }
+  }
+
+  private void checkPairs() {
+    NodeInfo faultyNode =
+        pairs.quarantineFaultyNode(
+            state, node -> watchNode(node).suspected, this::isLate, tick * TICK_NANOS);
+    if (faultyNode != null) {
+      suspectNode(faultyNode, "several data nodes cannot exchange messages with it");
+    }
+    Set<NodeIdentity> isolatedProcesses = pairs.listIsolatedProcesses();
+    if (!isolatedProcesses.isEmpty()) {
+      onIsolation.accept(isolatedProcesses);
+    }
+  }
+
+  private boolean isLate(NodeInfo node) {
+    long thresholdNanos = ClusterSettings.SLOW_NODE_THRESHOLD.getValue(state);
+    return thresholdNanos >= 0 && watchNode(node).delayNanos >= thresholdNanos;
   }
 
   private @Nullable String findFailure(Observation observation, long timeoutTicks) {
@@ -221,29 +273,55 @@ final class FailureDetector {
   }
 
   /** Returns whether the latest heartbeat was sent without the replies to the two before it. */
-  private static boolean missesReplies(Observation observation, double clusterLateness) {
+  private static boolean missesReplies(Observation observation, double latenessTicks) {
     return observation.missedReplyCount >= 2
         && observation.heartbeatTick - observation.roundTripTick
-            > OVERDUE_TICKS + 2 * Math.max(observation.latenessTicks, clusterLateness);
+            > OVERDUE_TICKS + 2 * latenessTicks;
   }
 
-  /** Returns the lateness that a tenth of the nodes, and at least two, have reached. */
-  static double computeClusterLateness(DoubleStream nodeLatenesses) {
-    double[] latenesses = nodeLatenesses.sorted().toArray();
+  /** Returns, for each of {@code nodes}, the highest of its own, its host's and their lateness. */
+  private ToDoubleFunction<NodeInfo> computeLateness(List<NodeInfo> nodes) {
+    double clusterLateness = computeSharedLateness(nodes);
+    Map<String, Double> latenessByHost =
+        nodes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> node.getAddress().host(),
+                    Collectors.collectingAndThen(
+                        Collectors.toList(), this::computeSharedLateness)));
+    return node ->
+        Math.max(
+            Math.max(getOwnLateness(node), clusterLateness),
+            latenessByHost.getOrDefault(node.getAddress().host(), 0.0));
+  }
+
+  /** Returns the lateness that a tenth of {@code nodes}, and at least two, have reached. */
+  private double computeSharedLateness(List<NodeInfo> nodes) {
+    double[] latenesses = nodes.stream().mapToDouble(this::getOwnLateness).sorted().toArray();
     return latenesses.length < 2
         ? 0
         : latenesses[latenesses.length - Math.max(2, latenesses.length / 10)];
   }
 
-  private long computeTimeoutTicks(Observation observation, double clusterLateness) {
-    if (tick - observation.evictionTick > EVICTION_MEMORY_TICKS) {
-      observation.evictionCount = 0;
-    }
-    long timeoutTicks =
-        SILENCE_TICKS + (long) (2 * Math.max(observation.latenessTicks, clusterLateness));
-    return Math.min(
-        MAX_SILENCE_TICKS,
-        timeoutTicks << Math.clamp(observation.evictionCount - TOLERATED_EVICTION_COUNT, 0, 2));
+  /** In format version 3, nodes send no lease requests. */
+  private double getOwnLateness(NodeInfo node) {
+    return Math.max(
+        watchNode(node).latenessTicks,
+        state.grantors().isLegacy() ? 0 : contacts.getLatenessTicks(node.identity()));
+  }
+
+  /** The eviction of a slow node fails over nothing, and can end a shard's last active copy. */
+  private long computeTimeoutTicks(NodeInfo node, ToDoubleFunction<NodeInfo> latenessTicks) {
+    Observation observation = watchNode(node);
+    int doublingCount =
+        node.slow()
+            ? MAX_TIMEOUT_DOUBLING_COUNT
+            : Math.clamp(
+                observation.evictionCount - TOLERATED_EVICTION_COUNT,
+                0,
+                MAX_TIMEOUT_DOUBLING_COUNT);
+    long timeoutTicks = SILENCE_TICKS + (long) (2 * latenessTicks.applyAsDouble(node));
+    return Math.min(MAX_SILENCE_TICKS, timeoutTicks << doublingCount);
   }
 
   /** Returns the observation of an online node, whose timeouts restart with each join. */

@@ -102,8 +102,10 @@ final class HeartbeatServer {
                             contacts,
                             state,
                             suspicion ->
+                                stateLoop.executeTask(() -> masterTerm.handleSuspicion(suspicion)),
+                            processes ->
                                 stateLoop.executeTask(
-                                    () -> masterTerm.handleSuspicion(suspicion))));
+                                    () -> masterTerm.handleIsolation(processes))));
               }
               session.state = state;
               session.detector.setState(state);

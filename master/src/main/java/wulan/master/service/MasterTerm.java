@@ -3,6 +3,7 @@ package wulan.master.service;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -78,6 +79,7 @@ final class MasterTerm implements MasterContext {
   private final Publisher publisher;
   private final AcknowledgementTracker acknowledgements;
   private final NodeMembership membership;
+  private final SlowNodeDetector slowNodeDetector;
   private final GrantorAssigner grantorAssigner;
   private final RequestQueue requests;
   private final EarlierRequests earlierRequests;
@@ -120,6 +122,7 @@ final class MasterTerm implements MasterContext {
     membership =
         new NodeMembership(
             scheduler, dependencies.nodeProgress(), dependencies.startedAsSoleVoter());
+    slowNodeDetector = new SlowNodeDetector(this);
   }
 
   void startTerm() {
@@ -248,6 +251,11 @@ final class MasterTerm implements MasterContext {
 
   void handleSuspicion(Suspicion suspicion) {
     membership.addSuspicion(suspicion);
+    scheduleBatch();
+  }
+
+  void handleIsolation(Set<NodeIdentity> processes) {
+    slowNodeDetector.addIsolatedProcesses(processes);
     scheduleBatch();
   }
 
@@ -418,8 +426,7 @@ final class MasterTerm implements MasterContext {
   private void resetComponents() {
     components.setComponents(
         Stream.concat(
-                Stream.of(membership, new SlowNodeDetector(this)),
-                componentFactory.apply(this).stream())
+                Stream.of(membership, slowNodeDetector), componentFactory.apply(this).stream())
             .toList());
     componentsStarted = false;
     limits = new MetadataLimits();

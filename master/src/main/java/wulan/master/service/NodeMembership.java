@@ -243,7 +243,7 @@ final class NodeMembership implements MasterComponent {
       if (registered.online() || registered.cleanShutdown() != null) {
         return;
       }
-      node = registered.withSlow(false); // Another node can have taken its share of the marks.
+      node = registered;
     } else if (join.registeredBootId()
         != (registered == null ? 0 : registered.identity().bootId())) {
       throw WulanException.createIllegalArgument(

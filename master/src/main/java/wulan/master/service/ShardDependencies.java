@@ -1,6 +1,5 @@
 package wulan.master.service;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -21,17 +20,8 @@ final class ShardDependencies {
    */
   static Map<NodeId, Boolean> findReplaceableNodes(
       ClusterState state, Set<NodeId> nodeIds, Set<NodeId> successorIds) {
-    return findReplaceableNodes(state, state.indices().values(), nodeIds, successorIds);
-  }
-
-  /** As {@link #findReplaceableNodes(ClusterState, Set, Set)} for the shards of {@code indices}. */
-  static Map<NodeId, Boolean> findReplaceableNodes(
-      ClusterState state,
-      Collection<IndexState> indices,
-      Set<NodeId> nodeIds,
-      Set<NodeId> successorIds) {
     Map<NodeId, Boolean> replaceable = new HashMap<>();
-    for (IndexState index : indices) {
+    for (IndexState index : state.indices().values()) {
       for (ShardRouting routing : index.shards()) {
         for (ShardCopy copy : routing.copies()) {
           if (nodeIds.contains(copy.nodeId()) && copy.isActive(state)) {

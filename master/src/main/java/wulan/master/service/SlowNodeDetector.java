@@ -2,8 +2,12 @@ package wulan.master.service;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import wulan.master.MasterComponent;
@@ -19,9 +23,9 @@ import wulan.state.node.NodeReport;
 import wulan.state.settings.ClusterSettings;
 
 /**
- * Marks the data nodes that are lastingly much later than the others as slow, and clears the mark
- * when they have recovered. A slow node stays online, so it keeps serving the shards that have no
- * other copy. Its load moves to other nodes, so only a few are marked at a time.
+ * Marks data nodes as slow, and clears the mark when they have recovered. A slow node stays online,
+ * so it keeps serving the shards that have no other copy. Its load moves to other nodes, so each
+ * cause of a mark has a limit. See journal/decisions/congested-hosts.md.
  */
 final class SlowNodeDetector implements MasterComponent {
   private static final Logger LOGGER = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -31,24 +35,56 @@ final class SlowNodeDetector implements MasterComponent {
   private static final int OUTLIER_FACTOR = 4;
 
   /** The time by which a node's late periods must exceed its timely ones. */
-  private static final long MARK_NANOS = Nanos.ofSeconds(15);
+  private static final long NODE_MARK_NANOS = Nanos.ofSeconds(15);
 
-  /** The same, in reverse, to clear a mark. */
+  /** The same for a host, whose lateness one busy node cannot cause. */
+  private static final long HOST_MARK_NANOS = Nanos.ofSeconds(5);
+
+  /** The time by which a slow node's timely periods must exceed its late ones. */
   private static final long CLEAR_NANOS = Nanos.ofSeconds(30);
 
-  private static final int NODES_PER_SLOW_NODE = 100;
+  /** The same after the isolation of a node that is not late. */
+  private static final long ISOLATION_CLEAR_NANOS = Nanos.ofSeconds(5);
 
-  /**
-   * Beyond that share, one more mark is allowed this long after the last, once its effect shows.
-   */
-  private static final long EXTRA_MARK_INTERVAL_NANOS = Nanos.ofSeconds(30);
+  /** A host can be late only under load, so each repeated mark doubles its time to clear. */
+  private static final long MAX_HOST_CLEAR_NANOS = Nanos.ofSeconds(240);
 
+  private static final long HOST_MARK_MEMORY_NANOS = Nanos.ofSeconds(600);
+
+  /** For this long after its restart, a process is late because it is still compiling. */
+  private static final long WARM_UP_NANOS = Nanos.ofSeconds(90);
+
+  // The shares of slow nodes below which a node or a host is marked at once, and their maximum.
+  private static final int NODES_PER_NODE_MARK = 100;
+  private static final int NODES_PER_HOST_MARK = 10;
   private static final int MIN_NODES_PER_SLOW_NODE = 3;
 
-  private final MasterContext context;
+  /** Beyond its share, one more node is marked this long after the last, once the effect shows. */
+  private static final long EXTRA_MARK_INTERVAL_NANOS = Nanos.ofSeconds(30);
 
-  /** For each process, the time in which it has contradicted its mark, less that in which not. */
-  private Map<NodeIdentity, Long> evidenceNanos = Map.of();
+  /** What is known of one process. It outlasts an offline mark, as the slow mark does. */
+  private static final class NodeRecord {
+    /** Without a mark, it rises to the time to mark. With one, the mark is cleared at 0. */
+    long lateNanos;
+
+    long clearNanos = CLEAR_NANOS;
+    long coldUntilNanos;
+  }
+
+  private static final class HostRecord {
+    long lateNanos;
+
+    // Of its latest mark.
+    long markNanos;
+    long clearNanos;
+  }
+
+  private final MasterContext context;
+  private final Map<NodeIdentity, NodeRecord> nodeRecords = new HashMap<>();
+  private final Map<String, HostRecord> hostRecords = new HashMap<>();
+
+  /** The processes that the failure detector has reported since the previous batch. */
+  private final Set<NodeIdentity> isolatedProcesses = new HashSet<>();
 
   private long checkNanos;
   private long lastMarkNanos;
@@ -56,6 +92,11 @@ final class SlowNodeDetector implements MasterComponent {
   SlowNodeDetector(MasterContext context) {
     this.context = context;
     lastMarkNanos = context.getScheduler().getNanos();
+  }
+
+  /** Reports online {@code processes} that several data nodes cannot exchange messages with. */
+  void addIsolatedProcesses(Set<NodeIdentity> processes) {
+    isolatedProcesses.addAll(processes);
   }
 
   @Override
@@ -66,46 +107,174 @@ final class SlowNodeDetector implements MasterComponent {
   @Override
   public void reconcileState(StateBuilder builder) {
     long nowNanos = context.getScheduler().getNanos();
-    if (nowNanos - checkNanos < CHECK_INTERVAL_NANOS) {
-      return;
+    if (nowNanos - checkNanos >= CHECK_INTERVAL_NANOS) {
+      // A pause of the master is no evidence.
+      checkDelays(builder, Math.min(nowNanos - checkNanos, 2 * CHECK_INTERVAL_NANOS));
+      checkNanos = nowNanos;
     }
-    // A pause of the master is no evidence.
-    long elapsedNanos = Math.min(nowNanos - checkNanos, 2 * CHECK_INTERVAL_NANOS);
-    checkNanos = nowNanos;
-    List<NodeInfo> nodes =
-        builder.getState().nodes().values().stream()
-            .filter(node -> node.online() && node.dataNode())
-            .toList();
-    long thresholdNanos = computeThresholdNanos(builder.getState(), nodes);
-    long freeMarkCount = countFreeMarks(nodes);
-    Map<NodeIdentity, Long> previousNanos = evidenceNanos;
-    evidenceNanos = new HashMap<>();
-    // The latest nodes get the marks first.
-    for (NodeInfo node :
-        nodes.stream().sorted(Comparator.comparingLong(this::getDelayNanos).reversed()).toList()) {
-      boolean late = getDelayNanos(node) >= thresholdNanos;
-      long requiredNanos = node.slow() ? CLEAR_NANOS : MARK_NANOS;
-      long nanos =
+    if (!isolatedProcesses.isEmpty()) {
+      markIsolatedNodes(builder);
+      isolatedProcesses.clear();
+    }
+  }
+
+  private void checkDelays(StateBuilder builder, long elapsedNanos) {
+    ClusterState state = builder.getState();
+    List<NodeInfo> nodes = state.nodes().values().stream().filter(NodeInfo::dataNode).toList();
+    List<NodeInfo> onlineNodes = nodes.stream().filter(NodeInfo::online).toList();
+    Map<String, List<NodeInfo>> nodesByHost =
+        nodes.stream()
+            .collect(
+                Collectors.groupingBy(
+                    node -> node.getAddress().host(), TreeMap::new, Collectors.toList()));
+    nodeRecords.keySet().removeIf(process -> state.findProcess(process) == null);
+    hostRecords.keySet().retainAll(nodesByHost.keySet());
+    long thresholdNanos = computeThresholdNanos(state, onlineNodes);
+    nodesByHost.forEach(
+        (host, hostNodes) -> {
+          boolean hostLate = computeHostDelayNanos(hostNodes) >= thresholdNanos;
+          HostRecord record = hostRecords.computeIfAbsent(host, _ -> new HostRecord());
+          record.lateNanos =
+              Math.clamp(
+                  record.lateNanos + (hostLate ? elapsedNanos : -elapsedNanos), 0, HOST_MARK_NANOS);
+          for (NodeInfo node : hostNodes) {
+            boolean late = hostLate || getDelayNanos(node) >= thresholdNanos;
+            recordLateness(builder, node, late ? elapsedNanos : -elapsedNanos);
+          }
+        });
+    // After a restart of most nodes, a mark would move load to nodes that are as cold.
+    long nowNanos = context.getScheduler().getNanos();
+    if (2 * onlineNodes.stream().filter(node -> nowNanos < getRecord(node).coldUntilNanos).count()
+        <= onlineNodes.size()) {
+      markLateHosts(builder, nodesByHost, onlineNodes.size());
+      markLateNodes(builder, onlineNodes.size());
+    }
+  }
+
+  /** {@code lateNanos} is negative for a timely period. Clears the mark if that is due. */
+  private void recordLateness(StateBuilder builder, NodeInfo node, long lateNanos) {
+    NodeRecord record = getRecord(node);
+    long maxNanos = node.slow() ? record.clearNanos : NODE_MARK_NANOS;
+    record.lateNanos = Math.clamp(record.lateNanos + lateNanos, 0, maxNanos);
+    if (node.slow() && record.lateNanos == 0) {
+      LOGGER.info("node {} ({}) is no longer slow", node.name(), node.getId());
+      record.clearNanos = CLEAR_NANOS;
+      builder.applyChange(new StateChange.PutNode(node.withSlow(false)));
+    }
+  }
+
+  private void markLateHosts(
+      StateBuilder builder, Map<String, List<NodeInfo>> nodesByHost, int onlineCount) {
+    long nowNanos = context.getScheduler().getNanos();
+    for (Map.Entry<String, List<NodeInfo>> entry : nodesByHost.entrySet()) {
+      HostRecord record = hostRecords.computeIfAbsent(entry.getKey(), _ -> new HostRecord());
+      if (record.lateNanos < HOST_MARK_NANOS) {
+        continue;
+      }
+      List<NodeInfo> nodes =
+          listUnmarkedNodes(builder).stream()
+              .filter(node -> node.getAddress().host().equals(entry.getKey()))
+              .toList();
+      long markCount = countMarks(builder);
+      // The marks that its nodes already have do not count against a host.
+      long otherMarkCount = markCount - entry.getValue().stream().filter(NodeInfo::slow).count();
+      if (nodes.isEmpty()
+          || otherMarkCount >= Math.max(1, onlineCount / NODES_PER_HOST_MARK)
+          || markCount + nodes.size() > onlineCount / MIN_NODES_PER_SLOW_NODE) {
+        continue;
+      }
+      record.clearNanos =
           Math.clamp(
-              previousNanos.getOrDefault(node.identity(), 0L)
-                  + (late == node.slow() ? -elapsedNanos : elapsedNanos),
-              0,
-              requiredNanos);
-      if (nanos == requiredNanos && (node.slow() || freeMarkCount-- > 0)) {
-        toggleMark(builder, node);
-      } else {
-        evidenceNanos.put(node.identity(), nanos);
+              nowNanos - record.markNanos < HOST_MARK_MEMORY_NANOS ? 2 * record.clearNanos : 0,
+              CLEAR_NANOS,
+              MAX_HOST_CLEAR_NANOS);
+      record.markNanos = nowNanos;
+      String reason =
+          "half of the nodes of its host have been late for %d s, now by %d ms"
+              .formatted(
+                  Nanos.toMillis(HOST_MARK_NANOS) / 1000,
+                  Nanos.toMillis(computeHostDelayNanos(entry.getValue())));
+      nodes.forEach(node -> markNode(builder, node, record.clearNanos, reason));
+    }
+  }
+
+  /** The latest nodes get the marks first. */
+  private void markLateNodes(StateBuilder builder, int onlineCount) {
+    long markCount = countMarks(builder);
+    boolean allowsExtraMark =
+        markCount < onlineCount / MIN_NODES_PER_SLOW_NODE
+            && context.getScheduler().getNanos() - lastMarkNanos >= EXTRA_MARK_INTERVAL_NANOS;
+    long freeMarkCount =
+        Math.max(
+            Math.max(1, onlineCount / NODES_PER_NODE_MARK) - markCount, allowsExtraMark ? 1 : 0);
+    listUnmarkedNodes(builder).stream()
+        .filter(node -> getRecord(node).lateNanos == NODE_MARK_NANOS)
+        .sorted(Comparator.comparingLong(this::getDelayNanos).reversed())
+        .limit(freeMarkCount)
+        .forEachOrdered(
+            node ->
+                markNode(
+                    builder,
+                    node,
+                    CLEAR_NANOS,
+                    "its data loop, disk or link has been late for %d s, now by %d ms"
+                        .formatted(
+                            Nanos.toMillis(NODE_MARK_NANOS) / 1000,
+                            Nanos.toMillis(getDelayNanos(node)))));
+  }
+
+  /** The limit is half of the data nodes, because one of two zones can be isolated. */
+  private void markIsolatedNodes(StateBuilder builder) {
+    List<NodeInfo> nodes =
+        builder.getState().nodes().values().stream().filter(NodeInfo::dataNode).toList();
+    for (NodeInfo node : nodes) {
+      if (!node.online() || !isolatedProcesses.contains(node.identity())) {
+        continue;
+      }
+      NodeRecord record = getRecord(node);
+      if (node.slow()) {
+        record.lateNanos = Math.max(record.lateNanos, ISOLATION_CLEAR_NANOS);
+      } else if (countMarks(builder) < nodes.size() / 2) {
+        markNode(builder, node, CLEAR_NANOS, "several data nodes cannot exchange messages with it");
+        record.lateNanos = ISOLATION_CLEAR_NANOS;
       }
     }
   }
 
-  private long countFreeMarks(List<NodeInfo> nodes) {
-    long markCount = nodes.stream().filter(NodeInfo::slow).count();
-    boolean allowsExtraMark =
-        markCount < nodes.size() / MIN_NODES_PER_SLOW_NODE
-            && checkNanos - lastMarkNanos >= EXTRA_MARK_INTERVAL_NANOS;
-    return Math.max(
-        Math.max(1, nodes.size() / NODES_PER_SLOW_NODE) - markCount, allowsExtraMark ? 1 : 0);
+  private void markNode(StateBuilder builder, NodeInfo node, long clearNanos, String reason) {
+    LOGGER.warn(
+        "marking node {} ({}) as slow: {}; other copies take over its shards",
+        node.name(),
+        node.getId(),
+        reason);
+    lastMarkNanos = context.getScheduler().getNanos();
+    NodeRecord record = getRecord(node);
+    record.clearNanos = clearNanos;
+    record.lateNanos = clearNanos;
+    builder.applyChange(new StateChange.PutNode(node.withSlow(true)));
+  }
+
+  private NodeRecord getRecord(NodeInfo node) {
+    return nodeRecords.computeIfAbsent(
+        node.identity(),
+        _ -> {
+          NodeRecord record = new NodeRecord();
+          record.lateNanos = node.slow() ? CLEAR_NANOS : 0;
+          // The first check of a term finds the processes that have joined earlier.
+          boolean restarted = checkNanos != 0 && !node.earlierBoots().isEmpty();
+          record.coldUntilNanos = restarted ? checkNanos + WARM_UP_NANOS : Long.MIN_VALUE;
+          return record;
+        });
+  }
+
+  private static List<NodeInfo> listUnmarkedNodes(StateBuilder builder) {
+    return builder.getState().nodes().values().stream()
+        .filter(node -> node.online() && node.dataNode() && !node.slow())
+        .toList();
+  }
+
+  private static long countMarks(StateBuilder builder) {
+    return builder.getState().nodes().values().stream().filter(NodeInfo::slow).count();
   }
 
   /** Returns the delay from which a node is late. If most nodes have it, none is an outlier. */
@@ -114,28 +283,23 @@ final class SlowNodeDetector implements MasterComponent {
     if (minimumNanos < 0 || nodes.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    long[] delays = nodes.stream().mapToLong(this::getDelayNanos).sorted().toArray();
+    long[] delays = listDelays(nodes);
     return Math.max(minimumNanos, OUTLIER_FACTOR * delays[(delays.length - 1) / 2] + 1);
   }
 
-  private long getDelayNanos(NodeInfo node) {
-    NodeReport report = context.getNodeReport(node.getId());
-    return report == null ? 0 : report.delayNanos();
+  /** Returns the delay that half of {@code hostNodes}, and at least two, have reached. */
+  private long computeHostDelayNanos(List<NodeInfo> hostNodes) {
+    long[] delays = listDelays(hostNodes);
+    return delays.length < 2 ? 0 : delays[Math.min(delays.length / 2, delays.length - 2)];
   }
 
-  private void toggleMark(StateBuilder builder, NodeInfo node) {
-    if (node.slow()) {
-      LOGGER.info("node {} ({}) is no longer slow", node.name(), node.getId());
-    } else {
-      lastMarkNanos = checkNanos;
-      LOGGER.warn(
-          "marking node {} ({}) as slow: its data loop, disk or link has been late for {} s, now by {}"
-              + " ms; other copies take over its shards",
-          node.name(),
-          node.getId(),
-          Nanos.toMillis(MARK_NANOS) / 1000,
-          Nanos.toMillis(getDelayNanos(node)));
-    }
-    builder.applyChange(new StateChange.PutNode(node.withSlow(!node.slow())));
+  private long[] listDelays(List<NodeInfo> nodes) {
+    return nodes.stream().mapToLong(this::getDelayNanos).sorted().toArray();
+  }
+
+  /** An offline node counts as timely, so that a failed one does not keep its mark. */
+  private long getDelayNanos(NodeInfo node) {
+    NodeReport report = context.getNodeReport(node.getId());
+    return report == null || !node.online() ? 0 : report.delayNanos();
   }
 }

@@ -14,7 +14,6 @@ import wulan.runtime.Nanos;
 import wulan.runtime.NodeId;
 import wulan.runtime.NodeIdentity;
 import wulan.state.ClusterState;
-import wulan.state.index.IndexState;
 import wulan.state.node.NodeInfo;
 
 /**
@@ -26,9 +25,9 @@ import wulan.state.node.NodeInfo;
  * time, because a failure or a pause of either explains it otherwise. Only the latest heartbeats
  * count, so nothing is decided on a partition that has ended.
  *
- * <p>A node with a shard's last active copy is not evicted, because a congested machine looks the
- * same and still serves that shard. Indices without replicas count only if it has no other active
- * copy, because its primaries would otherwise remove their reachable replicas.
+ * <p>A faulty node is evicted, unless it has a shard's last active copy, or is late and has been
+ * faulty only briefly, as on a congested machine. It then stays online as <em>isolated</em>, and
+ * {@link SlowNodeDetector} lets its other shards fail over.
  */
 final class UnreachablePairs {
   private static final int FAULTY_NODE_PAIR_COUNT = 3;
@@ -38,6 +37,9 @@ final class UnreachablePairs {
    * the one with the most unreachable peers.
    */
   private static final long REPORT_COLLECTION_NANOS = Nanos.ofMillis(600);
+
+  /** Congestion interrupts the pings of a late node for less than this time. */
+  private static final long MAX_CONGESTION_NANOS = Nanos.ofSeconds(10);
 
   /** For this long, a pause explains why peers could not reach a process. */
   private static final long PAUSE_MEMORY_NANOS = Nanos.ofSeconds(5);
@@ -82,7 +84,10 @@ final class UnreachablePairs {
   private final long startNanos;
   private final Map<NodeIdentity, Reporter> reporters = new HashMap<>();
 
-  /** The latest check that found no faulty node. */
+  /** Since when each isolated process has been faulty in every check. */
+  private final Map<NodeIdentity, Long> isolationNanos = new HashMap<>();
+
+  /** The latest check that found no faulty node except isolated ones. */
   private long faultlessNanos;
 
   /** {@code overdueNanos} is the silence from which a process has missed a heartbeat. */
@@ -116,33 +121,51 @@ final class UnreachablePairs {
     return reporter != null && reporter.quarantined;
   }
 
+  /** Returns the faulty processes that the latest check has left online. */
+  Set<NodeIdentity> listIsolatedProcesses() {
+    return Set.copyOf(isolationNanos.keySet());
+  }
+
   /**
    * Releases the quarantined processes that their peers reach again. Then quarantines and returns
    * the node that is cut off from the most others, if that is several, or returns null. The caller
    * evicts that node.
    *
    * @param suspected whether an online node is about to be marked offline
+   * @param late whether a node reports a delay from which it can be marked as slow
    */
   @Nullable NodeInfo quarantineFaultyNode(
-      ClusterState state, Predicate<NodeInfo> suspected, long nowNanos) {
+      ClusterState state, Predicate<NodeInfo> suspected, Predicate<NodeInfo> late, long nowNanos) {
     updateReporters(state, nowNanos);
     Map<NodeId, Set<NodeId>> peersByNode = listPairs(nowNanos);
     List<NodeInfo> servingNodes =
         state.nodes().values().stream()
             .filter(node -> node.online() && node.dataNode() && !suspected.test(node))
             .toList();
-    Set<NodeId> servingIds = servingNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
+    Set<NodeId> servingIds = collectIds(servingNodes);
     peersByNode.values().forEach(peers -> peers.retainAll(servingIds));
     Set<NodeId> heldIds = listHeldNodes(state, nowNanos);
     reporters.forEach(
         (process, reporter) ->
             reporter.quarantined &=
                 heldIds.contains(process.id()) || isFaulty(process.id(), peersByNode, servingIds));
-    NodeInfo faultyNode = selectFaultyNode(state, servingNodes, peersByNode, servingIds);
-    if (faultyNode == null) {
+    Predicate<NodeInfo> congested =
+        node ->
+            (node.slow() || late.test(node))
+                && nowNanos - isolationNanos.getOrDefault(node.identity(), nowNanos)
+                    < MAX_CONGESTION_NANOS;
+    Set<NodeIdentity> isolated = new HashSet<>();
+    NodeInfo faultyNode = selectFaultyNode(state, servingNodes, peersByNode, congested, isolated);
+    boolean collected = faultyNode != null && isolationNanos.containsKey(faultyNode.identity());
+    isolationNanos.keySet().retainAll(isolated);
+    if (faultyNode == null && isolated.size() == isolationNanos.size()) {
       faultlessNanos = nowNanos;
       return null;
-    } else if (nowNanos - faultlessNanos < REPORT_COLLECTION_NANOS) {
+    } else if (!collected && nowNanos - faultlessNanos < REPORT_COLLECTION_NANOS) {
+      return null;
+    }
+    isolated.forEach(process -> isolationNanos.putIfAbsent(process, nowNanos));
+    if (faultyNode == null) {
       return null;
     }
     Reporter reporter = reporters.computeIfAbsent(faultyNode.identity(), _ -> new Reporter());
@@ -177,14 +200,17 @@ final class UnreachablePairs {
   }
 
   /**
-   * Returns the replaceable node with the most unreachable peers, if it is faulty. An irreplaceable
-   * node with more of them explains its pairs, so those are removed from {@code peersByNode}.
+   * Returns the faulty node with the most unreachable peers that may be evicted, or null. The
+   * faulty nodes with more of them are added to {@code isolated}. They explain their pairs, so
+   * those are removed from {@code peersByNode}.
    */
   private static @Nullable NodeInfo selectFaultyNode(
       ClusterState state,
       List<NodeInfo> servingNodes,
       Map<NodeId, Set<NodeId>> peersByNode,
-      Set<NodeId> servingIds) {
+      Predicate<NodeInfo> congested,
+      Set<NodeIdentity> isolated) {
+    Set<NodeId> servingIds = collectIds(servingNodes);
     List<NodeInfo> faultyNodes =
         servingNodes.stream()
             .filter(node -> isFaulty(node.getId(), peersByNode, servingIds))
@@ -192,15 +218,8 @@ final class UnreachablePairs {
     if (faultyNodes.isEmpty()) {
       return null;
     }
-    Set<NodeId> faultyIds = faultyNodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
-    List<IndexState> replicatedIndices =
-        state.indices().values().stream()
-            .filter(index -> index.metadata().replicaCount() > 0)
-            .toList();
     Map<NodeId, Boolean> replaceable =
-        new HashMap<>(ShardDependencies.findReplaceableNodes(state, faultyIds, servingIds));
-    replaceable.putAll(
-        ShardDependencies.findReplaceableNodes(state, replicatedIndices, faultyIds, servingIds));
+        ShardDependencies.findReplaceableNodes(state, collectIds(faultyNodes), servingIds);
     while (true) {
       NodeInfo node =
           Collections.max(
@@ -208,9 +227,10 @@ final class UnreachablePairs {
               Comparator.comparingInt(other -> countPeers(other.getId(), peersByNode)));
       if (!isFaulty(node.getId(), peersByNode, servingIds)) {
         return null;
-      } else if (replaceable.getOrDefault(node.getId(), true)) {
+      } else if (replaceable.getOrDefault(node.getId(), true) && !congested.test(node)) {
         return node;
       }
+      isolated.add(node.identity());
       peersByNode.remove(node.getId());
       peersByNode.values().forEach(peers -> peers.remove(node.getId()));
     }
@@ -272,6 +292,10 @@ final class UnreachablePairs {
       NodeId nodeId, Map<NodeId, Set<NodeId>> peersByNode, Set<NodeId> servingIds) {
     int otherCount = servingIds.size() - (servingIds.contains(nodeId) ? 1 : 0);
     return countPeers(nodeId, peersByNode) >= Math.clamp(otherCount, 2, FAULTY_NODE_PAIR_COUNT);
+  }
+
+  private static Set<NodeId> collectIds(List<NodeInfo> nodes) {
+    return nodes.stream().map(NodeInfo::getId).collect(Collectors.toSet());
   }
 
   private static int countPeers(NodeId nodeId, Map<NodeId, Set<NodeId>> peersByNode) {

@@ -96,12 +96,12 @@ class MoveControlTest {
   }
 
   @Test
-  void copiesOfASlowNodeAreRebuiltAfterTheDelay() {
+  void copiesOfASlowNodeAreRebuiltAfterAQuarterOfTheDelay() {
     NodeInfo slow = master.addNodes(4, 1).getFirst();
     master.createIndex("listings", 8, 1);
 
     master.setOnline(List.of(slow.withSlow(true)), true);
-    master.runSeconds(59);
+    master.runSeconds(14);
     assertThat(master.recoveryCount).isZero();
     master.runSeconds(10);
 

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import wulan.state.admin.ClientLatencyReport;
 import wulan.state.node.NodeInfo;
 
@@ -47,9 +50,32 @@ class MovePacingTest {
     cluster.drainNodes(zoneNodes);
     master.electMaster();
 
-    List<Integer> startCounts = runWithClients(150, _ -> 0.1);
+    List<Integer> startCounts = runWithClients(100, _ -> 0.1);
 
-    assertThat(computeMean(startCounts.subList(130, 150))).isGreaterThan(15);
+    assertThat(computeMean(startCounts.subList(80, 100))).isGreaterThan(15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void drainAdvancesWhileOtherMachinesAreSlowAtRandom(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    runWithNoise(200, random);
+    cluster.drainNodes(zoneNodes);
+
+    List<Integer> startCounts = runWithNoise(128, random);
+
+    assertThat(computeMean(startCounts)).isGreaterThan(1.5);
+  }
+
+  @Test
+  void rateFallsAgainOnceOnlyTheMovesSlowTheClients() {
+    runWithClients(200, _ -> 0.02);
+    cluster.drainNodes(zoneNodes);
+    runWithClients(80, startCount -> 0.05 * startCount);
+
+    List<Integer> startCounts = runWithClients(200, startCount -> 0.05 * startCount);
+
+    assertThat(computeMean(startCounts)).isLessThan(1);
   }
 
   @Test
@@ -87,6 +113,16 @@ class MovePacingTest {
       master.runSeconds(1);
       startCount = master.recoveryCount + master.handOverCount - previousCount;
       startCounts.add(startCount);
+    }
+    return startCounts;
+  }
+
+  /** The share of slow requests changes every 4 s, independently of the moves. */
+  private List<Integer> runWithNoise(int secondCount, SplittableRandom random) {
+    List<Integer> startCounts = new ArrayList<>();
+    while (startCounts.size() < secondCount) {
+      double slowShare = random.nextDouble(0.02, 0.3);
+      startCounts.addAll(runWithClients(4, _ -> slowShare));
     }
     return startCounts;
   }

@@ -40,6 +40,7 @@ class UnreachablePairsTest {
   private final List<NodeIdentity> zone = nodes.subList(6, 9);
   private final Map<NodeIdentity, List<NodeIdentity>> unreachablePeers = new HashMap<>();
   private final List<NodeIdentity> evictedNodes = new ArrayList<>();
+  private final List<NodeIdentity> lateNodes = new ArrayList<>();
   private long nowNanos = Nanos.ofSeconds(10);
   private final UnreachablePairs pairs = new UnreachablePairs(Nanos.ofMillis(800), nowNanos);
   private ClusterState state = ClusterState.EMPTY;
@@ -97,22 +98,37 @@ class UnreachablePairsTest {
     runMillis(5000, nodes);
 
     assertThat(evictedNodes).isEmpty();
+    assertThat(pairs.listIsolatedProcesses()).containsExactlyInAnyOrderElementsOf(zone);
+    unreachablePeers.clear();
+    runMillis(TICK_MILLIS, nodes);
+    assertThat(pairs.listIsolatedProcesses()).isEmpty();
   }
 
   @Test
-  void indexWithoutReplicasDoesNotDelayTheFailoverOfOtherIndices() {
-    zone.forEach(node -> addShard(List.of(node)));
-    addShard(List.of(zone.get(0), others.get(0)));
-    addShard(List.of(zone.get(1), others.get(1)));
-    setOnline(others.get(1), false);
-    others.forEach(node -> unreachablePeers.put(node, zone));
+  void isolatedNodeDoesNotShortenTheCollectionOfLaterReports() {
+    addShard(List.of(zone.getLast()));
+    unreachablePeers.put(zone.getLast(), others);
+    runMillis(5000, nodes);
+    unreachablePeers.put(others.getFirst(), others.subList(1, 4));
 
-    runMillis(1000, nodes);
-    assertThat(evictedNodes).containsExactly(zone.get(0));
+    runMillis(400, nodes);
 
-    // The second node has the last copy of a replicated shard, and the third has no such shard.
-    runMillis(20_000, nodes);
-    assertThat(evictedNodes).containsExactly(zone.get(0));
+    assertThat(evictedNodes).isEmpty();
+    assertThat(pairs.listIsolatedProcesses()).containsExactly(zone.getLast());
+  }
+
+  @Test
+  void lateNodeIsEvictedOnlyAfterALastingIsolation() {
+    lateNodes.add(zone.getFirst());
+    unreachablePeers.put(zone.getFirst(), others);
+
+    runMillis(700, nodes);
+    assertThat(pairs.listIsolatedProcesses()).containsExactly(zone.getFirst());
+    runMillis(9000, nodes);
+    assertThat(evictedNodes).isEmpty();
+
+    runMillis(2000, nodes);
+    assertThat(evictedNodes).containsExactly(zone.getFirst());
   }
 
   @Test
@@ -180,7 +196,9 @@ class UnreachablePairsTest {
             state, node, unreachablePeers.getOrDefault(node, List.of()), nowNanos);
       }
       nowNanos += Nanos.ofMillis(TICK_MILLIS);
-      NodeInfo faultyNode = pairs.quarantineFaultyNode(state, _ -> false, nowNanos);
+      NodeInfo faultyNode =
+          pairs.quarantineFaultyNode(
+              state, _ -> false, node -> lateNodes.contains(node.identity()), nowNanos);
       if (faultyNode != null) {
         evictedNodes.add(faultyNode.identity());
         setOnline(faultyNode.identity(), false);

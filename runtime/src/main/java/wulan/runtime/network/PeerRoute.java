@@ -51,10 +51,11 @@ final class PeerRoute {
   /**
    * The probes of one tick.
    *
+   * @param first whether the direct probe is the first since a direct answer
    * @param relay the current relay if it is to be probed, or null
    * @param candidateCount how many further relays to try
    */
-  record Probes(boolean direct, @Nullable NodeAddress relay, int candidateCount) {
+  record Probes(boolean direct, boolean first, @Nullable NodeAddress relay, int candidateCount) {
     boolean isEmpty() {
       return !direct && relay == null && candidateCount == 0;
     }
@@ -63,6 +64,8 @@ final class PeerRoute {
   private long tick;
   private long useTick;
   private long nextOverdueProbeTick;
+  private long directProbeTick = -UNUSED_TICKS;
+  private long relayProbeTick = -UNUSED_TICKS;
   private long lossCheckTick = -LOSS_CHECK_INTERVAL_TICKS;
   private long latenessEndTick;
   private long stallTick;
@@ -76,6 +79,9 @@ final class PeerRoute {
   private int stallCount;
   private long stallMemoryEndTick;
   private @Nullable NodeAddress relay;
+
+  /** The ticks since the first suspicion that no direct answer has followed. */
+  private int suspectedTicks = ANSWERED;
 
   // The ticks since the first unanswered probe of each route.
   private int directSilentTicks = ANSWERED;
@@ -108,6 +114,19 @@ final class PeerRoute {
   void recordSuspicion() {
     recordUse();
     suspected = true;
+    suspectedTicks = Math.max(0, suspectedTicks);
+  }
+
+  /**
+   * Returns for how many ticks this route has needed its next probe. A late peer answers, which
+   * restarts that time, so a broken link or a lost call soon has the highest value.
+   *
+   * @param callTicks the age of the oldest overdue call to the peer, or 0
+   */
+  long computeWaitTicks(long callTicks) {
+    return directSilentTicks == ANSWERED
+        ? Math.min(tick - directProbeTick, Math.max(suspectedTicks, callTicks))
+        : Math.min(tick - relayProbeTick, Math.max(suspectedTicks, directSilentTicks));
   }
 
   void recordDirectAnswer(long nowNanos) {
@@ -119,6 +138,7 @@ final class PeerRoute {
       latenessEndTick = tick + LATENESS_MEMORY_TICKS;
     }
     directSilentTicks = ANSWERED;
+    suspectedTicks = ANSWERED;
     stalled = false;
   }
 
@@ -139,6 +159,7 @@ final class PeerRoute {
   /** Advances one tick, and returns the probes that the caller must send now. */
   Probes countTick(ProbeBudget budget) {
     tick++;
+    suspectedTicks += suspectedTicks == ANSWERED ? 0 : 1;
     directSilentTicks += directSilentTicks == ANSWERED ? 0 : 1;
     relaySilentTicks += relaySilentTicks == ANSWERED ? 0 : 1;
     if (relaySilentTicks > RELAY_EXPIRY_TICKS) {
@@ -153,7 +174,8 @@ final class PeerRoute {
       lossCheckTick = tick;
     }
     boolean repeatsProbe = isRepetitionDue();
-    boolean overdueProbeDue = suspected && tick >= nextOverdueProbeTick;
+    boolean overdueProbeDue =
+        (suspected || suspectedTicks != ANSWERED) && tick >= nextOverdueProbeTick;
     boolean startsProbe =
         directSilentTicks == ANSWERED
             && (stallCount > 0 || tick - lossCheckTick < LOSS_CHECK_TICKS || overdueProbeDue);
@@ -163,23 +185,25 @@ final class PeerRoute {
         (startsProbe || probesRelays) && !budget.tryTakeToken(selectPurpose(overdueProbeDue));
     repetitionRefused = refused && repeatsProbe && directSilentTicks >= REPEAT_TICKS;
     if (refused) {
-      return new Probes(false, null, 0);
+      return new Probes(false, false, null, 0);
     }
     if (startsProbe) {
       directSilentTicks = 0;
+      directProbeTick = tick;
       nextOverdueProbeTick = tick + OVERDUE_PROBE_TICKS;
     }
     if (!probesRelays) {
-      return new Probes(startsProbe, null, 0);
+      return new Probes(startsProbe, startsProbe, null, 0);
     }
+    relayProbeTick = tick;
     // The first probe through a relay races the direct probe of the previous tick.
-    boolean first = directSilentTicks == 1;
-    int candidateCount = first ? 1 : CANDIDATE_COUNT;
+    boolean racing = directSilentTicks == 1;
+    int candidateCount = racing ? 1 : CANDIDATE_COUNT;
     if (relay != null && relaySilentTicks == ANSWERED) {
       relaySilentTicks = 0;
       candidateCount = 0;
     }
-    return new Probes(startsProbe || (repeatsProbe && !first), relay, candidateCount);
+    return new Probes(startsProbe || (repeatsProbe && !racing), startsProbe, relay, candidateCount);
   }
 
   private Purpose selectPurpose(boolean overdueProbeDue) {

@@ -1,10 +1,18 @@
 package wulan.runtime.network;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import wulan.runtime.NodeIdentity;
 import wulan.runtime.WulanException;
@@ -155,30 +163,52 @@ public final class RelayRouter {
     }
   }
 
-  /** Advances one tick, and sends the probes that are due. */
-  void probeSuspects(ProbeFactory probeFactory) {
+  /**
+   * Advances one tick, and sends the probes that are due. The routes that have waited longest get
+   * the budget first, and those to nodes that are not online last.
+   *
+   * @param callTicks the age of the oldest overdue call to a destination, or 0
+   */
+  void probeSuspects(ToLongFunction<NodeAddress> callTicks, ProbeFactory probeFactory) {
     routes.values().removeIf(PeerRoute::isExpired);
     if (!routes.isEmpty()) {
       candidates = candidateSupplier.get();
     }
     budget.countTick(candidates.size());
-    List<NodeAddress> probedDestinations = new ArrayList<>();
+    for (NodeAddress destination : sortDestinations(callTicks)) {
+      PeerRoute route = requireNonNull(routes.get(destination));
+      PeerRoute.Probes probes = route.countTick(budget);
+      if (!probes.isEmpty()) {
+        routes.putLast(destination, route);
+      }
+      // The route counts its first probe as unanswered, so that one joins even a full queue.
+      if (probes.first() || (probes.direct() && network.isWritable(destination))) {
+        sendMessage(destination, null, probeFactory.createProbe(destination, null, route));
+      }
+      for (NodeAddress relay : listRelays(destination, probes)) {
+        if (network.isWritable(relay)) {
+          sendMessage(destination, relay, probeFactory.createProbe(destination, relay, route));
+        }
+      }
+    }
+  }
+
+  private List<NodeAddress> sortDestinations(ToLongFunction<NodeAddress> callTicks) {
+    if (routes.size() < 2) {
+      return List.copyOf(routes.keySet());
+    }
+    Set<NodeAddress> onlineAddresses = new HashSet<>(candidates);
+    Map<NodeAddress, Long> waitTicks = new HashMap<>();
     routes.forEach(
-        (destination, route) -> {
-          PeerRoute.Probes probes = route.countTick(budget);
-          if (!probes.isEmpty()) {
-            probedDestinations.add(destination);
-          }
-          if (probes.direct() && network.isWritable(destination)) {
-            sendMessage(destination, null, probeFactory.createProbe(destination, null, route));
-          }
-          for (NodeAddress relay : listRelays(destination, probes)) {
-            if (network.isWritable(relay)) {
-              sendMessage(destination, relay, probeFactory.createProbe(destination, relay, route));
-            }
-          }
-        });
-    probedDestinations.forEach(destination -> routes.putLast(destination, routes.get(destination)));
+        (destination, route) ->
+            waitTicks.put(
+                destination,
+                onlineAddresses.contains(destination)
+                    ? route.computeWaitTicks(callTicks.applyAsLong(destination))
+                    : -1));
+    return routes.keySet().stream()
+        .sorted(Comparator.<NodeAddress, Long>comparing(waitTicks::get).reversed())
+        .toList();
   }
 
   private List<NodeAddress> listRelays(NodeAddress destination, PeerRoute.Probes probes) {

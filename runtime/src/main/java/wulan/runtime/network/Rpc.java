@@ -398,6 +398,10 @@ public final class Rpc {
     }
     overdueCalls.keySet().forEach(router::addSuspect);
     router.probeSuspects(
+        destination -> {
+          List<PendingCall> calls = overdueCalls.get(destination);
+          return calls == null ? 0 : tick - calls.getFirst().startTick;
+        },
         (destination, relay, route) ->
             new Probe(
                 overdueCalls.getOrDefault(destination, List.of()).stream()

@@ -16,7 +16,41 @@ public record ClusterShape(
     int zoneCount,
     ReplicationOptions replication,
     StoreModel storeModel,
-    int entriesPerSnapshot) {
+    int entriesPerSnapshot,
+    int dataNodesPerHost) {
+  /** Describes a cluster with one node on each host. */
+  public ClusterShape(
+      int masterCount,
+      int dataNodeCount,
+      boolean mastersHoldData,
+      int zoneCount,
+      ReplicationOptions replication,
+      StoreModel storeModel,
+      int entriesPerSnapshot) {
+    this(
+        masterCount,
+        dataNodeCount,
+        mastersHoldData,
+        zoneCount,
+        replication,
+        storeModel,
+        entriesPerSnapshot,
+        1);
+  }
+
+  /** Returns this shape with {@code count} dedicated data nodes on each host. */
+  public ClusterShape withDataNodesPerHost(int count) {
+    return new ClusterShape(
+        masterCount,
+        dataNodeCount,
+        mastersHoldData,
+        zoneCount,
+        replication,
+        storeModel,
+        entriesPerSnapshot,
+        count);
+  }
+
   /**
    * Returns three dedicated masters and {@code dataNodeCount} data nodes with small WAL segments.
    */

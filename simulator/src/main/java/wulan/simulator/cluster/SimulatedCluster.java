@@ -102,11 +102,15 @@ public final class SimulatedCluster {
   }
 
   private void addNode(String prefix, int number, boolean masterEligible, boolean dataNode) {
+    int nodesPerHost = masterEligible ? 1 : shape.dataNodesPerHost();
+    int hostIndex = number / nodesPerHost;
     nodes.add(
         new SimulatedNode(
             this,
-            simulation.addMachine(prefix + number),
-            "zone-" + number % shape.zoneCount(),
+            simulation.addMachine(
+                new NodeAddress(prefix + hostIndex, 9700 + number % nodesPerHost)),
+            prefix + number,
+            "zone-" + hostIndex % shape.zoneCount(),
             masterEligible,
             dataNode));
   }

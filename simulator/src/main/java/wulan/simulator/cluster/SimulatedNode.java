@@ -32,6 +32,7 @@ public final class SimulatedNode {
 
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
+  private final String name;
   private final String zone;
   private final boolean masterEligible;
   private final boolean dataNode;
@@ -42,11 +43,13 @@ public final class SimulatedNode {
   SimulatedNode(
       SimulatedCluster cluster,
       SimulatedMachine machine,
+      String name,
       String zone,
       boolean masterEligible,
       boolean dataNode) {
     this.cluster = cluster;
     this.machine = machine;
+    this.name = name;
     this.zone = zone;
     this.masterEligible = masterEligible;
     this.dataNode = dataNode;
@@ -61,7 +64,7 @@ public final class SimulatedNode {
   }
 
   public String getName() {
-    return machine.getAddress().host();
+    return name;
   }
 
   public String getZone() {

@@ -25,7 +25,8 @@ import wulan.state.witness.WalWitnesses;
  *     token is 0, an operator has confirmed instead that the process has stopped. In both cases,
  *     the process holds no state lease and never joins again
  * @param maxFormatVersion the highest format version that the release of this process supports
- * @param slow whether the master has found this process lastingly slower than the other data nodes
+ * @param slow whether the master has found this process lastingly slower than the other data nodes,
+ *     or cut off from them
  * @param replaying whether this process has yet to apply the logs that it found to its stores
  * @param walWitnesses those of this process, and of each earlier one that the disk has yet to be
  *     compared with

@@ -12,7 +12,7 @@ import wulan.runtime.disk.Disk;
  * @param delayNanos the longest recent wait of a timer for the data loop, of an fsync for the disk,
  *     or of a message for the node's link
  * @param stalledNanos how long the data loop has started no task while the control loop was running
- * @param unreachablePeers the processes of silent replicas that do not answer pings either
+ * @param unreachablePeers the processes that do not answer this node's pings
  */
 public record NodeReport(
     long walPosition,

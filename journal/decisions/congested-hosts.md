@@ -1,0 +1,43 @@
+# Congested hosts
+
+**Problem.** On [403 nodes](scale.md#the-second-run), machines that lost half of their CPU time to other tenants also dropped packets. Their nodes were evicted 145 times in 21 minutes, and set the p99 of the cluster.
+
+**Model.** The simulator got hosts with several nodes. One host of twelve, with four nodes, takes 1 ms a task and up to 40 ms to wake a thread. Each of its packets is lost with some probability, and TCP's retransmission timeout doubles from 200 ms.
+The cluster has 288 shards and 300 writes a second. The figures are for 90 s, with two seeds before and one after.
+
+| loss | evictions before | after | longest write of the last 10 s before, in ms | after | all four nodes marked before | after |
+|---|---|---|---|---|---|---|
+| 5% | 3, 4 | 0 | 871, 895 | 18 | never | within 20 s |
+| 15% | 12, 7 | 1 | 1,783, 2,015 | 20 | never | within 10 s |
+| 25% | 19, 24 | 1 | 12,158, 7,078 | 16 | never | within 10 s |
+
+Before, 12 to 24 shards had one copy at the end. After, none had from 40 s on. The changes were measured together.
+
+The model showed a cause that I had not seen in the logs: **each rejoin cleared the slow mark and its evidence.** So the worse a host was, the fewer of its nodes were marked: one of four at 25% loss.
+
+| change | reason |
+|---|---|
+| The mark and its evidence outlast an eviction. An offline node counts as timely. | See above. A failed node still frees its share of the marks after 30 s. |
+| Half of a host's nodes being late for 5 s marks all of them, up to a tenth of the cluster. | The limit of 1% guards against a node that is late from its own load, which would move on with its shards. That does not make half of a host late. |
+| Each further mark of a host within 10 minutes doubles its time to clear, up to 4 minutes. | A host without load can look healthy. |
+| Late replies count as lateness, and the nodes of a host share theirs. A process that was evicted in the last 30 s gets no early mark. | Only late heartbeats and lease requests had lengthened the timeouts, and 58 evictions were for missed replies. |
+| A late node with three unreachable peers is marked slow, and evicted only after 10 s. | That was 61 evictions. A longer wait alone would let its primaries remove their replicas, after 2.8 s. |
+| A slow node has four times the silence timeout. | Its shards have failed over, so an eviction can only end last copies. |
+| Copies of a slow node are rebuilt after 15 s instead of 60 s. | The delay is for restarts. It shortens the time in which the loss of a zone is red, and costs more copying when slow hosts change often. |
+| No mark for lateness while most nodes have restarted within 90 s. | After a power loss, each mark kept copies out of sync for at least 30 s, and moved load to nodes as cold. |
+
+Catch-ups needed no change, because they are outside the [background budget](background-budget.md).
+
+## The pace of moves
+
+The pacer halves its rate for a window above the baseline, and raises it by half otherwise. Noise of other machines in half of the windows therefore drives it to its minimum, where a drain of 2,200 copies takes over half an hour.
+
+| option | verdict |
+|---|---|
+| Ignore the reports of slow hosts | Every coordinator sends requests to them, so every report has the noise. |
+| A higher minimum | It would break the bound of a healthy cluster whose moves are costly. |
+| **Keep an eighth of the highest rate while the baseline is over 1%** | Chosen. No rate can restore the p99 then. The baseline expires after 60 s, so that moves cannot sustain it. |
+
+With 2 to 30% of slow requests at random, six seeds of a drain on 80 nodes started 0.3, 0.3, 1.4, 0.4, 9.9 and 6.2 moves a second before, and 3.0, 2.2, 2.4, 1.9, 9.9 and 7.6 after.
+
+**Tests.** `CongestedHostScenarioTest`, `SlowNodeScenarioTest`, `FailureDetectionTest.growingReplyDelaysExtendTheTimeout` and `MovePacingTest`.
