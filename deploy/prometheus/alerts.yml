@@ -36,9 +36,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
+      # This needs no "for", because the master marks a node only after it has been lastingly late.
       - alert: WulanSlowNode
         expr: min by (cluster) (wulan_cluster_nodes{state="slow"} and on (cluster, instance) wulan:current) > 0
-        for: 10s
         labels: { severity: ticket }
         annotations:
           summary: "{{ $value }} nodes are lastingly slow."

@@ -76,7 +76,7 @@ tests:
     alert_rule_test:
       - { alertname: WulanSlowNode, eval_time: 60s }
       - alertname: WulanSlowNode
-        eval_time: 90s
+        eval_time: 70s
         exp_alerts:
           - exp_labels: { cluster: c, severity: ticket }
             exp_annotations: { summary: "2 nodes are lastingly slow." }

@@ -89,7 +89,8 @@ class ReindexMergeModelTest {
   }
 
   /**
-   * The migration of docs/reference/jobs.md: the destination gets the events since before its copy.
+   * The migration of docs/guide/migration.md: the destination gets the events since before its
+   * copy.
    */
   @ParameterizedTest
   @CsvSource({"UNSET,1", "UNSET,2", "EXTERNAL,1", "EXTERNAL,2"})

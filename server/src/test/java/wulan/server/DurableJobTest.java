@@ -194,10 +194,7 @@ class DurableJobTest {
     cluster.sendOk("DELETE", "/large*", null);
   }
 
-  /**
-   * The procedure "Migrating from OpenSearch" of docs/reference/jobs.md, with an export that is out
-   * of date.
-   */
+  /** The procedure of docs/guide/migration.md, with an export that is out of date. */
   @Test
   void importsAnExportBesideTheEditsSince() {
     ListingFeed feed = new ListingFeed(500);

@@ -2,7 +2,7 @@ package wulan.faults.check;
 
 /** Evidence that a promise was broken. */
 public record Violation(Rule rule, String evidence) {
-  /** The checks. docs/guarantees.md maps each to its promise. */
+  /** The checks. journal/details/tests.md maps each to its promise. */
   public enum Rule {
     /** A write received a version or a sequence number that was already in use. */
     LOST_WRITE,

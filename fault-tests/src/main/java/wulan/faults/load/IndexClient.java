@@ -394,7 +394,7 @@ final class IndexClient {
             < LiveReindexClient.parseGeneration(json.at("/error/index").asText());
   }
 
-  /** Follows the table of failed writes in docs/reference/documents.md. */
+  /** Follows the section "Failed writes" of docs/reference/documents.md. */
   private static Outcome classifyError(Call call) {
     if (call.isVersionConflict()) {
       return Outcome.CONFLICT;

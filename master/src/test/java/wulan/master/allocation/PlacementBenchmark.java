@@ -10,7 +10,7 @@ import wulan.state.admin.ReplicaAdviceRequest;
 import wulan.state.node.NodeInfo;
 
 /**
- * Prints the figures of docs/internals/placement.md for {@code -Dwulan.nodes} data nodes, or 400.
+ * Prints the moves, fan-out and loads of a placement on {@code -Dwulan.nodes} data nodes, or 400.
  */
 class PlacementBenchmark {
   private static final int NODE_COUNT = Integer.getInteger("wulan.nodes", 400);

@@ -28,7 +28,7 @@ public record IndexMetadata(
     @Since(2) @Nullable IndexSwap swap) {
   /**
    * Version n needs format version n. In version 1, the {@code unique} filter leaves position gaps.
-   * docs/reference/documents.md lists what version 3 changes.
+   * docs/reference/earlier-releases.md lists what version 3 changes.
    */
   public static final int LATEST_ANALYSIS_VERSION = 4;
 
