@@ -154,3 +154,15 @@ It is not in use; the commit "Try a cost model for the shared index" has it. On 
 searches mix the copy sets, and equal groups get from 12% to 23% of them. The cover needs to know the copy sets first. The real busiest node had 2.6 times the mean CPU time where the model says 5.8, because coordination is spread evenly and is not in the model.
 
 The second run of release 0.4.0 had commit 6ae18bfa with the limits on probes and evictions that followed it, and bf37590e after the power loss.
+
+## Release 0.4.0: questions before the third run
+
+The second run showed that the tail follows the worst machines, but not where a request waits. These questions need 400 cores, because 32 have no tunnel, no slow host among many, and no connections that are idle between two calls:
+
+1. With ten times the listings, how long does each phase take on half, 90% and all of the machines, and what limits it?
+2. Where does a search or a write at the peak wait: in a run queue, in the network, for a retransmission, an fsync, a collection, or its slowest peer?
+3. What is the p99 of the requests that touch no slow host? It bounds what copy choice and hedging can gain.
+4. Do the advised replicas of the busiest indices remove the refusals?
+5. What is the highest rate that holds the bound for 5 minutes?
+
+Machines keep 8 cores. Smaller ones would leave the same share of the nodes on slow hosts, give the tunnel more peers, and leave the busiest node, which needs over one core, no idle neighbor to borrow from.
