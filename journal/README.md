@@ -117,6 +117,7 @@ as it was when the file was written. `measurements/` and `details/` have the fig
 - [Vectors as floats and one-bit codes in the segment](decisions/vector-storage.md)
 - [Merging the records of a reindex by stamps](decisions/version-stamps.md)
 - [Telling a torn tail from corruption in the WAL](decisions/wal-layout.md)
+- [Where the time goes at the full count](decisions/where-the-time-goes.md)
 - [One derived codec for messages and stored values](decisions/wire-and-storage-encoding.md)
 - [Analyzing text word by word](decisions/word-analysis.md)
 - [Write blocks and required copies](decisions/write-blocks.md)

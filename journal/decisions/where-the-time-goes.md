@@ -1,0 +1,49 @@
+# Where the time goes at the full count
+
+## Before the last round of speed work (e899f91d)
+
+Three masters and 400 data nodes ran on 50 shared virtual machines of 8 cores, with default options, in one run. The 120 indices had 24,000 copies and 102 million listings of 0.55 KB,
+which is ten times the previous run and 5% of the 2 billion of the real site. Six generators sent `wide` (Zipf over indices, 12 updates to 5 searches) to all data nodes in turn.
+Packets pass through a user-space tunnel on the same cores. *Stolen* cores are those that the host gave to other tenants while a core had work.
+
+Finish times are seconds from the phase's start until 50%, 90% and all of the machines had finished. Latencies are p50 / p99 in ms. Cores are of 400, from `/proc/stat` and each thread's `schedstat`;
+*other* is the time outside the JVMs, which is nearly all the tunnel, and *runnable* is the mean number of JVM threads that waited for a core.
+
+| phase | took | limit, and how it is counted | 50%, 90%, last; or search and write latency | cores: JVMs, other, disk wait, stolen, idle; runnable | why the last were last |
+|---|---|---|---|---|---|
+| start and join | 38 s | 5 s, a start without the warm-up | 36, 37, 38 | 311, 62, 0, 5, 22; 1,900. Compilers take 104 | No tail: the warm-up ends at its timeout of 30 s everywhere. |
+| create 120 indices | 25 s, of which 16 s until the first copy existed | 2 s: the allocator's 1 s, and 60 directories a node | 22, 26, 40 (samples were missing for the last) | about 60 busy, 1, 18, 326; 86 | Waiting for others: the generators' start, and 690 competing requests at the master. |
+| bulk load | 143 s, 714,000 listings/s | 24 s: the 9,600 core-seconds of indexing and flushing on 400 cores | all at 143 | 189, 36, 8, 32, 134; 336. Disks wrote 2.8 GB/s | Waiting for others: 288 bulks are in flight, and each waits for the slowest of 20 nodes. |
+| first traffic, 20,000/s | 90 s with 100,600 refusals | 16 s: 16 s of compilation a node in that time, on its one core | compilers under 0.4 cores after 95, 145, 275 | first 30 s: 306, 52, 1, 22, 19; 1,700. Compilers 107, shared indexes 39, merges 24 | Slower machines (2.4 to 2.7 cores stolen), and nodes that received moved copies. |
+| 8,000/s | | p99 79 ms: three random pings in a row, as a write needs | 17 / 122, 18 / 157 | 51, 31, 4, 57, 259; 25 | Slower machines: five had 3.9 to 4.7 cores stolen, while using 1.6. |
+| 15,000/s | | p99 167 ms | 16 / 272, 19 / 344 | | the same |
+| 30,000/s | | p99 243 ms | 22 / 332, 29 / 508 | 119, 57, 7, 43, 174; 113 | The same: a ping of the worst machine took 41 / 499 ms, and of the best 2 / 99. |
+| **85,000/s**, the peak | 2.6 ms of JVM time an operation; 6.6% refused | 124 cores, against 298: see below | 371 / 3,801, 124 / 2,261 | 225, 73, 4, 28, 70; 830 | Saturation: the median machine had 6.1 cores busy. The refusals were of the busiest indices. |
+| the peak with the advised replicas | 2.7 ms; 3.6% refused | | 426 / 5,767, 252 / 4,784 | 228, 73, 4, 36, 57; 1,004 | Saturation, now of all machines, and one with 3.5 cores stolen. |
+| a silent machine at 15,000/s | green after 78 s; no failure; slowest write 1.4 s | 63 s: the delay of 60 s, and 333 MB to the busiest target | 63, 68, 78, of 13 targets | 91, 39, 6, 61, 202; 94 | A slower machine, with 2.8 cores stolen. |
+
+**The peak's limit** is 910,000 messages a second at a fan-out of 10. They need 1.3 million packets at the tunnel's measured 48 µs (62 cores) and about 10 µs of system calls each (9).
+The 250,000 searches of a group need at most the kernel's 146 µs for full shards (37), and the updates the bulk load's 0.26 ms (16).
+
+**Inside a request,** from 30 profiled searches and 30 writes a second, in ms:
+
+| | total | client and HTTP | admission | slowest node's round trip | its queue | its search | median round trip | fetch round | nodes asked |
+|---|---|---|---|---|---|---|---|---|---|
+| typical search, 30,000/s | 19 | 5 | 0 | 12.5 | 0.7 | 0.6 | 4.9 | 1.6 | 9.0 |
+| slowest 2% | 369 | 124 | 11 | 169 | 1.2 | 13 | 82 | 39 | 10.6 |
+| typical search, peak with advised replicas | 434 | 63 | 11 | 274 | 31 | 29 | 61 | 19 | 13.8 |
+| slowest 2% | 4,876 | 1,020 | 239 | 1,855 | 23 | 65 | 319 | 546 | 24.2 |
+
+An fsync took 1.2 ms on average at 30,000/s and 2.8 ms at the peak, and a replica's confirmation 14 and 111 ms. Collections paused a node for 0.25% and 3.75% of the time, at the peak for 52 / 298 ms, twice in 4 s.
+Of 1,000 retransmissions a second at 30,000/s, all were spurious: the tunnel delays packets and loses almost none.
+
+### Conclusions
+
+1. **Below the peak, the tail is the slowest machines, and mostly outside the JVMs.** At 30,000/s, the probes that touched none of the 12 worst machines had p99s of 39 and 49 ms; without the 6 worst, 111 and 67 ms; and all probes 336 and 287 ms.
+   The worst machines change within minutes. A search can avoid them, except as its coordinator. A write cannot, and three pings alone have a p99 of 79 ms at 8,000/s. **No rate held the bound.**
+2. **At the peak, the machines are busy,** so each must get less to do. Searches take about 135 cores, 0.43 ms for each node request, of which the engine is a third. The profile is flat: the kernel has 25%, `java.util` 7%, interface dispatch 4%, and no method over 1.1%.
+3. **Congestion raises the fan-out,** from 9 to 14, because avoiding or hedging one node of a row asks all ten columns. That feeds the congestion.
+4. **A search moves 26 to 30 KB between nodes** for a page of 11 KB, and an operation sends 16 to 18 packets.
+5. **First traffic competes with one-time work:** compilers, the shared indexes and merges take 170 cores for the first 30 s.
+
+Four generators checked 16.6 million operations and read back 6.5 million listings, all right. The other two ran out of file descriptors, which made their connection pools mix up 33 responses, and never finished.
